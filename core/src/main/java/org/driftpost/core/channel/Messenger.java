@@ -1,0 +1,45 @@
+package org.driftpost.core.channel;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's contacts and messages. Each change is on disk when its method returns. A refusal is a
+ * {@link RefusedException}, a disk failure a {@link StorageException}. Not thread-safe.
+ */
+public interface Messenger {
+  int MAX_MESSAGE_BYTES = 230;
+
+  /** Returns a single-use {@code driftpost:} URI; whoever accepts it becomes {@code name}. */
+  String createInvitation(String name);
+
+  void acceptInvitation(String name, String uri);
+
+  /** Adds a channel whose handshake took place elsewhere and gave both sides {@code secret}. */
+  void importChannel(String name, byte[] secret, boolean initiator, int peerZone);
+
+  List<Contact> listContacts();
+
+  void removeContact(String name);
+
+  /** Invites a new device for {@code name}, whose pending messages follow. Returns the URI. */
+  String replaceContact(String name);
+
+  /** Gives two contacts a channel to each other, over their channels to this node. */
+  void introduceContacts(String firstName, String secondName);
+
+  /**
+   * Stores a message and returns its ID. A repeated {@code idempotencyKey} returns the first ID
+   * while that message is in the outbox.
+   */
+  long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey);
+
+  /** Hands out up to {@code maxCount} unexpired messages, each at most once, oldest first. */
+  List<ReceivedMessage> receive(int maxCount);
+
+  /** Returns the newest {@code maxCount} delivered messages, oldest first. Changes nothing. */
+  List<ReceivedMessage> listInbox(@Nullable String contactName, int maxCount);
+
+  /** Returns the newest {@code maxCount} sent messages, oldest first. */
+  List<SentMessage> listOutbox(@Nullable String contactName, int maxCount);
+}

@@ -1,0 +1,27 @@
+package org.driftpost.core.encounter;
+
+/**
+ * One meeting with one peer. After any call on the node or one of its encounters, the host calls
+ * {@link #pollTransmit} whenever the link can take a frame, until it returns 0.
+ */
+public interface Encounter {
+  /** Handles a frame from the link. A frame that is not authentic is ignored. */
+  void handleFrame(byte[] frame, int length);
+
+  /** Writes the next frame and returns its length, or 0 if there is nothing to send now. */
+  int pollTransmit(byte[] frame);
+
+  /** Returns the monotonic time at which {@link #handleTimeout} is due. */
+  long getDeadlineMillis();
+
+  void handleTimeout();
+
+  /** Returns whether all is sent and acknowledged, and only a local change would bring more. */
+  boolean isIdle();
+
+  /** Returns whether the encounter has ended: by timeout, protocol error or {@link #close}. */
+  boolean isClosed();
+
+  /** Releases the encounter's reservations. The host calls it when the link is gone. */
+  void close();
+}

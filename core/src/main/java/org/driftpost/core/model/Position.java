@@ -1,0 +1,4 @@
+package org.driftpost.core.model;
+
+/** A position in the network's plane, in metres east and north of its origin. */
+public record Position(int xMetres, int yMetres) {}

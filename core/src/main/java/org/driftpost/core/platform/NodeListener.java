@@ -1,0 +1,37 @@
+package org.driftpost.core.platform;
+
+import org.driftpost.core.model.HandoffStep;
+import org.driftpost.core.model.RemovalReason;
+
+/**
+ * Receives a node's events, on the calling thread. A listener must not call the node. Events
+ * precede the commit that makes them durable, and carry sensitive values that must not be logged.
+ */
+public interface NodeListener {
+  NodeListener NONE = new NodeListener() {};
+
+  /** The inbox, the outbox or the contact list changed. */
+  default void onMessengerChanged() {}
+
+  /** A message was written to the inbox. */
+  default void onMessageDelivered(long messageId) {}
+
+  /** The node sealed one of its own messages, for the first time or as a re-send. */
+  default void onEnvelopeCreated(long messageId, long address, int destinationZone) {}
+
+  /** The node began to carry an envelope. Not called when the store is opened. */
+  default void onEnvelopeStored(long address, int destinationZone) {}
+
+  default void onEnvelopeRemoved(long address, RemovalReason reason) {}
+
+  /** A step of a handoff of {@code givenCount} copies changed the node's count. */
+  default void onHandoffStep(
+      long handoffId, long address, HandoffStep step, int givenCount, int countChange) {}
+
+  /** Every staged change so far is durable. */
+  default void onCommitted() {}
+
+  /** The node sent or received a plaintext record on the link with {@code handshakeHash}. */
+  default void onRecord(
+      byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {}
+}
