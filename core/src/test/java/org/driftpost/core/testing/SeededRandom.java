@@ -1,0 +1,18 @@
+package org.driftpost.core.testing;
+
+import java.util.SplittableRandom;
+import org.driftpost.core.platform.RandomSource;
+
+/** A reproducible random source. Not cryptographically secure. */
+public final class SeededRandom implements RandomSource {
+  private final SplittableRandom generator;
+
+  public SeededRandom(long seed) {
+    generator = new SplittableRandom(seed);
+  }
+
+  @Override
+  public long nextLong() {
+    return generator.nextLong();
+  }
+}
