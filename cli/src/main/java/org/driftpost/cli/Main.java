@@ -1,16 +1,63 @@
 package org.driftpost.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 
-/** The {@code driftpost} command. */
+/** The {@code driftpost} command. Exit status: 0 done, 1 refused or failed, 2 wrong usage. */
 @Command(
     name = "driftpost",
+    description = "A delay-tolerant, end-to-end encrypted messenger.",
+    version = "driftpost 0.1.0",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {})
+    subcommands = {
+      // One subcommand per line, in the order of the help text.
+      CommandLine.HelpCommand.class,
+    })
 public final class Main {
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
+  private Main() {}
+
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+    System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    System.exit(
+        execute(
+            new PrintWriter(new OutputStreamWriter(System.out, UTF_8), true),
+            new PrintWriter(new OutputStreamWriter(System.err, UTF_8), true),
+            args));
+  }
+
+  /** Runs one command in this process, and returns its exit status. */
+  public static int execute(PrintWriter out, PrintWriter err, String... args) {
+    // The JVM has already replaced what it could not decode; sending that would corrupt the text.
+    if (Arrays.stream(args).anyMatch(arg -> arg.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
+      err.println("driftpost: an argument is not valid UTF-8; set LC_ALL=C.UTF-8 and use UTF-8");
+      return ExitCode.USAGE;
+    }
+    int status =
+        new CommandLine(new Main())
+            .setOut(out)
+            .setErr(err)
+            // A message may start with '@', and must not be read as the name of an argument file.
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+            .setExecutionExceptionHandler(
+                (exception, command, parsed) -> ErrorReporter.reportFailure(exception, command))
+            .execute(args);
+    out.flush();
+    err.flush();
+    return status;
   }
 }
