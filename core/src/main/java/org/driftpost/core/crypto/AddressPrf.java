@@ -1,0 +1,90 @@
+package org.driftpost.core.crypto;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed pseudorandom function from 64 bits to 64 bits: the first half of the AES-128 encryption
+ * of the input followed by 8 zero bytes, both little-endian. Immutable and thread-safe.
+ *
+ * <p>Each thread keeps one key schedule, so apply one instance to many inputs before the next.
+ */
+public final class AddressPrf {
+  private static final int KEY_BYTES = 16;
+  private static final int BLOCK_BYTES = 16;
+
+  /** Both buffers of a batch fit in the level 1 cache. */
+  private static final int BATCH_BLOCKS = 256;
+
+  private static final ThreadLocal<Engine> ENGINES = ThreadLocal.withInitial(Engine::new);
+
+  private final SecretKeySpec key;
+
+  /** Uses the first 16 bytes of {@code key}. */
+  public AddressPrf(byte[] key) {
+    if (key.length < KEY_BYTES) {
+      throw new IllegalArgumentException("key has " + key.length + " bytes, expected at least 16");
+    }
+    this.key = new SecretKeySpec(key, 0, KEY_BYTES, "AES");
+  }
+
+  public long apply(long input) {
+    Engine engine = ENGINES.get();
+    engine.input.putLong(0, input);
+    engine.encryptBlocks(key, 1);
+    return engine.output.getLong(0);
+  }
+
+  /** Maps {@code count} inputs. {@code output} may be {@code input}, at the same offset. */
+  public void apply(long[] input, int offset, int count, long[] output, int outputOffset) {
+    Engine engine = ENGINES.get();
+    ByteBuffer inputBlocks = engine.input;
+    ByteBuffer outputBlocks = engine.output;
+    for (int start = 0; start < count; start += BATCH_BLOCKS) {
+      int blockCount = Math.min(BATCH_BLOCKS, count - start);
+      for (int i = 0; i < blockCount; i++) {
+        inputBlocks.putLong(i * BLOCK_BYTES, input[offset + start + i]);
+      }
+      engine.encryptBlocks(key, blockCount);
+      for (int i = 0; i < blockCount; i++) {
+        output[outputOffset + start + i] = outputBlocks.getLong(i * BLOCK_BYTES);
+      }
+    }
+  }
+
+  private static final class Engine {
+    final ByteBuffer input = allocateBlocks();
+    final ByteBuffer output = allocateBlocks();
+    private final Cipher cipher;
+    private @Nullable SecretKeySpec loadedKey;
+
+    Engine() {
+      try {
+        cipher = Cipher.getInstance("AES/ECB/NoPadding");
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("the platform lacks AES", e);
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing the key bytes would cost more than a block.
+    void encryptBlocks(SecretKeySpec key, int blockCount) {
+      try {
+        if (key != loadedKey) {
+          cipher.init(Cipher.ENCRYPT_MODE, key);
+          loadedKey = key;
+        }
+        cipher.update(input.array(), 0, blockCount * BLOCK_BYTES, output.array(), 0);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("AES failed to encrypt " + blockCount + " blocks", e);
+      }
+    }
+
+    private static ByteBuffer allocateBlocks() {
+      return ByteBuffer.wrap(new byte[BATCH_BLOCKS * BLOCK_BYTES]).order(ByteOrder.LITTLE_ENDIAN);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.driftpost.core.crypto;
+
+import java.security.GeneralSecurityException;
+import java.security.InvalidAlgorithmParameterException;
+import java.security.spec.AlgorithmParameterSpec;
+import javax.crypto.BadPaddingException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.modes.AEADCipher;
+import org.bouncycastle.crypto.modes.ChaCha20Poly1305;
+import org.bouncycastle.crypto.modes.GCMSIVBlockCipher;
+import org.bouncycastle.crypto.params.AEADParameters;
+import org.bouncycastle.crypto.params.KeyParameter;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an authenticated cipher on the host's provider, or else on BouncyCastle. */
+enum Aead {
+  AES_GCM_SIV,
+  CHACHA20_POLY1305;
+
+  static final int TAG_BYTES = 16;
+  static final int NONCE_BYTES = 12;
+
+  /** Returns the ciphertext and tag of the first {@code length} bytes of {@code input}. */
+  byte[] seal(byte[] key, byte[] nonce, byte[] associatedData, byte[] input, int length) {
+    try {
+      return process(true, key, nonce, associatedData, input, 0, length);
+    } catch (GeneralSecurityException | InvalidCipherTextException e) {
+      throw new IllegalStateException(this + " failed to encrypt " + length + " bytes", e);
+    }
+  }
+
+  /** Returns the plaintext, or null if the input is not authentic. */
+  byte @Nullable [] open(
+      byte[] key, byte[] nonce, byte[] associatedData, byte[] input, int offset, int length) {
+    if (length < TAG_BYTES) {
+      return null;
+    }
+    try {
+      return process(false, key, nonce, associatedData, input, offset, length);
+    } catch (BadPaddingException | InvalidCipherTextException e) {
+      return null;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(this + " failed to decrypt " + length + " bytes", e);
+    }
+  }
+
+  private byte[] process(
+      boolean encrypt,
+      byte[] key,
+      byte[] nonce,
+      byte[] associatedData,
+      byte[] input,
+      int offset,
+      int length)
+      throws GeneralSecurityException, InvalidCipherTextException {
+    Keys.checkLength("key", key);
+    byte[] output = new byte[encrypt ? length + TAG_BYTES : length - TAG_BYTES];
+    Cipher cipher = initializeProviderCipher(encrypt, key, nonce);
+    if (cipher != null) {
+      cipher.updateAAD(associatedData);
+      cipher.doFinal(input, offset, length, output, 0);
+      return output;
+    }
+    AEADCipher portable = this == AES_GCM_SIV ? new GCMSIVBlockCipher() : new ChaCha20Poly1305();
+    portable.init(
+        encrypt,
+        new AEADParameters(new KeyParameter(key), TAG_BYTES * Byte.SIZE, nonce, associatedData));
+    portable.doFinal(output, portable.processBytes(input, offset, length, output, 0));
+    return output;
+  }
+
+  private @Nullable Cipher initializeProviderCipher(boolean encrypt, byte[] key, byte[] nonce)
+      throws GeneralSecurityException {
+    Backend backend = Backend.getCurrent();
+    if (backend == null) {
+      return null;
+    }
+    boolean siv = this == AES_GCM_SIV;
+    Cipher cipher = siv ? backend.sivCipher : backend.chaChaCipher;
+    AlgorithmParameterSpec parameters =
+        siv ? new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce) : new IvParameterSpec(nonce);
+    try {
+      cipher.init(
+          encrypt ? Cipher.ENCRYPT_MODE : Cipher.DECRYPT_MODE,
+          new SecretKeySpec(key, siv ? "AES" : "ChaCha20"),
+          parameters);
+      return cipher;
+    } catch (InvalidAlgorithmParameterException e) {
+      // A provider refuses the key and nonce of its previous call, which is what it sees when a
+      // persisted handshake is resumed by writing the same message again.
+      return null;
+    }
+  }
+}

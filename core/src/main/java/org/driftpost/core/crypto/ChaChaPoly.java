@@ -1,0 +1,30 @@
+package org.driftpost.core.crypto;
+
+import org.bouncycastle.util.Pack;
+import org.jspecify.annotations.Nullable;
+
+/** ChaCha20-Poly1305 (RFC 8439) with the nonce encoding of Noise section 12.3. Thread-safe. */
+public final class ChaChaPoly {
+  public static final int TAG_BYTES = Aead.TAG_BYTES;
+
+  private ChaChaPoly() {}
+
+  /** Encrypts the first {@code length} bytes. Use each {@code nonce} once per {@code key}. */
+  public static byte[] seal(
+      byte[] key, long nonce, byte[] associatedData, byte[] plaintext, int length) {
+    return Aead.CHACHA20_POLY1305.seal(key, encodeNonce(nonce), associatedData, plaintext, length);
+  }
+
+  /** Returns the plaintext, or null if the ciphertext is not authentic. */
+  public static byte @Nullable [] open(
+      byte[] key, long nonce, byte[] associatedData, byte[] buffer, int offset, int length) {
+    return Aead.CHACHA20_POLY1305.open(
+        key, encodeNonce(nonce), associatedData, buffer, offset, length);
+  }
+
+  private static byte[] encodeNonce(long nonce) {
+    byte[] bytes = new byte[Aead.NONCE_BYTES];
+    Pack.longToLittleEndian(nonce, bytes, Aead.NONCE_BYTES - Long.BYTES);
+    return bytes;
+  }
+}

@@ -1,0 +1,39 @@
+package org.driftpost.core.crypto;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.bouncycastle.util.Pack;
+
+/** The platform's SHA-256. Thread-safe. */
+public final class Sha256 {
+  public static final int HASH_BYTES = 32;
+
+  private static final ThreadLocal<MessageDigest> DIGESTS =
+      ThreadLocal.withInitial(Sha256::createDigest);
+
+  private Sha256() {}
+
+  /** Returns the hash of the concatenation of {@code parts}. */
+  public static byte[] hash(byte[]... parts) {
+    MessageDigest digest = DIGESTS.get();
+    for (byte[] part : parts) {
+      digest.update(part);
+    }
+    return digest.digest();
+  }
+
+  /** Returns the first 8 bytes of the hash, read as big-endian. */
+  public static long hash64(byte[] buffer, int offset, int length) {
+    MessageDigest digest = DIGESTS.get();
+    digest.update(buffer, offset, length);
+    return Pack.bigEndianToLong(digest.digest(), 0);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the platform lacks SHA-256", e);
+    }
+  }
+}
