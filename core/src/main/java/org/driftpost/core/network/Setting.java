@@ -17,6 +17,12 @@ public enum Setting {
   /** The copies with which an envelope starts. */
   INITIAL_COPIES(16, 1, 255),
 
+  /** The UTC hour at which workers are asleep. A phone's zone at this hour becomes its home. */
+  NIGHT_HOUR_UTC(2, 0, 23),
+
+  /** The share of a phone's claims that name a random adjoining zone. */
+  RANDOM_CLAIM_SHARE(0.02, 0, 1),
+
   // Encounters.
 
   /** Scales every privacy delay. 0 also lifts the request limits, as in an ad hoc network. */

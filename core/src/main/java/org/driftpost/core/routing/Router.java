@@ -1,53 +1,148 @@
 package org.driftpost.core.routing;
 
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
 
-/** Tracks the node's own movement privately, and decides which copies go to which peer. */
+/**
+ * Tracks the node's own movement privately, and decides which copies go to which peer. Changes are
+ * staged in the store and become durable at the caller's next commit. Not thread-safe.
+ */
 public final class Router {
   public static final int NO_ZONE = -1;
 
+  private static final int NO_RECORD = -1;
+
+  private final NetworkFile network;
+  private final Role role;
+  private final RecordStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final RouteTable routes;
+  private MovementHistory history = new MovementHistory();
+  private int recordId = NO_RECORD;
+
   public Router(
-      NetworkFile network, Role role, RecordStore store, NodeClock clock, RandomSource random) {}
+      NetworkFile network, Role role, RecordStore store, NodeClock clock, RandomSource random) {
+    this.network = network;
+    this.role = role;
+    this.store = store;
+    this.clock = clock;
+    this.random = random;
+    routes = RouteTable.getShared(network.getZoneMap());
+    store.forEach(
+        RecordType.MOVEMENT,
+        (id, buffer, offset, length) -> {
+          recordId = id;
+          history = MovementHistory.decode(buffer, offset, length, routes.getZoneCount());
+        });
+  }
 
   /** Records that the node is now in {@code zone}. The first zone is also the first home zone. */
   public void setCurrentZone(int zone) {
-    throw new UnsupportedOperationException();
+    checkZone(zone);
+    if (hasOneZone()) {
+      return;
+    }
+    if (role == Role.RELAY && zone != history.getHomeZone()) {
+      history = new MovementHistory();
+    }
+    int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * MovementHistory.HOUR_SECONDS;
+    if (history.recordFix(zone, clock.getNowSeconds(), nightSeconds)) {
+      storeHistory();
+    }
   }
 
   /** States that the owner goes to {@code zone} and receives there until {@code untilSeconds}. */
   public void setTrip(int zone, long untilSeconds) {
-    throw new UnsupportedOperationException();
+    if (zone != NO_ZONE) {
+      checkZone(zone);
+    }
+    history.setTrip(zone, untilSeconds);
+    storeHistory();
   }
 
   /** Returns the current zone: always 0 with one zone, else {@link #NO_ZONE} until it is set. */
   public int getCurrentZone() {
-    throw new UnsupportedOperationException();
+    return hasOneZone() ? 0 : history.getCurrentZone();
   }
 
+  /** Returns the zone in which the node has lately spent its nights, or {@link #NO_ZONE}. */
   public int getHomeZone() {
-    throw new UnsupportedOperationException();
+    return hasOneZone() ? 0 : history.getHomeZone();
   }
 
+  /** Returns the second receiving zone: a stated trip, a recent night away, or {@link #NO_ZONE}. */
   public int getTripZone() {
-    throw new UnsupportedOperationException();
+    int zone = history.getSecondZone(clock.getNowSeconds());
+    return zone == getHomeZone() ? NO_ZONE : zone;
   }
 
   /** Returns the unadjusted count of a new envelope; {@code control} if it holds no message. */
   public int getInitialCopies(int destinationZone, boolean control) {
-    throw new UnsupportedOperationException();
+    return network.getInt(Setting.INITIAL_COPIES);
   }
 
   /** Returns what this node tells a peer about its next move, in at most 16 bytes. */
   public byte[] createClaim(Role peerRole) {
-    throw new UnsupportedOperationException();
+    if (!isRoutingByZone() || role == Role.RELAY) {
+      return Claim.STAY.encode();
+    }
+    int[] neighbors = routes.getNeighbors(getCurrentZone());
+    if (neighbors.length > 0 && random.nextDouble() < network.get(Setting.RANDOM_CLAIM_SHARE)) {
+      return new Claim(neighbors[random.nextInt(neighbors.length)], 1).encode();
+    }
+    return new Forecast(history, routes, clock.getNowSeconds()).drawClaim(random).encode();
   }
 
   /** Throws {@link MalformedDataException} if {@code peerClaim} is invalid. */
   public HandoffPolicy createPolicy(byte[] ownClaim, Role peerRole, byte[] peerClaim) {
-    throw new UnsupportedOperationException();
+    Claim claim = Claim.decode(peerClaim);
+    if (!isRoutingByZone()) {
+      return SprayPolicy.INSTANCE;
+    }
+    int zone = getCurrentZone();
+    return new ZonedPolicy(
+        routes,
+        zone,
+        zone == getHomeZone(),
+        role == Role.RELAY ? null : new Forecast(history, routes, clock.getNowSeconds()),
+        claim,
+        peerRole == Role.RELAY);
+  }
+
+  private boolean hasOneZone() {
+    return routes.getZoneCount() <= 1;
+  }
+
+  private boolean isRoutingByZone() {
+    return network.getDesign() == Design.ZONED && !hasOneZone() && getCurrentZone() != NO_ZONE;
+  }
+
+  private void checkZone(int zone) {
+    if (zone < 0 || zone >= Math.max(1, routes.getZoneCount())) {
+      throw new RefusedException(
+          "zone " + zone + " is not in this network of " + routes.getZoneCount() + " zones");
+    }
+  }
+
+  private void storeHistory() {
+    byte[] body = history.encode();
+    try {
+      if (recordId == NO_RECORD) {
+        recordId = store.insert(RecordType.MOVEMENT, body, 0, body.length, 0);
+      } else {
+        store.replace(recordId, body);
+      }
+    } catch (RefusedException storeIsFull) {
+      // The history stays valid in memory, and the next change stores all of it.
+    }
   }
 }

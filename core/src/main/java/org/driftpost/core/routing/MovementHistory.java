@@ -1,0 +1,191 @@
+package org.driftpost.core.routing;
+
+import static org.driftpost.core.routing.Router.NO_ZONE;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.model.MalformedDataException;
+
+/** The node's own recent zone visits, home zone and trip. It never leaves the device. */
+final class MovementHistory {
+  static final int HOUR_SECONDS = 3600;
+  static final int DAY_SECONDS = 24 * HOUR_SECONDS;
+  static final int RETENTION_DAYS = 14;
+
+  private static final int VERSION = 1;
+  private static final int MAX_VISITS = 128;
+  private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 4 * Long.BYTES + 1;
+  private static final int VISIT_BYTES = Short.BYTES + Integer.BYTES;
+
+  /** A stay this long that includes a night is a relocation: a traveller moves on sooner. */
+  private static final int RELOCATION_SECONDS = 20 * HOUR_SECONDS;
+
+  /** How long a zone stays the second receiving zone after a night there. */
+  private static final int OVERNIGHT_ZONE_SECONDS = 3 * DAY_SECONDS;
+
+  /** An entry into {@code zone}; the visit lasts until the next one starts. */
+  record Visit(int zone, long startSeconds) {}
+
+  private final List<Visit> visits = new ArrayList<>();
+  private int homeZone = NO_ZONE;
+  private int lastNightZone = NO_ZONE;
+  private int overnightZone = NO_ZONE;
+  private int tripZone = NO_ZONE;
+  private long overnightUntilSeconds;
+  private long tripUntilSeconds;
+  private long firstFixSeconds;
+  private long lastFixSeconds;
+
+  /**
+   * Records a position fix, and returns whether the history must be stored again.
+   *
+   * @param nightSeconds the second of the UTC day at which workers are asleep
+   */
+  boolean recordFix(int zone, long nowSeconds, int nightSeconds) {
+    if (visits.isEmpty()) {
+      homeZone = homeZone == NO_ZONE ? zone : homeZone;
+      firstFixSeconds = nowSeconds;
+      lastFixSeconds = nowSeconds;
+      visits.add(new Visit(zone, nowSeconds));
+      return true;
+    }
+    if (nowSeconds < lastFixSeconds) {
+      shiftTimes(nowSeconds - lastFixSeconds);
+    }
+    boolean changed =
+        Math.floorDiv(nowSeconds - nightSeconds, DAY_SECONDS)
+            > Math.floorDiv(lastFixSeconds - nightSeconds, DAY_SECONDS);
+    if (changed) {
+      recordNight(getCurrentZone() == homeZone ? homeZone : zone, nowSeconds);
+    }
+    if (zone != getCurrentZone()) {
+      visits.add(new Visit(zone, nowSeconds));
+      changed = true;
+    } else if (zone != homeZone
+        && zone == lastNightZone
+        && nowSeconds - getArrivalSeconds() >= RELOCATION_SECONDS
+        && zone != getStatedTripZone(nowSeconds)) {
+      setHomeZone(zone);
+      changed = true;
+    }
+    lastFixSeconds = nowSeconds;
+    long oldestSeconds = nowSeconds - RETENTION_DAYS * DAY_SECONDS;
+    while (visits.size() > MAX_VISITS
+        || (visits.size() > 1 && visits.get(1).startSeconds() < oldestSeconds)) {
+      visits.remove(0);
+      firstFixSeconds = visits.get(0).startSeconds();
+    }
+    return changed;
+  }
+
+  /** Keeps the visits in order after the clock was set back. */
+  private void shiftTimes(long offsetSeconds) {
+    visits.replaceAll(visit -> new Visit(visit.zone(), visit.startSeconds() + offsetSeconds));
+    firstFixSeconds += offsetSeconds;
+    lastFixSeconds += offsetSeconds;
+    overnightUntilSeconds += offsetSeconds;
+  }
+
+  private void recordNight(int zone, long nowSeconds) {
+    if (zone != homeZone && zone != getStatedTripZone(nowSeconds)) {
+      if (zone == lastNightZone) {
+        setHomeZone(zone);
+      } else {
+        overnightZone = zone;
+        overnightUntilSeconds = nowSeconds + OVERNIGHT_ZONE_SECONDS;
+      }
+    }
+    lastNightZone = zone;
+  }
+
+  private void setHomeZone(int zone) {
+    homeZone = zone;
+    overnightZone = NO_ZONE;
+  }
+
+  void setTrip(int zone, long untilSeconds) {
+    tripZone = zone;
+    tripUntilSeconds = untilSeconds;
+  }
+
+  int getStatedTripZone(long nowSeconds) {
+    return nowSeconds < tripUntilSeconds ? tripZone : NO_ZONE;
+  }
+
+  /** Returns the zone of a stated trip, or else of a recent night away from home. */
+  int getSecondZone(long nowSeconds) {
+    int zone = getStatedTripZone(nowSeconds);
+    return zone == NO_ZONE && nowSeconds < overnightUntilSeconds ? overnightZone : zone;
+  }
+
+  int getHomeZone() {
+    return homeZone;
+  }
+
+  int getCurrentZone() {
+    return visits.isEmpty() ? NO_ZONE : visits.get(visits.size() - 1).zone();
+  }
+
+  int getPreviousZone() {
+    return visits.size() < 2 ? NO_ZONE : visits.get(visits.size() - 2).zone();
+  }
+
+  long getArrivalSeconds() {
+    return visits.get(visits.size() - 1).startSeconds();
+  }
+
+  long getFirstFixSeconds() {
+    return firstFixSeconds;
+  }
+
+  /** Returns the visits, oldest first. The caller must not change the list. */
+  List<Visit> getVisits() {
+    return visits;
+  }
+
+  byte[] encode() {
+    ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + visits.size() * VISIT_BYTES);
+    buffer.put((byte) VERSION);
+    buffer.putInt(homeZone).putInt(lastNightZone).putInt(overnightZone).putInt(tripZone);
+    buffer.putLong(overnightUntilSeconds).putLong(tripUntilSeconds);
+    buffer.putLong(firstFixSeconds).putLong(lastFixSeconds).put((byte) visits.size());
+    for (Visit visit : visits) {
+      long ageSeconds = Math.min(Integer.MAX_VALUE, lastFixSeconds - visit.startSeconds());
+      buffer.putShort((short) visit.zone()).putInt((int) ageSeconds);
+    }
+    return buffer.array();
+  }
+
+  /** Decodes a record, and drops every zone that a network of {@code zoneCount} zones lacks. */
+  static MovementHistory decode(byte[] bytes, int offset, int length, int zoneCount) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
+    if (length < HEADER_BYTES
+        || buffer.get() != VERSION
+        || length != HEADER_BYTES + (bytes[offset + HEADER_BYTES - 1] & 0xff) * VISIT_BYTES) {
+      throw new MalformedDataException("unsupported movement record of " + length + " bytes");
+    }
+    MovementHistory history = new MovementHistory();
+    history.homeZone = readZone(buffer, zoneCount);
+    history.lastNightZone = readZone(buffer, zoneCount);
+    history.overnightZone = readZone(buffer, zoneCount);
+    history.tripZone = readZone(buffer, zoneCount);
+    history.overnightUntilSeconds = buffer.getLong();
+    history.tripUntilSeconds = buffer.getLong();
+    history.firstFixSeconds = buffer.getLong();
+    history.lastFixSeconds = buffer.getLong();
+    for (int visitCount = buffer.get() & 0xff; visitCount > 0; visitCount--) {
+      int zone = buffer.getShort() & 0xffff;
+      long startSeconds = history.lastFixSeconds - buffer.getInt();
+      if (zone < zoneCount && history.homeZone != NO_ZONE) {
+        history.visits.add(new Visit(zone, startSeconds));
+      }
+    }
+    return history;
+  }
+
+  private static int readZone(ByteBuffer buffer, int zoneCount) {
+    int zone = buffer.getInt();
+    return zone >= 0 && zone < zoneCount ? zone : NO_ZONE;
+  }
+}
