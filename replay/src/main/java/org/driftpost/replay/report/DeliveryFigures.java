@@ -1,0 +1,80 @@
+package org.driftpost.replay.report;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.Scenario;
+
+/** Accumulates the report's figures about the measured messages. */
+final class DeliveryFigures {
+  static final int MANY_CHANNELS = 400;
+
+  private final Scenario scenario;
+  private final EnvelopeTrace trace;
+  private final RangeDistributions ranges = new RangeDistributions();
+  private final Map<Integer, DelayDistribution> areas = new TreeMap<>();
+  private final DelayDistribution manyChannels = new DelayDistribution();
+  private final long[] causeCounts = new long[FailureCause.values().length];
+  private long offeredCount;
+  private long refusedCount;
+  private long undeliveredCount;
+
+  DeliveryFigures(Scenario scenario, EnvelopeTrace trace) {
+    this.scenario = scenario;
+    this.trace = trace;
+  }
+
+  /** Adds a measured message, with its entry of {@link ReplayResult#getOutcomes}. */
+  void add(MessageRow message, int outcome) {
+    int delaySeconds = outcome < 0 ? -1 : outcome - message.timeSeconds();
+    offeredCount++;
+    ranges.add(scenario.getRange(message.sender(), message.recipient()), delaySeconds);
+    areas
+        .computeIfAbsent(
+            scenario.getNode(message.recipient()).area(), area -> new DelayDistribution())
+        .add(delaySeconds);
+    if (scenario.getContacts(message.recipient()).length >= MANY_CHANNELS) {
+      manyChannels.add(delaySeconds);
+    }
+    if (outcome == ReplayResult.REFUSED) {
+      refusedCount++;
+    } else if (outcome == ReplayResult.UNDELIVERED) {
+      undeliveredCount++;
+      FailureCause cause = trace.findCause(scenario, message);
+      if (cause != null) {
+        causeCounts[cause.ordinal()]++;
+      }
+    }
+  }
+
+  void addTo(ObjectNode report) {
+    int ttlSeconds = scenario.getSettings().messageTtlSeconds();
+    ObjectNode delivery = ranges.toJson(ttlSeconds);
+    report.set("delivery", delivery);
+    areas.entrySet().stream()
+        .map(area -> area.getValue().toJson(ttlSeconds).put("area", area.getKey()))
+        .min(Comparator.comparingDouble(area -> area.get("within_ttl").asDouble()))
+        .ifPresent(area -> delivery.set("worst_area", area));
+    delivery.set("many_channels", manyChannels.toJson(ttlSeconds));
+
+    long sampledCount = Arrays.stream(causeCounts).sum();
+    ObjectNode failures = report.putObject("failures");
+    failures
+        .put("refused", refusedCount)
+        .put("undelivered", undeliveredCount)
+        .put("sampled", sampledCount);
+    ObjectNode shares = failures.putObject("share_of_offered");
+    for (FailureCause cause : FailureCause.values()) {
+      double estimate =
+          cause == FailureCause.REFUSED
+              ? refusedCount
+              : (double) undeliveredCount
+                  * causeCounts[cause.ordinal()]
+                  / Math.max(1, sampledCount);
+      shares.put(ReportWriter.toKey(cause), estimate / Math.max(1, offeredCount));
+    }
+  }
+}

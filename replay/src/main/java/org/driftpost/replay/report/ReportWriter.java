@@ -1,0 +1,74 @@
+package org.driftpost.replay.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.RowReader;
+import org.driftpost.replay.scenario.Scenario;
+
+/** Writes deliveries.csv, report.json and report.html. */
+public final class ReportWriter {
+  private static final int VERSION = 1;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private ReportWriter() {}
+
+  /**
+   * Writes the files into {@code outputDirectory}, and returns a short summary for the terminal.
+   *
+   * @param extraFields top-level fields for report.json, such as "design", "seed" and "privacy";
+   *     values are anything that Jackson serializes
+   */
+  public static String write(
+      Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Path outputDirectory)
+      throws IOException {
+    Files.createDirectories(outputDirectory);
+    DeliveryFigures delivery = new DeliveryFigures(scenario, result.getEnvelopeTrace());
+    FloodingBound flooding = new FloodingBound(scenario);
+    int[] outcomes = result.getOutcomes();
+    try (RowReader<MessageRow> messages = scenario.openMessages();
+        Writer output = Files.newBufferedWriter(outputDirectory.resolve("deliveries.csv"))) {
+      output.write("message,status,delivered_s\n");
+      for (MessageRow message; (message = messages.read()) != null; ) {
+        int outcome =
+            message.index() < outcomes.length
+                ? outcomes[message.index()]
+                : ReplayResult.UNDELIVERED;
+        output.write(
+            message.index()
+                + (outcome >= 0
+                    ? ",delivered," + outcome + "\n"
+                    : outcome == ReplayResult.REFUSED ? ",refused,\n" : ",undelivered,\n"));
+        if (scenario.getSettings().isMeasured(message.timeSeconds())) {
+          delivery.add(message, outcome);
+          flooding.add(message);
+        }
+      }
+    }
+
+    ObjectNode report = MAPPER.createObjectNode().put("version", VERSION);
+    report.put("scenario", scenario.getSettings().name()).put("nodes", scenario.getNodeCount());
+    report.put("message_ttl_s", scenario.getSettings().messageTtlSeconds());
+    new TreeMap<>(extraFields).forEach((key, value) -> report.set(key, MAPPER.valueToTree(value)));
+    report.put("promise_violations", result.getViolationCount());
+    result.getViolationTexts().forEach(report.putArray("violations")::add);
+    delivery.addTo(report);
+    report.set("flooding_bound", flooding.compute());
+    ResourceFigures.addTo(report, scenario, result);
+    MAPPER
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(outputDirectory.resolve("report.json").toFile(), report);
+    return TextSummary.format(report);
+  }
+
+  static String toKey(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

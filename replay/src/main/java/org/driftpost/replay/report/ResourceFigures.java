@@ -1,0 +1,128 @@
+package org.driftpost.replay.report;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.driftpost.replay.scenario.Scenario;
+
+/** The report's figures about airtime, storage and CPU time. They cover the whole replay. */
+final class ResourceFigures {
+  private static final double DAY_SECONDS = 86_400;
+  private static final String BYTES_SUFFIX = "_bytes";
+
+  private ResourceFigures() {}
+
+  static void addTo(ObjectNode report, Scenario scenario, ReplayResult result) {
+    Counters totals = new Counters();
+    Counters relayTotals = new Counters();
+    for (int node = 0; node < scenario.getNodeCount(); node++) {
+      Counters counters = result.getCounters(node);
+      for (Counter counter : Counter.values()) {
+        totals.add(counter, counters.get(counter));
+        relayTotals.add(counter, scenario.isRelay(node) ? counters.get(counter) : 0);
+      }
+    }
+    addAirtime(report.putObject("airtime_bytes"), totals);
+    addPhoneFigures(report, scenario, result);
+    addRelayStorage(report.putObject("relay_storage"), scenario, result);
+    ObjectNode all = report.putObject("counters");
+    ObjectNode relays = report.putObject("relay_counters");
+    for (Counter counter : Counter.values()) {
+      all.put(ReportWriter.toKey(counter), totals.get(counter));
+      relays.put(ReportWriter.toKey(counter), relayTotals.get(counter));
+    }
+    report
+        .putObject("timing")
+        .put("encounters", result.getEncounterCount())
+        .put("wall_s", result.getWallMillis() / 1000.0)
+        .put("cpu_s", result.getCpuMillis() / 1000.0)
+        .put(
+            "cpu_ms_per_encounter",
+            (double) result.getCpuMillis() / Math.max(1, result.getEncounterCount()));
+  }
+
+  /** Each counter named X_BYTES is a purpose; the link's share is the rest of the frame bytes. */
+  private static void addAirtime(ObjectNode airtime, Counters totals) {
+    long linkBytes = totals.get(Counter.FRAME_BYTES_SENT);
+    for (Counter counter : Counter.values()) {
+      String key = ReportWriter.toKey(counter);
+      if (key.endsWith(BYTES_SUFFIX)) {
+        airtime.put(key.substring(0, key.length() - BYTES_SUFFIX.length()), totals.get(counter));
+        linkBytes -= totals.get(counter);
+      }
+    }
+    airtime.put("link_overhead", Math.max(0, linkBytes));
+  }
+
+  private static void addPhoneFigures(ObjectNode report, Scenario scenario, ReplayResult result) {
+    double dayCount = scenario.getSettings().durationSeconds() / DAY_SECONDS;
+    int[] phones =
+        IntStream.range(0, scenario.getNodeCount())
+            .filter(node -> !scenario.isRelay(node))
+            .toArray();
+    double[] dailyBytes =
+        Arrays.stream(phones)
+            .mapToObj(result::getCounters)
+            .mapToDouble(
+                counters ->
+                    (counters.get(Counter.FRAME_BYTES_SENT)
+                            + counters.get(Counter.FRAME_BYTES_RECEIVED))
+                        / dayCount)
+            .sorted()
+            .toArray();
+    report
+        .putObject("phone_bytes_per_day")
+        .put("mean", Math.round(Arrays.stream(dailyBytes).average().orElse(0)))
+        .put(
+            "p99",
+            phones.length == 0
+                ? 0
+                : Math.round(dailyBytes[(int) Math.ceil(0.99 * phones.length) - 1]));
+    report
+        .putObject("address_tests_per_announcement")
+        .put("all", getTestsPerAnnouncement(result, Arrays.stream(phones)))
+        .put(
+            "many_channels",
+            getTestsPerAnnouncement(
+                result,
+                Arrays.stream(phones)
+                    .filter(
+                        node ->
+                            scenario.getContacts(node).length >= DeliveryFigures.MANY_CHANNELS)));
+  }
+
+  private static long getTestsPerAnnouncement(ReplayResult result, IntStream phones) {
+    long testCount = 0;
+    long announcementCount = 0;
+    for (int node : phones.toArray()) {
+      testCount += result.getCounters(node).get(Counter.ADDRESS_TESTS);
+      announcementCount += result.getCounters(node).get(Counter.ANNOUNCEMENTS_TESTED);
+    }
+    return testCount / Math.max(1, announcementCount);
+  }
+
+  private static void addRelayStorage(ObjectNode storage, Scenario scenario, ReplayResult result) {
+    int intervalCount =
+        (scenario.getSettings().durationSeconds() - 1) / ReplayResult.STORAGE_INTERVAL_SECONDS + 1;
+    int[] relays = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isRelay).toArray();
+    long[] sums = new long[intervalCount];
+    long[] maxima = new long[intervalCount];
+    for (int relay : relays) {
+      long[] peaks = result.getStoragePeaks(relay, intervalCount);
+      for (int interval = 0; interval < intervalCount; interval++) {
+        sums[interval] += peaks[interval];
+        maxima[interval] = Math.max(maxima[interval], peaks[interval]);
+      }
+    }
+    storage.put("relays", relays.length).put("peak_bytes", Arrays.stream(maxima).max().orElse(0));
+    ArrayNode meanBytes = storage.putArray("hourly_mean_bytes");
+    ArrayNode maxBytes = storage.putArray("hourly_max_bytes");
+    for (int interval = 0; relays.length > 0 && interval < intervalCount; interval++) {
+      meanBytes.add(sums[interval] / relays.length);
+      maxBytes.add(maxima[interval]);
+    }
+  }
+}

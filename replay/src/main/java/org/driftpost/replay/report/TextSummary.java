@@ -1,0 +1,88 @@
+package org.driftpost.replay.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** The headline figures of report.json, for a terminal. */
+final class TextSummary {
+  static final List<String> RANGES = List.of("all", "same_village", "same_area", "other_area");
+
+  private TextSummary() {}
+
+  static String format(JsonNode report) {
+    StringJoiner lines = new StringJoiner("\n", "", "\n");
+    String row = "%-14s %10s %12s %12s %16s";
+    lines.add(
+        String.format(row, "Messages", "offered", "within 24 h", "within TTL", "flooding bound"));
+    for (String range : RANGES) {
+      JsonNode group = report.path("delivery").path(range);
+      lines.add(
+          String.format(
+              row,
+              toLabel(range),
+              group.path("offered").asText(),
+              formatShare(group.path("within_24h")),
+              formatShare(group.path("within_ttl")),
+              formatShare(report.path("flooding_bound").path(range).path("within_ttl"))));
+    }
+    StringJoiner causes = new StringJoiner(", ", "Not delivered: ", "");
+    report
+        .at("/failures/share_of_offered")
+        .properties()
+        .forEach(
+            cause -> causes.add(toLabel(cause.getKey()) + " " + formatShare(cause.getValue())));
+    lines.add(causes.toString());
+    lines.add(
+        "Bytes per phone per day: mean "
+            + formatBytes(report.at("/phone_bytes_per_day/mean").asDouble())
+            + ", p99 "
+            + formatBytes(report.at("/phone_bytes_per_day/p99").asDouble())
+            + ". Fullest relay: "
+            + formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
+    for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {
+      JsonNode value = metric.getValue();
+      lines.add(
+          metric.getKey()
+              + ": success "
+              + formatShare(value.path("success"))
+              + ", chance "
+              + formatShare(value.path("chance"))
+              + ", "
+              + value.path("trials").asInt()
+              + " trials");
+    }
+    JsonNode timing = report.path("timing");
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%d encounters in %.1f s, %.2f ms of CPU each",
+            timing.path("encounters").asLong(),
+            timing.path("wall_s").asDouble(),
+            timing.path("cpu_ms_per_encounter").asDouble()));
+    lines.add("Promise violations: " + report.path("promise_violations").asLong());
+    report
+        .path("violations")
+        .valueStream()
+        .limit(5)
+        .forEach(text -> lines.add("  " + text.asText()));
+    return lines.toString();
+  }
+
+  static String toLabel(String key) {
+    return key.replace('_', ' ');
+  }
+
+  static String formatShare(JsonNode share) {
+    return share.isNumber() ? String.format(Locale.ROOT, "%.2f%%", 100 * share.asDouble()) : "-";
+  }
+
+  static String formatBytes(double bytes) {
+    int exponent = (int) Math.min(4, Math.log10(Math.max(1, bytes)) / 3);
+    String unit = List.of("B", "kB", "MB", "GB", "TB").get(exponent);
+    return String.format(
+        Locale.ROOT, exponent == 0 ? "%.0f %s" : "%.2f %s", bytes / Math.pow(1000, exponent), unit);
+  }
+}

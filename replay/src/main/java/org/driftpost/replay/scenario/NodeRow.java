@@ -1,0 +1,8 @@
+package org.driftpost.replay.scenario;
+
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.Role;
+import org.jspecify.annotations.Nullable;
+
+/** A row of nodes.csv. The position is the relay box's, or the worker's home at the start. */
+public record NodeRow(Role role, long storageBytes, int area, @Nullable Position position) {}

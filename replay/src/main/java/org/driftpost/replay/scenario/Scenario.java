@@ -1,0 +1,215 @@
+package org.driftpost.replay.scenario;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scenario directory: settings, nodes and channels in memory, and the other files as streams.
+ * Immutable and thread-safe. Bad input is a {@link MalformedDataException} that names the file, the
+ * line and the value.
+ */
+public final class Scenario {
+  private static final LinkType[] LINK_TYPES = LinkType.values();
+
+  private final Path directory;
+  private final ScenarioSettings settings;
+  private final List<NodeRow> nodes;
+  private final int[] nearestRelays;
+  private final int[][] contacts;
+
+  private Scenario(Path directory) {
+    this.directory = directory;
+    settings = ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
+    nodes = readNodes(directory.resolve("nodes.csv"));
+    nearestRelays = findNearestRelays(nodes);
+    contacts = readContacts(directory.resolve("channels.csv"), nodes.size());
+  }
+
+  public static Scenario load(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      throw new MalformedDataException(directory + ": no such scenario directory");
+    }
+    return new Scenario(directory);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public ScenarioSettings getSettings() {
+    return settings;
+  }
+
+  public int getNodeCount() {
+    return nodes.size();
+  }
+
+  public NodeRow getNode(int node) {
+    return nodes.get(node);
+  }
+
+  public boolean isRelay(int node) {
+    return nodes.get(node).role() == Role.RELAY;
+  }
+
+  /**
+   * Returns the nodes that have a channel with {@code node}, ascending. The caller must not change
+   * the array.
+   */
+  public int[] getContacts(int node) {
+    return contacts[node];
+  }
+
+  /**
+   * Returns the relay node nearest to the home of {@code node}, or -1 without relays or positions.
+   */
+  public int getNearestRelay(int node) {
+    return nearestRelays[node];
+  }
+
+  public MessageRange getRange(int sender, int recipient) {
+    if (nearestRelays[sender] == nearestRelays[recipient]) {
+      return MessageRange.SAME_VILLAGE;
+    }
+    return getNode(sender).area() == getNode(recipient).area()
+        ? MessageRange.SAME_AREA
+        : MessageRange.OTHER_AREA;
+  }
+
+  public RowReader<EncounterRow> openEncounters() {
+    TableReader table =
+        new TableReader(
+            directory.resolve("encounters.csv"),
+            5,
+            "start_s",
+            "end_s",
+            "node_a",
+            "node_b",
+            "link",
+            "x_m",
+            "y_m");
+    return new TimedRowReader<>(
+        table,
+        (index, startSeconds) -> {
+          int endSeconds = table.getInt(1, startSeconds, ScenarioSettings.MAX_SECONDS);
+          int nodeA = table.getInt(2, 0, nodes.size() - 1);
+          int nodeB = getOtherNode(table, 3, nodeA, nodes.size());
+          LinkType link = table.getEnum(4, LINK_TYPES);
+          if (!settings.links().containsKey(link)) {
+            throw table.createError(4, "a link that has a table in " + ScenarioSettings.FILE_NAME);
+          }
+          return new EncounterRow(
+              startSeconds, endSeconds, nodeA, nodeB, link, table.getPosition(5));
+        });
+  }
+
+  /**
+   * The sender and the recipient of each row have a channel. A size may exceed the message limit.
+   */
+  public RowReader<MessageRow> openMessages() {
+    TableReader table =
+        new TableReader(
+            directory.resolve("messages.csv"), 4, "time_s", "sender", "recipient", "size_bytes");
+    return new TimedRowReader<>(
+        table,
+        (index, timeSeconds) -> {
+          int sender = table.getInt(1, 0, nodes.size() - 1);
+          int recipient = table.getInt(2, 0, nodes.size() - 1);
+          if (Arrays.binarySearch(contacts[sender], recipient) < 0) {
+            throw table.createError(
+                "channels.csv has no channel between sender "
+                    + sender
+                    + " and recipient "
+                    + recipient);
+          }
+          return new MessageRow(index, timeSeconds, sender, recipient, table.getInt(3, 0, 65_535));
+        });
+  }
+
+  /** Returns no rows if the scenario has no faults.csv. */
+  public RowReader<FaultRow> openFaults() {
+    Path file = directory.resolve("faults.csv");
+    if (!Files.exists(file)) {
+      return new RowReader<>() {
+        @Override
+        public @Nullable FaultRow read() {
+          return null;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+    TableReader table = new TableReader(file, 3, "time_s", "node", "fault");
+    return new TimedRowReader<>(
+        table,
+        (index, timeSeconds) ->
+            new FaultRow(
+                timeSeconds,
+                table.getInt(1, 0, nodes.size() - 1),
+                table.getEnum(2, FaultRow.Kind.values())));
+  }
+
+  private static int getOtherNode(TableReader table, int column, int firstNode, int nodeCount) {
+    int node = table.getInt(column, 0, nodeCount - 1);
+    if (node == firstNode) {
+      throw table.createError(column, "different from node_a");
+    }
+    return node;
+  }
+
+  private static List<NodeRow> readNodes(Path file) {
+    TreeMap<Integer, NodeRow> nodes = new TreeMap<>();
+    try (TableReader table =
+        new TableReader(file, 3, "node", "role", "storage_bytes", "area", "x_m", "y_m")) {
+      while (table.advance()) {
+        NodeRow row =
+            new NodeRow(
+                table.getEnum(1, Role.values()),
+                table.getLong(2, 1, Long.MAX_VALUE),
+                table.getText(3).isEmpty() ? 0 : table.getInt(3, 0, Integer.MAX_VALUE),
+                table.getPosition(4));
+        if (nodes.put(table.getInt(0, 0, Integer.MAX_VALUE), row) != null) {
+          throw table.createError(0, "unique");
+        }
+      }
+    }
+    for (int node = 0; node < Math.max(1, nodes.size()); node++) {
+      if (!nodes.containsKey(node)) {
+        throw new MalformedDataException(
+            file + ": node " + node + " is missing; number the nodes from 0 without gaps");
+      }
+    }
+    return List.copyOf(nodes.values());
+  }
+
+  private static int[][] readContacts(Path file, int nodeCount) {
+    IntArrayList[] lists = new IntArrayList[nodeCount];
+    Arrays.setAll(lists, node -> new IntArrayList());
+    try (TableReader table = new TableReader(file, 2, "node_a", "node_b")) {
+      while (table.advance()) {
+        int nodeA = table.getInt(0, 0, nodeCount - 1);
+        int nodeB = getOtherNode(table, 1, nodeA, nodeCount);
+        lists[nodeA].add(nodeB);
+        lists[nodeB].add(nodeA);
+      }
+    }
+    return Arrays.stream(lists)
+        .map(list -> list.stream().sorted().distinct().toArray())
+        .toArray(int[][]::new);
+  }
+
+  private static int[] findNearestRelays(List<NodeRow> nodes) {
+    RelayLocator locator = new RelayLocator(nodes);
+    return nodes.stream()
+        .mapToInt(row -> row.position() == null ? -1 : locator.findNearestRelay(row.position()))
+        .toArray();
+  }
+}

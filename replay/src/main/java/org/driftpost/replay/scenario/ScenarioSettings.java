@@ -1,0 +1,101 @@
+package org.driftpost.replay.scenario;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.MalformedDataException;
+
+/** The content of scenario.toml. Only messages created in [from, to) are measured. */
+public record ScenarioSettings(
+    String name,
+    int durationSeconds,
+    int messageTtlSeconds,
+    int measureFromSeconds,
+    int measureToSeconds,
+    Map<LinkType, LinkSettings> links) {
+  public static final String FILE_NAME = "scenario.toml";
+
+  /** The largest time in a scenario, about 31 years: a time plus a lifetime still fits an int. */
+  public static final int MAX_SECONDS = 1_000_000_000;
+
+  /** Returns the settings of {@code type}, which every encounter that a reader returns has. */
+  public LinkSettings getLink(LinkType type) {
+    return Objects.requireNonNull(links.get(type));
+  }
+
+  public boolean isMeasured(int createdSeconds) {
+    return createdSeconds >= measureFromSeconds && createdSeconds < measureToSeconds;
+  }
+
+  static ScenarioSettings load(Path file) {
+    JsonNode root;
+    try (Reader reader = TableReader.openText(file)) {
+      root = new TomlMapper().readTree(reader);
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : " line " + e.getLocation().getLineNr();
+      throw new MalformedDataException(file + line + ": " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Map<LinkType, LinkSettings> links = new EnumMap<>(LinkType.class);
+    for (LinkType type : LinkType.values()) {
+      String table = "links." + type.name().toLowerCase(Locale.ROOT);
+      if (!find(root, table).isMissingNode()) {
+        links.put(
+            type,
+            new LinkSettings(
+                getInt(file, root, table + ".bytes_per_s", 1, Integer.MAX_VALUE),
+                getInt(file, root, table + ".mtu_bytes", 64, 65_535),
+                getInt(file, root, table + ".packet_overhead_bytes", 0, 65_535),
+                getNumber(file, root, table + ".loss", 0, 1)));
+      }
+    }
+    int measureFromSeconds = getInt(file, root, "measure_from_s", 0, MAX_SECONDS);
+    return new ScenarioSettings(
+        root.path("name").asText("unnamed"),
+        getInt(file, root, "duration_s", 1, MAX_SECONDS),
+        getInt(file, root, "message_ttl_s", 1, Envelope.MAX_TTL_SECONDS),
+        measureFromSeconds,
+        getInt(file, root, "measure_to_s", measureFromSeconds, MAX_SECONDS),
+        Collections.unmodifiableMap(links));
+  }
+
+  private static JsonNode find(JsonNode root, String key) {
+    return root.at("/" + key.replace('.', '/'));
+  }
+
+  private static int getInt(Path file, JsonNode root, String key, int minimum, int maximum) {
+    double value = getNumber(file, root, key, minimum, maximum);
+    if (value != Math.rint(value)) {
+      throw new MalformedDataException(file + ": " + key + " must be an integer, but is " + value);
+    }
+    return (int) value;
+  }
+
+  private static double getNumber(Path file, JsonNode root, String key, int minimum, int maximum) {
+    JsonNode value = find(root, key);
+    if (value.isNumber() && value.asDouble() >= minimum && value.asDouble() <= maximum) {
+      return value.asDouble();
+    }
+    throw new MalformedDataException(
+        file
+            + ": "
+            + key
+            + " must be a number from "
+            + minimum
+            + " to "
+            + maximum
+            + ", but is "
+            + (value.isMissingNode() ? "missing" : value));
+  }
+}

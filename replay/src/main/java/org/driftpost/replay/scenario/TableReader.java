@@ -1,0 +1,217 @@
+package org.driftpost.replay.scenario;
+
+import de.siegmar.fastcsv.reader.CloseableIterator;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over a CSV file with named columns. It accepts any column order and letter case, extra
+ * columns, empty rows, a title above the header, and commas, semicolons, tabs or bars. Its errors
+ * name the file, the line and the value.
+ */
+final class TableReader implements AutoCloseable {
+  private static final int MAX_TITLE_LINES = 20;
+  private static final Pattern NOT_NAME = Pattern.compile("[^a-z0-9]");
+
+  /** "1.000" is excluded, since it is one thousand in many countries. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]0{1,2}$");
+
+  private final Path file;
+  private final List<String> names;
+  private final int[] fieldIndexes;
+  private final CloseableIterator<CsvRecord> records;
+  private final int headerLine;
+  private @Nullable CsvRecord current;
+
+  private record Header(int line, char separator, List<String> keys) {}
+
+  /**
+   * Opens {@code file}. A column's index is its index in {@code names}, whose first {@code
+   * requiredCount} must exist.
+   */
+  TableReader(Path file, int requiredCount, String... names) {
+    this.file = file;
+    this.names = List.of(names);
+    try {
+      Header header = findHeader(file, this.names.subList(0, requiredCount));
+      fieldIndexes =
+          this.names.stream().mapToInt(name -> header.keys.indexOf(toKey(name))).toArray();
+      headerLine = header.line;
+      BufferedReader reader = openText(file);
+      for (int line = 0; line < headerLine; line++) {
+        reader.readLine();
+      }
+      records =
+          CsvReader.builder()
+              .fieldSeparator(header.separator)
+              .allowExtraFields(true)
+              .allowMissingFields(true)
+              .ofCsvRecord(reader)
+              .iterator();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Opens UTF-8 text after its byte order mark, if it has one. */
+  static BufferedReader openText(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new MalformedDataException(file + ": no such file");
+    }
+    return openText(Files.newInputStream(file));
+  }
+
+  static BufferedReader openText(InputStream stream) throws IOException {
+    BufferedReader reader =
+        new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8), 1 << 16);
+    reader.mark(1);
+    if (reader.read() != '\uFEFF') {
+      reader.reset();
+    }
+    return reader;
+  }
+
+  private static Header findHeader(Path file, List<String> required) throws IOException {
+    List<String> requiredKeys = required.stream().map(TableReader::toKey).toList();
+    try (BufferedReader reader = openText(file)) {
+      String text;
+      for (int line = 1; line <= MAX_TITLE_LINES && (text = reader.readLine()) != null; line++) {
+        for (char separator : new char[] {',', ';', '\t', '|'}) {
+          List<String> keys =
+              Arrays.stream(text.split("[" + separator + "]", -1)).map(TableReader::toKey).toList();
+          if (keys.containsAll(requiredKeys)) {
+            return new Header(line, separator, keys);
+          }
+        }
+      }
+    }
+    throw new MalformedDataException(
+        file
+            + ": the first "
+            + MAX_TITLE_LINES
+            + " lines have no header with the columns "
+            + String.join(",", required));
+  }
+
+  /** Returns {@code name} in lower case, without anything but letters and digits. */
+  static String toKey(String name) {
+    return NOT_NAME.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+  }
+
+  /** Returns {@code value} in quotes, shortened, and without control characters. */
+  static String quote(String value) {
+    String shortened = value.length() > 60 ? value.substring(0, 60) + "..." : value;
+    return '"' + shortened.replaceAll("\\p{C}", "?") + '"';
+  }
+
+  /** Moves to the next row that is not empty, and returns false at the end. */
+  boolean advance() {
+    try {
+      while (records.hasNext()) {
+        CsvRecord record = records.next();
+        current = record;
+        for (int field = 0; field < record.getFieldCount(); field++) {
+          if (!record.getField(field).isBlank()) {
+            return true;
+          }
+        }
+      }
+      return false;
+    } catch (CsvParseException e) {
+      throw createError("the next row is not valid CSV; check its quotes");
+    }
+  }
+
+  /** Returns the trimmed value, or "" if the row or the file lacks the column. */
+  String getText(int column) {
+    int field = fieldIndexes[column];
+    return current == null || field < 0 || field >= current.getFieldCount()
+        ? ""
+        : current.getField(field).strip();
+  }
+
+  int getInt(int column, int minimum, int maximum) {
+    return (int) getLong(column, minimum, maximum);
+  }
+
+  long getLong(int column, long minimum, long maximum) {
+    String text = getText(column);
+    long value;
+    try {
+      boolean hasFraction = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
+      value = Long.parseLong(hasFraction ? ZERO_FRACTION.matcher(text).replaceFirst("") : text);
+    } catch (NumberFormatException e) {
+      throw createError(column, "an integer without separators");
+    }
+    if (value < minimum || value > maximum) {
+      throw createError(column, "from " + minimum + " to " + maximum);
+    }
+    return value;
+  }
+
+  /** Returns the position in {@code xColumn} and the next column, or null if both are empty. */
+  @Nullable Position getPosition(int xColumn) {
+    if (getText(xColumn).isEmpty() && getText(xColumn + 1).isEmpty()) {
+      return null;
+    }
+    return new Position(getMetres(xColumn), getMetres(xColumn + 1));
+  }
+
+  private int getMetres(int column) {
+    String text = getText(column);
+    try {
+      double metres = text.indexOf('.') < 0 ? Integer.parseInt(text) : Double.parseDouble(text);
+      if (Math.abs(metres) <= 1e8) {
+        return (int) Math.round(metres);
+      }
+    } catch (NumberFormatException e) {
+      throw createError(column, "a number of metres such as 1250 or 1250.5");
+    }
+    throw createError(column, "within 100000000 m of the origin");
+  }
+
+  <E extends Enum<E>> E getEnum(int column, E[] values) {
+    String text = getText(column);
+    for (E value : values) {
+      if (value.name().equalsIgnoreCase(text)) {
+        return value;
+      }
+    }
+    throw createError(column, "one of " + Arrays.toString(values).toLowerCase(Locale.ROOT));
+  }
+
+  MalformedDataException createError(int column, String expected) {
+    return createError(
+        names.get(column) + " must be " + expected + ", but is " + quote(getText(column)));
+  }
+
+  MalformedDataException createError(String problem) {
+    long line = headerLine + (current == null ? 0 : current.getStartingLineNumber());
+    return new MalformedDataException(file + " line " + line + ": " + problem);
+  }
+
+  @Override
+  public void close() {
+    try {
+      records.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
