@@ -1,54 +1,174 @@
 package org.driftpost.core.network;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.WeakHashMap;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.model.MalformedDataException;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
+  /** Bounds the memory that a file, or its transfer, can take on a node. */
+  public static final int MAX_BYTES = 256 * 1024;
+
+  private static final byte[] MAGIC = "DPNF".getBytes(US_ASCII);
+  private static final int VERSION = 1;
+
+  /** Each file holds its own key, so an entry lives exactly as long as the file. */
+  private static final Map<ByteBuffer, WeakReference<NetworkFile>> INSTANCES = new WeakHashMap<>();
+
+  private final ByteBuffer encoded;
+  private final byte[] signerKey;
+  private final int serialNumber;
+  private final NetworkContent content;
+  private final double[] settingValues;
+
+  /** Holds the ad hoc network, so that it is built on first use. Both of its keys are public. */
+  private static final class AdHoc {
+    static final byte[] KEY = "driftpost ad hoc network key, v1".getBytes(US_ASCII);
+    static final byte[] SIGNER_KEY = Ed25519.generatePublicKey(KEY);
+    static final NetworkFile FILE =
+        new NetworkBuilder(KEY, KEY).set(Setting.PRIVACY_DELAY_SECONDS, 0).build();
+  }
+
+  private NetworkFile(byte[] bytes) {
+    encoded = ByteBuffer.wrap(bytes);
+    int signedLength = bytes.length - Ed25519.SIGNATURE_BYTES;
+    if (signedLength < MAGIC.length || !Arrays.equals(Arrays.copyOf(bytes, MAGIC.length), MAGIC)) {
+      throw new MalformedDataException("the data is not a Driftpost network file");
+    }
+    FieldReader reader =
+        new FieldReader("network file", bytes, MAGIC.length, signedLength - MAGIC.length);
+    reader.expectVersion(VERSION);
+    signerKey = reader.readBytes(Ed25519.KEY_BYTES);
+    byte[] signature = Arrays.copyOfRange(bytes, signedLength, bytes.length);
+    if (!SignaturePurpose.NETWORK_FILE.verify(
+        signerKey, Arrays.copyOf(bytes, signedLength), signature)) {
+      throw reader.createError("the signature does not match; the file is damaged or altered");
+    }
+    serialNumber = reader.readUnsigned("serial number", Integer.MAX_VALUE);
+    content = NetworkContent.decode(reader);
+    // A later version may widen a range, so a signed value is clamped and not refused.
+    settingValues =
+        Arrays.stream(Setting.values())
+            .mapToDouble(
+                setting -> {
+                  double value =
+                      content.settings().getOrDefault(setting.getName(), setting.defaultValue);
+                  return Math.max(setting.minimum, Math.min(setting.maximum, value));
+                })
+            .toArray();
+  }
+
   /** Returns the network of one zone and a well-known key, without privacy delays. */
   public static NetworkFile getAdHoc() {
-    throw new UnsupportedOperationException();
+    return AdHoc.FILE;
   }
 
   /** Verifies and decodes a file. Equal bytes give the same instance while it is in use. */
   public static NetworkFile decode(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    if (bytes.length > MAX_BYTES) {
+      throw new MalformedDataException(
+          "the network file has " + bytes.length + " bytes; the limit is " + MAX_BYTES);
+    }
+    synchronized (INSTANCES) {
+      WeakReference<NetworkFile> reference = INSTANCES.get(ByteBuffer.wrap(bytes));
+      NetworkFile file = reference == null ? null : reference.get();
+      if (file == null) {
+        file = new NetworkFile(bytes.clone());
+        INSTANCES.remove(file.encoded);
+        INSTANCES.put(file.encoded, new WeakReference<>(file));
+      }
+      return file;
+    }
+  }
+
+  static NetworkFile signContent(byte[] signingKey, int serialNumber, NetworkContent content) {
+    FieldWriter writer = new FieldWriter().writeBytes(MAGIC).writeUnsigned(VERSION);
+    writer.writeBytes(Ed25519.generatePublicKey(signingKey)).writeUnsigned(serialNumber);
+    content.encode(writer);
+    writer.writeBytes(SignaturePurpose.NETWORK_FILE.sign(signingKey, writer.toByteArray()));
+    return decode(writer.toByteArray());
   }
 
   public byte[] encode() {
-    throw new UnsupportedOperationException();
+    return encoded.array().clone();
   }
 
   public boolean isAdHoc() {
-    throw new UnsupportedOperationException();
+    return Arrays.equals(signerKey, AdHoc.SIGNER_KEY);
   }
 
   public int getSerialNumber() {
-    throw new UnsupportedOperationException();
+    return serialNumber;
   }
 
-  /** Returns whether {@code update} has this file's signer and a higher serial number. */
+  /** Returns the operator's Ed25519 public key, which identifies the network. */
+  public byte[] getSignerKey() {
+    return signerKey.clone();
+  }
+
+  /**
+   * Returns whether {@code update} has this file's signer and a higher serial number. Nothing
+   * supersedes the ad hoc network, because anyone can sign for it.
+   */
   public boolean isSupersededBy(NetworkFile update) {
-    throw new UnsupportedOperationException();
+    return Arrays.equals(signerKey, update.signerKey)
+        && update.serialNumber > serialNumber
+        && !isAdHoc();
   }
 
-  /** Returns the network keys valid at {@code nowSeconds}; the first one starts handshakes. */
+  /**
+   * Returns the network keys valid at {@code nowSeconds}; the first one starts handshakes. The
+   * caller must not change the arrays.
+   */
   public List<byte[]> getNetworkKeys(long nowSeconds) {
-    throw new UnsupportedOperationException();
+    return content.keys().getValidKeys(nowSeconds);
+  }
+
+  /** Returns the Unix time of the latest switch of network keys, or 0 if there was none. */
+  public long getKeySwitchSeconds() {
+    return content.keys().getSwitchSeconds();
   }
 
   public Design getDesign() {
-    throw new UnsupportedOperationException();
+    return content.design();
   }
 
   public double get(Setting setting) {
-    throw new UnsupportedOperationException();
+    return settingValues[setting.ordinal()];
   }
 
   public int getInt(Setting setting) {
-    throw new UnsupportedOperationException();
+    return (int) Math.round(get(setting));
+  }
+
+  /** Returns the overridden settings by name, those unknown to this version included. */
+  public SortedMap<String, Double> getOverrides() {
+    return Collections.unmodifiableSortedMap(content.settings());
   }
 
   public ZoneMap getZoneMap() {
-    throw new UnsupportedOperationException();
+    return content.zoneMap();
+  }
+
+  /** Returns the projection from latitude and longitude to this network's positions. */
+  public Projection getProjection() {
+    return content.projection();
+  }
+
+  public boolean isRevoked(int certificateNumber) {
+    return content.revokedCertificates().contains(certificateNumber);
+  }
+
+  NetworkContent getContent() {
+    return content;
   }
 }

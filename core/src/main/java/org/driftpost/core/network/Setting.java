@@ -1,5 +1,11 @@
 package org.driftpost.core.network;
 
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.driftpost.core.model.RefusedException;
+
 /** The tunable values of a network. The network file overrides a default by lower-case name. */
 public enum Setting {
   // Zones.
@@ -36,5 +42,45 @@ public enum Setting {
     this.defaultValue = defaultValue;
     this.minimum = minimum;
     this.maximum = maximum;
+  }
+
+  /**
+   * Returns the setting called {@code name}, in any letter case and with hyphens or underscores.
+   */
+  public static Setting parse(String name) {
+    String normalized = name.trim().toLowerCase(Locale.ROOT).replace('-', '_');
+    for (Setting setting : values()) {
+      if (setting.getName().equals(normalized)) {
+        return setting;
+      }
+    }
+    String names = Arrays.stream(values()).map(Setting::getName).collect(Collectors.joining(", "));
+    throw new RefusedException("unknown setting '" + name + "'; the settings are " + names);
+  }
+
+  /** Returns the name in the network file and on the command line. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public double getDefaultValue() {
+    return defaultValue;
+  }
+
+  /** Throws {@link RefusedException} if {@code value} is outside this setting's range. */
+  public void checkValue(double value) {
+    if (!(value >= minimum && value <= maximum)) {
+      throw new RefusedException(
+          String.format(
+              "%s must be between %s and %s, but is %s",
+              getName(), formatValue(minimum), formatValue(maximum), formatValue(value)));
+    }
+  }
+
+  /** Returns {@code value} without an exponent or trailing zeros. */
+  public static String formatValue(double value) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        : Double.toString(value);
   }
 }

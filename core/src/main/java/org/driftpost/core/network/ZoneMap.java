@@ -1,29 +1,123 @@
 package org.driftpost.core.network;
 
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.driftpost.core.model.Position;
 
-/** The zones of a network and which of them adjoin. Zone IDs are stable and start at 0. */
+/**
+ * The zones of a network and which of them adjoin. Zone IDs are stable and start at 0. An update
+ * that removes a zone retires its ID: the zone keeps no site and no population, and adjoins only
+ * the zone that took over its area. Immutable.
+ */
 public final class ZoneMap {
+  /** An envelope's zone field has 16 bits, and the highest value is reserved. */
+  static final int MAX_ZONE_COUNT = 0xffff;
+
+  /** Exceeds half the circumference of the Earth, and keeps squared distances exact in a double. */
+  static final int MAX_COORDINATE_METRES = 30_000_000;
+
+  private final int[] populations;
+  private final int[][] neighbors;
+  private final int[][] dailyTrips;
+  private final Position[][] sites;
+  private final SiteTree siteTree;
+
+  ZoneMap(List<Zone> zones) {
+    populations = new int[zones.size()];
+    neighbors = new int[zones.size()][];
+    dailyTrips = new int[zones.size()][];
+    sites = new Position[zones.size()][];
+    for (int id = 0; id < zones.size(); id++) {
+      Zone zone = zones.get(id);
+      populations[id] = zone.population;
+      neighbors[id] = zone.dailyTripsByNeighbor.keySet().stream().mapToInt(i -> i).toArray();
+      dailyTrips[id] = zone.dailyTripsByNeighbor.values().stream().mapToInt(i -> i).toArray();
+      sites[id] = zone.sites.toArray(new Position[0]);
+    }
+    siteTree = new SiteTree(zones);
+  }
+
+  /** Returns the number of zone IDs, retired ones included. */
   public int getZoneCount() {
-    throw new UnsupportedOperationException();
+    return populations.length;
   }
 
   /** Returns the zone of the relay box nearest to {@code position}. */
   public int findZone(Position position) {
-    throw new UnsupportedOperationException();
+    return siteTree.findZone(position);
   }
 
   public int getPopulation(int zone) {
-    throw new UnsupportedOperationException();
+    return populations[zone];
   }
 
   /** Returns the adjoining zones in ascending order. The caller must not change the array. */
   public int[] getNeighbors(int zone) {
-    throw new UnsupportedOperationException();
+    return neighbors[zone];
   }
 
-  /** Returns the operator's estimate of the trips a day between two adjoining zones. */
+  /** Returns the operator's estimate of the trips a day between two zones; 0 unless they adjoin. */
   public int getDailyTrips(int zone, int neighbor) {
-    throw new UnsupportedOperationException();
+    int index = Arrays.binarySearch(neighbors[zone], neighbor);
+    return index < 0 ? 0 : dailyTrips[zone][index];
+  }
+
+  /** Returns the positions of the zone's relay boxes. */
+  public List<Position> getSites(int zone) {
+    return Collections.unmodifiableList(Arrays.asList(sites[zone]));
+  }
+
+  public boolean isRetired(int zone) {
+    return sites[zone].length == 0 && neighbors[zone].length > 0;
+  }
+
+  /** Returns {@code zone}, or the zone that took over its area if it is retired. */
+  public int resolveZone(int zone) {
+    return isRetired(zone) ? neighbors[zone][0] : zone;
+  }
+
+  byte[] encode() {
+    FieldWriter writer = new FieldWriter().writeUnsigned(getZoneCount());
+    Position previous = new Position(0, 0);
+    for (int zone = 0; zone < getZoneCount(); zone++) {
+      writer.writeUnsigned(populations[zone]).writeUnsigned(sites[zone].length);
+      for (Position site : sites[zone]) {
+        writer.writeSigned(site.xMetres() - previous.xMetres());
+        writer.writeSigned(site.yMetres() - previous.yMetres());
+        previous = site;
+      }
+      // Each edge is written once, at its higher zone.
+      int lowerCount = ~Arrays.binarySearch(neighbors[zone], zone);
+      writer.writeUnsigned(lowerCount);
+      for (int i = 0; i < lowerCount; i++) {
+        writer.writeUnsigned(zone - 1 - neighbors[zone][i]).writeUnsigned(dailyTrips[zone][i]);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  static ZoneMap decode(FieldReader reader) {
+    int zoneCount = reader.readCount("zone count");
+    if (zoneCount == 0 || zoneCount > MAX_ZONE_COUNT) {
+      throw reader.createError("zone count is " + zoneCount);
+    }
+    List<Zone> zones = Zone.createZones(zoneCount);
+    int xMetres = 0;
+    int yMetres = 0;
+    for (int id = 0; id < zoneCount; id++) {
+      Zone zone = zones.get(id);
+      zone.population = reader.readUnsigned("population", Integer.MAX_VALUE);
+      for (int remaining = reader.readCount("site count"); remaining > 0; remaining--) {
+        xMetres = reader.readSigned("x coordinate", xMetres, MAX_COORDINATE_METRES);
+        yMetres = reader.readSigned("y coordinate", yMetres, MAX_COORDINATE_METRES);
+        zone.sites.add(new Position(xMetres, yMetres));
+      }
+      for (int remaining = reader.readCount("neighbor count"); remaining > 0; remaining--) {
+        int neighbor = id - 1 - reader.readUnsigned("neighbor offset", id - 1);
+        Zone.connectZones(zones, id, neighbor, reader.readUnsigned("trips", Integer.MAX_VALUE));
+      }
+    }
+    return new ZoneMap(zones);
   }
 }
