@@ -29,9 +29,12 @@ class NetworkBuilderTest {
 
     int[] populations = new int[map.getZoneCount()];
     sites.forEach(site -> populations[map.findZone(site.position())] += site.workerCount());
+    int minimum = Math.min(100, sites.stream().mapToInt(RelaySite::workerCount).sum());
     DisjointSets components = new DisjointSets(map.getZoneCount());
     for (int zone = 0; zone < map.getZoneCount(); zone++) {
-      assertThat(map.getPopulation(zone)).isEqualTo(populations[zone]).isGreaterThanOrEqualTo(100);
+      assertThat(map.getPopulation(zone))
+          .isEqualTo(populations[zone])
+          .isGreaterThanOrEqualTo(minimum);
       assertThat(map.getNeighbors(zone)).isSorted().doesNotContain(zone);
       for (int neighbor : map.getNeighbors(zone)) {
         assertThat(map.getDailyTrips(neighbor, zone)).isPositive();

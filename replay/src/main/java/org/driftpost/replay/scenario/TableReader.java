@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * columns, empty rows, a title above the header, and commas, semicolons, tabs or bars. Its errors
  * name the file, the line and the value.
  */
-final class TableReader implements AutoCloseable {
+public final class TableReader implements AutoCloseable {
   private static final int MAX_TITLE_LINES = 20;
   private static final Pattern NOT_NAME = Pattern.compile("[^a-z0-9]");
 
@@ -43,15 +43,14 @@ final class TableReader implements AutoCloseable {
 
   /**
    * Opens {@code file}. A column's index is its index in {@code names}, whose first {@code
-   * requiredCount} must exist.
+   * requiredCount} must exist. A name may list its synonyms after bars, as in "latitude|lat".
    */
-  TableReader(Path file, int requiredCount, String... names) {
+  public TableReader(Path file, int requiredCount, String... names) {
     this.file = file;
-    this.names = List.of(names);
+    this.names = Arrays.stream(names).map(TableReader::getMainName).toList();
     try {
-      Header header = findHeader(file, this.names.subList(0, requiredCount));
-      fieldIndexes =
-          this.names.stream().mapToInt(name -> header.keys.indexOf(toKey(name))).toArray();
+      Header header = findHeader(file, List.of(names).subList(0, requiredCount));
+      fieldIndexes = Arrays.stream(names).mapToInt(name -> findField(header.keys, name)).toArray();
       headerLine = header.line;
       BufferedReader reader = openText(file);
       for (int line = 0; line < headerLine; line++) {
@@ -88,14 +87,13 @@ final class TableReader implements AutoCloseable {
   }
 
   private static Header findHeader(Path file, List<String> required) throws IOException {
-    List<String> requiredKeys = required.stream().map(TableReader::toKey).toList();
     try (BufferedReader reader = openText(file)) {
       String text;
       for (int line = 1; line <= MAX_TITLE_LINES && (text = reader.readLine()) != null; line++) {
         for (char separator : new char[] {',', ';', '\t', '|'}) {
           List<String> keys =
               Arrays.stream(text.split("[" + separator + "]", -1)).map(TableReader::toKey).toList();
-          if (keys.containsAll(requiredKeys)) {
+          if (required.stream().allMatch(name -> findField(keys, name) >= 0)) {
             return new Header(line, separator, keys);
           }
         }
@@ -106,7 +104,20 @@ final class TableReader implements AutoCloseable {
             + ": the first "
             + MAX_TITLE_LINES
             + " lines have no header with the columns "
-            + String.join(",", required));
+            + String.join(",", required.stream().map(TableReader::getMainName).toList()));
+  }
+
+  private static String getMainName(String synonyms) {
+    return synonyms.split("[|]", -1)[0];
+  }
+
+  /** Returns the index in {@code keys} of the first of {@code synonyms} that is there, or -1. */
+  private static int findField(List<String> keys, String synonyms) {
+    return Arrays.stream(synonyms.split("[|]", -1))
+        .mapToInt(name -> keys.indexOf(toKey(name)))
+        .filter(index -> index >= 0)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Returns {@code name} in lower case, without anything but letters and digits. */
@@ -115,13 +126,13 @@ final class TableReader implements AutoCloseable {
   }
 
   /** Returns {@code value} in quotes, shortened, and without control characters. */
-  static String quote(String value) {
+  public static String quote(String value) {
     String shortened = value.length() > 60 ? value.substring(0, 60) + "..." : value;
     return '"' + shortened.replaceAll("\\p{C}", "?") + '"';
   }
 
   /** Moves to the next row that is not empty, and returns false at the end. */
-  boolean advance() {
+  public boolean advance() {
     try {
       while (records.hasNext()) {
         CsvRecord record = records.next();
@@ -139,14 +150,14 @@ final class TableReader implements AutoCloseable {
   }
 
   /** Returns the trimmed value, or "" if the row or the file lacks the column. */
-  String getText(int column) {
+  public String getText(int column) {
     int field = fieldIndexes[column];
     return current == null || field < 0 || field >= current.getFieldCount()
         ? ""
         : current.getField(field).strip();
   }
 
-  int getInt(int column, int minimum, int maximum) {
+  public int getInt(int column, int minimum, int maximum) {
     return (int) getLong(column, minimum, maximum);
   }
 
@@ -196,12 +207,12 @@ final class TableReader implements AutoCloseable {
     throw createError(column, "one of " + Arrays.toString(values).toLowerCase(Locale.ROOT));
   }
 
-  MalformedDataException createError(int column, String expected) {
+  public MalformedDataException createError(int column, String expected) {
     return createError(
         names.get(column) + " must be " + expected + ", but is " + quote(getText(column)));
   }
 
-  MalformedDataException createError(String problem) {
+  public MalformedDataException createError(String problem) {
     long line = headerLine + (current == null ? 0 : current.getStartingLineNumber());
     return new MalformedDataException(file + " line " + line + ": " + problem);
   }
