@@ -4,9 +4,15 @@ import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
-/** An encrypted, reliable, ordered stream of records in each direction, over lossy frames. */
+/**
+ * An encrypted, reliable, ordered stream of records in each direction, over lossy frames.
+ *
+ * <p>Not thread-safe, and a {@link Handler} must not pass frames to its link or poll it. An
+ * exception from the handler propagates, and the link is unusable after it.
+ */
 public final class Link {
   public static final int MAX_RECORD_BYTES = 8192;
+  public static final int MIN_MTU_BYTES = 64;
 
   /** The layer above the link. */
   public interface Handler {
@@ -20,40 +26,140 @@ public final class Link {
     byte @Nullable [] pollRecord();
   }
 
+  private final Clock clock;
+  private final Handler handler;
+  private final int maxPlaintextBytes;
+  private final LinkHandshake handshake;
+  private final LinkTimers timers;
+  private @Nullable Transport transport;
+  private boolean probeDue;
+  private boolean closed;
+
   public Link(
       boolean initiator,
       byte[] networkKey,
       LinkProperties properties,
       Clock clock,
       RandomSource random,
-      Handler handler) {}
+      Handler handler) {
+    if (properties.mtuBytes() < MIN_MTU_BYTES || properties.bytesPerSecond() <= 0) {
+      throw new IllegalArgumentException(
+          properties + " needs mtuBytes >= " + MIN_MTU_BYTES + " and bytesPerSecond > 0");
+    }
+    this.clock = clock;
+    this.handler = handler;
+    maxPlaintextBytes = properties.mtuBytes() - FrameCipher.OVERHEAD_BYTES;
+    handshake = new LinkHandshake(initiator, networkKey, random);
+    timers = new LinkTimers(properties, clock.getMonotonicMillis());
+  }
 
-  /** Returns whether the frame was authentic. Any other frame is ignored. */
+  /** Returns whether the frame could start a link. A host can drop others from unknown peers. */
+  public static boolean hasHandshakeLength(int length) {
+    return length == LinkHandshake.FRAME_BYTES;
+  }
+
+  /** Returns whether the frame was authentic and new. Any other frame is ignored. */
   public boolean handleFrame(byte[] frame, int length) {
-    throw new UnsupportedOperationException();
+    if (closed) {
+      return false;
+    }
+    FrameCipher cipher = handshake.getCipher();
+    long previousLargest = cipher == null ? -1 : cipher.getLargestReceivedNumber();
+    byte[] plaintext = cipher == null ? null : cipher.open(frame, length);
+    if (cipher == null || plaintext == null) {
+      return transport == null && handleHandshakeFrame(frame, length);
+    }
+    timers.handleReceive(clock.getMonotonicMillis());
+    // Message 1 can be replayed, so only a transport frame proves to a responder that it has a
+    // peer.
+    Transport current = transport == null ? establishTransport(cipher) : transport;
+    closed =
+        !current.handlePlaintext(plaintext, cipher.getLargestReceivedNumber() > previousLargest);
+    probeDue &= current.isAwaitingAck();
+    return true;
+  }
+
+  private boolean handleHandshakeFrame(byte[] frame, int length) {
+    if (!handshake.handleFrame(frame, length)) {
+      return false;
+    }
+    timers.handleReceive(clock.getMonotonicMillis());
+    FrameCipher cipher = handshake.getCipher();
+    probeDue = false;
+    if (cipher != null && handshake.isInitiator()) {
+      establishTransport(cipher);
+      probeDue = true;
+    }
+    return true;
+  }
+
+  private Transport establishTransport(FrameCipher cipher) {
+    Transport established = new Transport(cipher, maxPlaintextBytes, handler);
+    transport = established;
+    handler.handleEstablished(handshake.getHandshakeHash(), handshake.isInitiator());
+    return established;
   }
 
   /** Writes the next frame and returns its length, or 0 if there is nothing to send now. */
   public int pollTransmit(byte[] frame) {
-    throw new UnsupportedOperationException();
+    if (closed) {
+      return 0;
+    }
+    int length;
+    if (transport == null) {
+      length = handshake.pollTransmit(frame);
+    } else {
+      length = transport.pollSegmentFrame(frame, probeDue);
+      if (length == 0) {
+        return transport.pollAckFrame(frame);
+      }
+    }
+    if (length > 0) {
+      probeDue = false;
+      timers.handleTransmit(clock.getMonotonicMillis());
+    }
+    return length;
   }
 
   /** Returns the monotonic time at which {@link #handleTimeout} is due. */
   public long getDeadlineMillis() {
-    throw new UnsupportedOperationException();
+    return closed
+        ? Long.MAX_VALUE
+        : Math.min(timers.getTimeoutDeadlineMillis(), getProbeDeadlineMillis());
+  }
+
+  private long getProbeDeadlineMillis() {
+    if (probeDue) {
+      return Long.MAX_VALUE;
+    }
+    if (transport == null) {
+      return handshake.isInitiator() ? timers.getProbeDeadlineMillis() : Long.MAX_VALUE;
+    }
+    return transport.isAwaitingAck()
+        ? timers.getProbeDeadlineMillis()
+        : timers.getKeepaliveDeadlineMillis(handshake.isInitiator());
   }
 
   public void handleTimeout() {
-    throw new UnsupportedOperationException();
+    long nowMillis = clock.getMonotonicMillis();
+    if (nowMillis >= timers.getTimeoutDeadlineMillis()) {
+      closed = true;
+    } else if (nowMillis >= getProbeDeadlineMillis()) {
+      probeDue = true;
+      timers.increaseBackoff();
+      if (transport == null) {
+        handshake.scheduleRetransmission();
+      }
+    }
   }
 
   /** Returns whether the link is established, and all that it took to send is acknowledged. */
   public boolean isIdle() {
-    throw new UnsupportedOperationException();
+    return transport != null && transport.isIdle();
   }
 
-  /** Returns whether the peer has been silent for the link timeout. */
+  /** Returns whether the peer has been silent for the link timeout, or has broken the format. */
   public boolean isClosed() {
-    throw new UnsupportedOperationException();
+    return closed;
   }
 }

@@ -1,0 +1,65 @@
+package org.driftpost.core.link;
+
+/** A link's two deadlines: the next probe, and the timeout. Both scale with a frame's airtime. */
+final class LinkTimers {
+  private static final long BASE_TIMEOUT_MILLIS = 10_000;
+
+  /** A sender on a half-duplex channel hears nothing during its burst, nor during other links'. */
+  private static final int TIMEOUT_FRAMES = 96;
+
+  /** The peer's processing time, fsync included. An early probe costs only a 19-byte frame. */
+  private static final long BASE_PROBE_MILLIS = 50;
+
+  /** The frame itself, a full frame in reply, and one of slack. */
+  private static final int PROBE_FRAMES = 3;
+
+  /** The backoff stops at this fraction of the timeout, so a lossy link gets enough attempts. */
+  private static final int PROBES_PER_TIMEOUT = 20;
+
+  private final long timeoutMillis;
+  private final long firstProbeMillis;
+  private final long maxProbeMillis;
+  private long probeIntervalMillis;
+  private long lastReceiveMillis;
+  private long lastTransmitMillis;
+
+  LinkTimers(LinkProperties properties, long nowMillis) {
+    long frameMillis = 1000L * properties.mtuBytes() / properties.bytesPerSecond();
+    timeoutMillis = BASE_TIMEOUT_MILLIS + TIMEOUT_FRAMES * frameMillis;
+    firstProbeMillis = BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
+    maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;
+    probeIntervalMillis = firstProbeMillis;
+    lastReceiveMillis = nowMillis;
+    lastTransmitMillis = nowMillis;
+  }
+
+  /** Call for each authentic frame. */
+  void handleReceive(long nowMillis) {
+    lastReceiveMillis = nowMillis;
+    probeIntervalMillis = firstProbeMillis;
+  }
+
+  /** Call for each transmitted frame that the peer must answer. */
+  void handleTransmit(long nowMillis) {
+    lastTransmitMillis = nowMillis;
+  }
+
+  /** Call when the probe deadline has passed. */
+  void increaseBackoff() {
+    probeIntervalMillis = Math.min(2 * probeIntervalMillis, maxProbeMillis);
+  }
+
+  long getProbeDeadlineMillis() {
+    return lastTransmitMillis + probeIntervalMillis;
+  }
+
+  /** The initiator is first, so that one probe and its answer keep both sides alive. */
+  long getKeepaliveDeadlineMillis(boolean initiator) {
+    long silenceMillis = timeoutMillis * (initiator ? 4 : 5) / 10;
+    return Math.max(lastReceiveMillis + silenceMillis, getProbeDeadlineMillis());
+  }
+
+  long getTimeoutDeadlineMillis() {
+    return lastReceiveMillis + timeoutMillis;
+  }
+}

@@ -1,0 +1,56 @@
+package org.driftpost.core.link;
+
+import org.jspecify.annotations.Nullable;
+
+/** Turns the handler's records into a stream of length-prefixed bytes, pulling them on demand. */
+final class RecordWriter {
+  private final Link.Handler handler;
+  private byte @Nullable [] record;
+
+  /** The next byte of {@code record} to write. Negative while inside the length prefix. */
+  private int position;
+
+  RecordWriter(Link.Handler handler) {
+    this.handler = handler;
+  }
+
+  /** Fills {@code buffer} from {@code start} up to at most {@code limit}, and returns the end. */
+  int write(byte[] buffer, int start, int limit) {
+    int end = start;
+    while (end < limit) {
+      byte[] current = record == null ? pullRecord() : record;
+      if (current == null) {
+        break;
+      }
+      if (position < 0) {
+        int prefixByte =
+            position == -2 ? FrameFormat.LONG_RECORD | current.length >> 8 : current.length;
+        buffer[end++] = (byte) prefixByte;
+        position++;
+      } else {
+        int count = Math.min(limit - end, current.length - position);
+        System.arraycopy(current, position, buffer, end, count);
+        position += count;
+        end += count;
+      }
+      record = position == current.length ? null : current;
+    }
+    return end;
+  }
+
+  boolean hasPartialRecord() {
+    return record != null;
+  }
+
+  private byte @Nullable [] pullRecord() {
+    byte[] next = handler.pollRecord();
+    if (next != null) {
+      if (next.length > Link.MAX_RECORD_BYTES) {
+        throw new IllegalArgumentException(
+            "record has " + next.length + " bytes, limit " + Link.MAX_RECORD_BYTES);
+      }
+      position = next.length < FrameFormat.LONG_RECORD ? -1 : -2;
+    }
+    return next;
+  }
+}

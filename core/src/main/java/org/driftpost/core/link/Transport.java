@@ -1,0 +1,95 @@
+package org.driftpost.core.link;
+
+import static org.driftpost.core.link.FrameFormat.ACK_REQUEST;
+import static org.driftpost.core.link.FrameFormat.SEQUENCE_MASK;
+
+/** An established link's frames: an acknowledgment, then at most one segment of the stream. */
+final class Transport {
+  private final FrameCipher cipher;
+  private final int maxPlaintextBytes;
+  private final RecordWriter writer;
+  private final SendWindow sendWindow = new SendWindow();
+  private final ReceiveWindow receiveWindow;
+
+  Transport(FrameCipher cipher, int maxPlaintextBytes, Link.Handler handler) {
+    this.cipher = cipher;
+    this.maxPlaintextBytes = maxPlaintextBytes;
+    writer = new RecordWriter(handler);
+    receiveWindow = new ReceiveWindow(new RecordReader(handler));
+  }
+
+  /**
+   * Returns false if the plaintext breaks the format.
+   *
+   * @param newest whether no later frame has arrived. An overtaken acknowledgment is out of date.
+   */
+  boolean handlePlaintext(byte[] plaintext, boolean newest) {
+    int ackBytes = FrameFormat.getAckBytes((plaintext[0] & 0xff) >> FrameFormat.ACK_BITS);
+    if (ackBytes > plaintext.length
+        || (newest && !sendWindow.handleAck(plaintext, cipher.getNextSendNumber()))) {
+      return false;
+    }
+    return ackBytes == plaintext.length || receiveWindow.handleSegment(plaintext, ackBytes);
+  }
+
+  /** Writes a lost segment, a new one, or else an empty one if {@code probeDue}; or returns 0. */
+  int pollSegmentFrame(byte[] frame, boolean probeDue) {
+    if (sendWindow.hasLostSegment()) {
+      return writeRetransmission(frame, probeDue);
+    }
+    int headerIndex = receiveWindow.getAckBytes();
+    int start = headerIndex + 1;
+    int end = sendWindow.isFull() ? start : writer.write(frame, start, maxPlaintextBytes);
+    if (end > start) {
+      long sequence = sendWindow.addSegment(frame, start, end, cipher.getNextSendNumber());
+      frame[headerIndex] = encodeSegmentHeader(sequence, probeDue);
+    } else if (probeDue) {
+      frame[headerIndex] = (byte) ACK_REQUEST;
+    } else {
+      return 0;
+    }
+    receiveWindow.writeAck(frame, cipher.getLargestReceivedNumber());
+    return cipher.seal(frame, end);
+  }
+
+  private int writeRetransmission(byte[] frame, boolean probeDue) {
+    long sequence = sendWindow.takeLostSequence(cipher.getNextSendNumber());
+    byte[] segment = sendWindow.getSegment(sequence);
+    int headerIndex = receiveWindow.getAckBytes();
+    if (headerIndex + 1 + segment.length <= maxPlaintextBytes) {
+      receiveWindow.writeAck(frame, cipher.getLargestReceivedNumber());
+    } else {
+      receiveWindow.writeCumulativeAck(frame);
+      headerIndex = 1;
+    }
+    frame[headerIndex] = encodeSegmentHeader(sequence, probeDue);
+    System.arraycopy(segment, 0, frame, headerIndex + 1, segment.length);
+    return cipher.seal(frame, headerIndex + 1 + segment.length);
+  }
+
+  /** Requests an acknowledgment only on the last frame of a burst. */
+  private byte encodeSegmentHeader(long sequence, boolean probeDue) {
+    boolean moreFollows =
+        sendWindow.hasLostSegment() || (writer.hasPartialRecord() && !sendWindow.isFull());
+    return (byte) ((probeDue || !moreFollows ? ACK_REQUEST : 0) | (int) (sequence & SEQUENCE_MASK));
+  }
+
+  /** Writes a frame with only an acknowledgment if one is due, or returns 0. */
+  int pollAckFrame(byte[] frame) {
+    if (!receiveWindow.isAckDue()) {
+      return 0;
+    }
+    int ackBytes = receiveWindow.getAckBytes();
+    receiveWindow.writeAck(frame, cipher.getLargestReceivedNumber());
+    return cipher.seal(frame, ackBytes);
+  }
+
+  /** Returns whether a segment, or the initiator's first transport frame, is unanswered. */
+  boolean isAwaitingAck() {
+    return !sendWindow.isEmpty() || cipher.getLargestReceivedNumber() < 0;
+  }
+
+  boolean isIdle() {
+    return !isAwaitingAck() && !writer.hasPartialRecord();
+  }
+}
