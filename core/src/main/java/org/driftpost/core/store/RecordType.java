@@ -1,6 +1,6 @@
 package org.driftpost.core.store;
 
-/** The kinds of stored record. A code is part of the store format and never changes. */
+/** The kinds of stored record. A code (1 to 63) is part of the store format and never changes. */
 public enum RecordType {
   NODE(1),
   NETWORK(2),
@@ -19,5 +19,23 @@ public enum RecordType {
 
   RecordType(int code) {
     this.code = code;
+  }
+
+  /** Returns whether the node cannot start without the record, which is then written twice. */
+  static boolean isMirrored(int code) {
+    return code == NODE.code
+        || code == NETWORK.code
+        || code == IDENTITY.code
+        || code == RELAY_CREDENTIAL.code;
+  }
+
+  /** Returns whether the loss of a change to the record must be reported as a rollback. */
+  static boolean isProtected(int code) {
+    return code != ENVELOPE.code;
+  }
+
+  /** Returns whether {@link RecordStore#eraseDeadRecords} erases the record's dead bodies. */
+  static boolean isSecret(int code) {
+    return code != ENVELOPE.code && code != CLOCK.code && code != NETWORK.code;
   }
 }

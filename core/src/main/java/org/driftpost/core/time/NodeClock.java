@@ -1,34 +1,197 @@
 package org.driftpost.core.time;
 
+import java.nio.ByteBuffer;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 
-/** The node's view of time, which tolerates a wrong wall clock. Not thread-safe. */
+/**
+ * The node's view of time, which tolerates a wrong wall clock. Not thread-safe.
+ *
+ * <p>The confirmed time advances with uptime. A wall clock behind it is not trusted. A wall clock
+ * ahead of it is trusted at once, since the device may have been switched off, but its lead is
+ * confirmed only after it has lasted for a probation period of uptime.
+ */
 public final class NodeClock {
-  public NodeClock(Clock clock, RecordStore store) {}
+  /** 2025-01-01T00:00:00Z, which precedes every build. */
+  public static final long EARLIEST_SECONDS = 1_735_689_600L;
+
+  /** How far a trusted wall clock may be behind the confirmed time. */
+  public static final long BACKWARD_TOLERANCE_SECONDS = 15 * 60;
+
+  /** 2100-01-01T00:00:00Z. Later times do not fit the 32-bit fields of the wire formats. */
+  private static final long LATEST_SECONDS = 4_102_444_800L;
+
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  /** The longest message lifetime: whatever preceded the jump has expired by then anyway. */
+  private static final long MIN_PROBATION_MILLIS = 72 * HOUR_MILLIS;
+
+  private static final long MAX_PROBATION_MILLIS = 30 * 24 * HOUR_MILLIS;
+  private static final long STAGING_INTERVAL_MILLIS = HOUR_MILLIS;
+
+  /** A lead this small is jitter between the two clocks, and needs no probation. */
+  private static final long JITTER_MILLIS = 60_000;
+
+  /** The wall clock may run slower than the monotonic clock by one part in this many. */
+  private static final int DRIFT_DIVISOR = 8;
+
+  private static final byte RECORD_VERSION = 1;
+  private static final int RECORD_BYTES = 2 + 5 * Long.BYTES;
+
+  private final Clock clock;
+  private final RecordStore store;
+  private int recordId = -1;
+  private long confirmedMillis = EARLIEST_SECONDS * 1000;
+  private long stagedConfirmedMillis;
+  private boolean everTrusted;
+  private boolean trusted;
+  private long wallMillis;
+  private long monotonicMillis;
+
+  /** The smallest lead of the wall clock during the current probation. */
+  private long leadMillis;
+
+  private long probationUptimeMillis;
+
+  public NodeClock(Clock clock, RecordStore store) {
+    this.clock = clock;
+    this.store = store;
+    wallMillis = clock.getWallMillis();
+    monotonicMillis = clock.getMonotonicMillis();
+    store.forEach(RecordType.CLOCK, this::loadRecord);
+    // What a commit erases by the confirmed time must stay expired after a crash.
+    store.setProtectedCommitHook(() -> stageRecordIfOlderThan(1000));
+    update();
+  }
 
   /** Reads the host's clocks and stages the clock record if it is due. Starts each node call. */
   public void update() {
-    throw new UnsupportedOperationException();
+    long previousMonotonicMillis = monotonicMillis;
+    monotonicMillis = clock.getMonotonicMillis();
+    wallMillis = clock.getWallMillis();
+    long elapsedMillis = Math.max(0, monotonicMillis - previousMonotonicMillis);
+    if (!everTrusted && isWallClockInRange()) {
+      acceptWallClock();
+      return;
+    }
+    long estimatedMillis = confirmedMillis + elapsedMillis;
+    long toleranceMillis = BACKWARD_TOLERANCE_SECONDS * 1000 + elapsedMillis / DRIFT_DIVISOR;
+    trusted = isWallClockInRange() && wallMillis >= estimatedMillis - toleranceMillis;
+    if (trusted && wallMillis <= estimatedMillis + JITTER_MILLIS) {
+      // Slows down to meet a wall clock that is behind, and never passes one that is ahead.
+      confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
+      leadMillis = 0;
+    } else {
+      confirmedMillis = estimatedMillis;
+      if (trusted) {
+        updateProbation(elapsedMillis);
+      }
+    }
+    stageRecordIfOlderThan(STAGING_INTERVAL_MILLIS);
   }
 
   /** Returns whether the wall clock is plausible. If not, the node neither sends nor delivers. */
   public boolean isTrusted() {
-    throw new UnsupportedOperationException();
+    return trusted;
   }
 
-  /** Returns Unix time: the wall clock if trusted, else an estimate from persisted uptime. */
+  /**
+   * Returns Unix time: the wall clock if trusted, else an estimate from persisted uptime. Never
+   * less than {@link #getConfirmedSeconds}.
+   */
   public long getNowSeconds() {
-    throw new UnsupportedOperationException();
+    return (trusted ? Math.max(wallMillis, confirmedMillis) : confirmedMillis) / 1000;
   }
 
   /** Returns the latest Unix time that uptime confirms. Erase things by this time only. */
   public long getConfirmedSeconds() {
-    throw new UnsupportedOperationException();
+    return confirmedMillis / 1000;
   }
 
   /** Accepts the current wall clock as correct, on the owner's word. */
   public void confirmWallClock() {
-    throw new UnsupportedOperationException();
+    update();
+    if (!isWallClockInRange()) {
+      throw new RefusedException(
+          "The wall clock shows Unix time " + wallMillis / 1000 + ", outside the years 2025-2099");
+    }
+    acceptWallClock();
+  }
+
+  private boolean isWallClockInRange() {
+    return wallMillis >= EARLIEST_SECONDS * 1000 && wallMillis < LATEST_SECONDS * 1000;
+  }
+
+  private void acceptWallClock() {
+    confirmedMillis = wallMillis;
+    leadMillis = 0;
+    trusted = true;
+    everTrusted = true;
+    stageRecordIfOlderThan(0);
+  }
+
+  private void updateProbation(long elapsedMillis) {
+    long currentLeadMillis = wallMillis - confirmedMillis;
+    if (leadMillis == 0) {
+      leadMillis = currentLeadMillis;
+      probationUptimeMillis = 0;
+      return;
+    }
+    leadMillis = Math.min(leadMillis, currentLeadMillis);
+    probationUptimeMillis += elapsedMillis;
+    long probationMillis =
+        Math.min(Math.max(leadMillis, MIN_PROBATION_MILLIS), MAX_PROBATION_MILLIS);
+    if (probationUptimeMillis >= probationMillis) {
+      confirmedMillis += leadMillis;
+      leadMillis = currentLeadMillis - leadMillis;
+      probationUptimeMillis = 0;
+    }
+  }
+
+  private void loadRecord(int id, byte[] buffer, int offset, int length) {
+    recordId = id;
+    ByteBuffer record = ByteBuffer.wrap(buffer, offset, length);
+    if (length != RECORD_BYTES || record.get() != RECORD_VERSION) {
+      return;
+    }
+    everTrusted = record.get() != 0;
+    confirmedMillis = record.getLong();
+    stagedConfirmedMillis = confirmedMillis;
+    leadMillis = record.getLong();
+    probationUptimeMillis = record.getLong();
+    long wallElapsedMillis = wallMillis - record.getLong();
+    long elapsedMillis = monotonicMillis - record.getLong();
+    // If both clocks advanced alike, only the process restarted, and the interval was uptime.
+    if (elapsedMillis > 0 && Math.abs(wallElapsedMillis - elapsedMillis) <= JITTER_MILLIS) {
+      monotonicMillis -= elapsedMillis;
+    }
+  }
+
+  private void stageRecordIfOlderThan(long ageMillis) {
+    if (recordId >= 0 && Math.abs(confirmedMillis - stagedConfirmedMillis) < ageMillis) {
+      return;
+    }
+    byte[] record =
+        ByteBuffer.allocate(RECORD_BYTES)
+            .put(RECORD_VERSION)
+            .put((byte) (everTrusted ? 1 : 0))
+            .putLong(confirmedMillis)
+            .putLong(leadMillis)
+            .putLong(probationUptimeMillis)
+            .putLong(wallMillis)
+            .putLong(monotonicMillis)
+            .array();
+    try {
+      if (recordId < 0) {
+        recordId = store.insert(RecordType.CLOCK, record, 0, record.length, 0);
+      } else {
+        store.replace(recordId, record);
+      }
+      stagedConfirmedMillis = confirmedMillis;
+    } catch (RefusedException e) {
+      // The staged changes fill the store. The record stays due, so the next update stages it.
+    }
   }
 }

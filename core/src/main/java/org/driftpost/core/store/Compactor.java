@@ -1,0 +1,149 @@
+package org.driftpost.core.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Deletes segments after copying what is still needed. It sees committed records only. */
+final class Compactor {
+  /** Bounds the latency that compaction adds to a commit while there is room under the cap. */
+  private static final int MAX_SEGMENTS_PER_COMMIT = 3;
+
+  private final SpaceBudget budget;
+  private final SegmentTable segments;
+  private final RecordIndex index;
+  private final LogWriter writer;
+
+  /** Keeps a possible rollback on record while compaction deletes the evidence of it. */
+  private boolean rollbackPending;
+
+  Compactor(SpaceBudget budget, SegmentTable segments, RecordIndex index, LogWriter writer) {
+    this.budget = budget;
+    this.segments = segments;
+    this.index = index;
+    this.writer = writer;
+  }
+
+  void setRollbackPending(boolean rollbackPending) {
+    this.rollbackPending = rollbackPending;
+  }
+
+  /** Compacts until a commit of {@code commitBytes} leaves room for the next compaction. */
+  void makeRoom(long commitBytes, int largestRecordBytes) throws IOException {
+    int remainingAttempts = 4 * segments.getAll().size() + 4;
+    while (!hasRoom(commitBytes, largestRecordBytes)) {
+      if (remainingAttempts-- == 0) {
+        throw new IOException("Compaction found no room for " + commitBytes + " bytes");
+      }
+      compactSegment(selectSegment());
+    }
+  }
+
+  /** Compacts damaged segments, and keeps the log near 1.5 times its live size. */
+  void collectGarbage() throws IOException {
+    for (int i = 0; i < segments.getAll().size(); i++) {
+      if (segments.getAll().get(i).damaged) {
+        compactSegment(segments.getAll().get(i--));
+      }
+    }
+    long targetBytes = index.getChargedBytes() * 7 / 5 + budget.minSegmentBytes;
+    for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
+      compactSegment(selectSegment());
+    }
+  }
+
+  void eraseDeadSecrets() throws IOException {
+    List<Segment> selected = new ArrayList<>();
+    for (Segment segment : segments.getAll()) {
+      if (segment.hasDeadSecrets || segment.damaged) {
+        selected.add(segment);
+      }
+    }
+    // The head goes first, or the copies from the other segments would be copied again.
+    if (selected.remove(segments.getHead())) {
+      selected.add(0, segments.getHead());
+    }
+    for (Segment segment : selected) {
+      compactSegment(segment);
+    }
+    index.resetProtectedIds();
+  }
+
+  private boolean hasRoom(long commitBytes, int largestRecordBytes) {
+    int copyBytes = Math.max(budget.maxSegmentBytes, largestRecordBytes);
+    List<Segment> all = segments.getAll();
+    for (int i = 0; i < all.size(); i++) {
+      copyBytes = Math.max(copyBytes, all.get(i).liveBytes);
+    }
+    return segments.getDiskBytes() + commitBytes + copyBytes + budget.markerReserveBytes
+        <= budget.capacityBytes;
+  }
+
+  /**
+   * Returns the segment that certainly frees the largest share of its size. If that share is small,
+   * most garbage is in update entries, which only the oldest segment can drop.
+   */
+  private Segment selectSegment() {
+    Segment oldest = segments.getAll().get(0);
+    Segment best = oldest;
+    double bestShare = 0;
+    long garbageBytes = 0;
+    for (Segment segment : segments.getAll()) {
+      int deadBytes = segment.sizeBytes - segment.liveBytes;
+      garbageBytes += deadBytes;
+      int freedBytes = segment == oldest ? deadBytes : deadBytes - segment.updateBytes;
+      double share = (double) freedBytes / Math.max(segment.sizeBytes, budget.minSegmentBytes);
+      if (share > bestShare && segment != segments.getHead()) {
+        best = segment;
+        bestShare = share;
+      }
+    }
+    return bestShare * segments.getDiskBytes() >= garbageBytes / 2.0 ? best : oldest;
+  }
+
+  private void compactSegment(Segment segment) throws IOException {
+    boolean isOldest = segment == segments.getAll().get(0);
+    writer.beginCommit(segment.liveBytes + (isOldest ? 0L : segment.updateBytes));
+    if (segment == segments.getHead()) {
+      writer.startSegment();
+    }
+    if (!isOldest || segment.liveBytes > 0) {
+      copyEntries(segment, isOldest);
+    }
+    writer.writeRetire(segment);
+    writer.endCommit(1, rollbackPending);
+    segments.delete(segment);
+  }
+
+  private void copyEntries(Segment segment, boolean isOldest) throws IOException {
+    byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
+    EntryScanner scanner = new EntryScanner(segment, bytes);
+    BitSet updatedIds = new BitSet();
+    while (scanner.moveToNext()) {
+      int kind = scanner.getKind();
+      int id = scanner.getId();
+      if (kind == EntryFormat.STATE || kind == EntryFormat.REMOVE) {
+        if (!isOldest) {
+          updatedIds.set(id);
+        }
+      } else if ((kind == EntryFormat.PUT || kind == EntryFormat.MIRROR)
+          && index.isStoredAt(id, segment, scanner.getStart())) {
+        int bodyOffset = scanner.getStart() + EntryFormat.BODY_OFFSET;
+        writer.writePut(
+            id, index.getTypeCode(id), index.getState(id), bytes, bodyOffset, index.getLength(id));
+      }
+    }
+    if (segment.liveBytes != 0 || (scanner.getDamagedRegionCount() > 0 && !segment.damaged)) {
+      throw new IOException("Store file " + segment.name + " was damaged after it was opened");
+    }
+    // An update still matters if it may override a body in an older segment.
+    for (int id = updatedIds.nextSetBit(0); id >= 0; id = updatedIds.nextSetBit(id + 1)) {
+      if (!index.contains(id)) {
+        writer.writeRemove(id);
+      } else if (index.getSegment(id).sequence < segment.sequence) {
+        writer.writeState(id, index.getState(id));
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package org.driftpost.core.store;
+
+import static org.driftpost.core.store.EntryFormat.COUNT_BYTES;
+import static org.driftpost.core.store.EntryFormat.LENGTH_BYTES;
+import static org.driftpost.core.store.EntryFormat.TAG_BYTES;
+import static org.driftpost.core.store.EntryFormat.readInteger;
+
+import java.util.zip.CRC32;
+
+/** A cursor over the valid entries of one segment. It skips bytes that form no valid entry. */
+final class EntryScanner {
+  private final CRC32 crc = new CRC32();
+  private final Segment segment;
+  private final byte[] bytes;
+  private final long maxId;
+  private int start;
+  private int end;
+  private int damageEnd;
+  private int damagedRegionCount;
+
+  EntryScanner(Segment segment, byte[] bytes) {
+    this.segment = segment;
+    this.bytes = bytes;
+    maxId = segment.capacityBytes / EntryFormat.PUT_OVERHEAD_BYTES;
+  }
+
+  /** Moves to the next valid entry, and returns false at the end of the segment. */
+  boolean moveToNext() {
+    int length = 0;
+    for (start = end; start < segment.sizeBytes; start++) {
+      length = getValidLength();
+      if (length > 0) {
+        break;
+      }
+    }
+    if (start > end) {
+      damageEnd = start;
+      damagedRegionCount++;
+    }
+    end = start + length;
+    return length > 0;
+  }
+
+  int getStart() {
+    return start;
+  }
+
+  int getEnd() {
+    return end;
+  }
+
+  /** Returns the offset after the last skipped byte, or 0 if none was skipped. */
+  int getDamageEnd() {
+    return damageEnd;
+  }
+
+  int getDamagedRegionCount() {
+    return damagedRegionCount;
+  }
+
+  int getKind() {
+    return bytes[start] & (EntryFormat.FLAG - 1);
+  }
+
+  boolean isFlagged() {
+    return (bytes[start] & EntryFormat.FLAG) != 0;
+  }
+
+  int getId() {
+    return (int) readField(TAG_BYTES, EntryFormat.ID_BYTES);
+  }
+
+  int getTypeCode() {
+    return (int) readField(EntryFormat.TYPE_OFFSET, 1);
+  }
+
+  int getBodyLength() {
+    return (int) readField(EntryFormat.LENGTH_OFFSET, LENGTH_BYTES);
+  }
+
+  long getPutState() {
+    return readField(EntryFormat.BODY_OFFSET - Long.BYTES, Long.BYTES);
+  }
+
+  long getUpdatedState() {
+    return readField(TAG_BYTES + EntryFormat.ID_BYTES, Long.BYTES);
+  }
+
+  long getRetiredSequence() {
+    return readField(TAG_BYTES, Long.BYTES);
+  }
+
+  /** Returns how much of the segment was durable when this marker was written, in bytes. */
+  int getSyncedBytes() {
+    return (int) readField(TAG_BYTES, LENGTH_BYTES);
+  }
+
+  int getProtectedEntryCount() {
+    return (int) readField(TAG_BYTES + LENGTH_BYTES, COUNT_BYTES);
+  }
+
+  int getSegmentCount() {
+    return (int) readField(TAG_BYTES + LENGTH_BYTES + COUNT_BYTES, COUNT_BYTES);
+  }
+
+  private long readField(int offset, int byteCount) {
+    return readInteger(bytes, start + offset, byteCount);
+  }
+
+  private int getValidLength() {
+    int remainingBytes = segment.sizeBytes - start;
+    int length = remainingBytes < EntryFormat.REMOVE_BYTES ? 0 : getDeclaredLength(remainingBytes);
+    boolean valid =
+        length > 0
+            && length <= remainingBytes
+            && EntryFormat.hasValidChecksum(
+                crc, bytes, start, length, segment.getChecksumMask(start));
+    return valid ? length : 0;
+  }
+
+  /** Returns 0 if a field is out of range. */
+  private int getDeclaredLength(int remainingBytes) {
+    return switch (getKind()) {
+      case EntryFormat.PUT, EntryFormat.MIRROR ->
+          remainingBytes >= EntryFormat.PUT_OVERHEAD_BYTES && hasValidPutFields()
+              ? EntryFormat.PUT_OVERHEAD_BYTES + getBodyLength()
+              : 0;
+      case EntryFormat.STATE -> getId() <= maxId ? EntryFormat.STATE_BYTES : 0;
+      case EntryFormat.REMOVE -> getId() <= maxId ? EntryFormat.REMOVE_BYTES : 0;
+      case EntryFormat.PADDING -> {
+        int length = (int) readField(TAG_BYTES, LENGTH_BYTES);
+        yield length >= EntryFormat.PADDING_OVERHEAD_BYTES && length <= EntryFormat.MAX_BODY_BYTES
+            ? length
+            : 0;
+      }
+      case EntryFormat.RETIRE -> EntryFormat.RETIRE_BYTES;
+      case EntryFormat.COMMIT, EntryFormat.END ->
+          getSyncedBytes() <= start ? EntryFormat.MARKER_BYTES : 0;
+      default -> 0;
+    };
+  }
+
+  private boolean hasValidPutFields() {
+    return getId() <= maxId
+        && getTypeCode() > 0
+        && getTypeCode() <= EntryFormat.MAX_TYPE_CODE
+        && getBodyLength() <= EntryFormat.MAX_BODY_BYTES;
+  }
+}

@@ -1,0 +1,226 @@
+package org.driftpost.core.store;
+
+import static org.driftpost.core.store.EntryFormat.COUNT_BYTES;
+import static org.driftpost.core.store.EntryFormat.ID_BYTES;
+import static org.driftpost.core.store.EntryFormat.LENGTH_BYTES;
+import static org.driftpost.core.store.EntryFormat.MARKER_BYTES;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import org.driftpost.core.platform.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends commits to the log and applies their entries to the index. After an exception the index
+ * is ahead of the disk: call {@link #rollBack} and discard both.
+ */
+final class LogWriter {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  /** Room for a commit marker, its seal and an end marker, in bytes. */
+  private static final int TRAILER_BYTES = 3 * MARKER_BYTES;
+
+  private final CRC32 crc = new CRC32();
+  private final Storage storage;
+  private final SpaceBudget budget;
+  private final SegmentTable segments;
+  private final RecordIndex index;
+
+  private Segment head;
+  private int syncedBytes;
+  private boolean headNameSynced;
+
+  /** The segment in which the commit in progress starts, and its durable size at that time. */
+  private @Nullable Segment rollbackSegment;
+
+  private int rollbackBytes;
+  private boolean needsSeal;
+  private byte[] buffer = NO_BYTES;
+  private int bufferedBytes;
+  private int entryStart;
+
+  /** The head of {@code segments} must be durable, or empty and not yet created. */
+  LogWriter(Storage storage, SpaceBudget budget, SegmentTable segments, RecordIndex index) {
+    this.storage = storage;
+    this.budget = budget;
+    this.segments = segments;
+    this.index = index;
+    head = segments.getHead();
+    syncedBytes = head.sizeBytes;
+    headNameSynced = head.sizeBytes > 0;
+  }
+
+  void beginCommit(long expectedBytes) {
+    rollbackSegment = head;
+    rollbackBytes = syncedBytes;
+    needsSeal = false;
+    buffer = new byte[(int) Math.min(expectedBytes, budget.maxSegmentBytes) + TRAILER_BYTES];
+  }
+
+  void writePut(int id, int typeCode, long state, byte[] body, int offset, int length)
+      throws IOException {
+    reserveInHead(budget.getStoredBytes(typeCode, length));
+    index.put(id, typeCode, length, state, head, head.sizeBytes + bufferedBytes);
+    writeBodyEntry(EntryFormat.PUT, id, body, offset);
+    if (RecordType.isMirrored(typeCode)) {
+      beginEntry(EntryFormat.PADDING, budget.mirrorGapBytes);
+      writeField(LENGTH_BYTES, budget.mirrorGapBytes);
+      int paddingEnd = entryStart + budget.mirrorGapBytes - EntryFormat.CHECKSUM_BYTES;
+      Arrays.fill(buffer, bufferedBytes, paddingEnd, (byte) 0);
+      bufferedBytes = paddingEnd;
+      endEntry();
+      writeBodyEntry(EntryFormat.MIRROR, id, body, offset);
+    }
+  }
+
+  void writeState(int id, long state) throws IOException {
+    beginUpdateEntry(EntryFormat.STATE, id, EntryFormat.STATE_BYTES);
+    writeField(Long.BYTES, state);
+    endEntry();
+    index.setState(id, state);
+  }
+
+  void writeRemove(int id) throws IOException {
+    beginUpdateEntry(EntryFormat.REMOVE, id, EntryFormat.REMOVE_BYTES);
+    endEntry();
+    index.remove(id);
+  }
+
+  /** Declares that the commit makes {@code segment} redundant. */
+  void writeRetire(Segment segment) throws IOException {
+    reserveInHead(EntryFormat.RETIRE_BYTES);
+    beginEntry(EntryFormat.RETIRE, EntryFormat.RETIRE_BYTES);
+    writeField(Long.BYTES, segment.sequence);
+    endEntry();
+    needsSeal = true;
+  }
+
+  /** Closes the head segment, and continues the commit in a new one. */
+  void startSegment() throws IOException {
+    writeMarker(EntryFormat.END, 0);
+    syncHead();
+    head = Segment.create(head.capacityBytes, head.salt, head.sequence + 1);
+    segments.add(head);
+    syncedBytes = 0;
+    headNameSynced = false;
+  }
+
+  /** Makes the commit durable. {@code retiredCount} segments are about to be deleted. */
+  void endCommit(int retiredCount, boolean rollbackPending) throws IOException {
+    int tag = EntryFormat.COMMIT | (rollbackPending ? EntryFormat.FLAG : 0);
+    int segmentCount = segments.getAll().size() - retiredCount;
+    writeMarker(tag, segmentCount);
+    syncHead();
+    rollbackSegment = null;
+    if (needsSeal) {
+      writeSeal(tag, segmentCount);
+    }
+    buffer = NO_BYTES;
+  }
+
+  /**
+   * Removes the commit in progress from the files. After a failed sync its pages may be readable
+   * yet never reach the disk, and a later open must not find them.
+   */
+  void rollBack() throws IOException {
+    if (rollbackSegment != null) {
+      segments.discardTail(rollbackSegment, rollbackBytes);
+    }
+  }
+
+  /**
+   * Appends an empty commit without a sync. It proves that the commit before it was durable, so
+   * that recovery reports damage there instead of dropping it as a torn tail.
+   */
+  private void writeSeal(int tag, int segmentCount) throws IOException {
+    writeMarker(tag, segmentCount);
+    try {
+      flushBuffer();
+    } catch (IOException e) {
+      // The commit is durable without its seal. The next commit reports a lasting failure.
+      bufferedBytes = 0;
+      segments.discardTail(head, syncedBytes);
+    }
+  }
+
+  private void writeBodyEntry(int kind, int id, byte[] body, int offset) {
+    int length = index.getLength(id);
+    beginRecordEntry(kind, id, EntryFormat.PUT_OVERHEAD_BYTES + length);
+    writeField(1, index.getTypeCode(id));
+    writeField(LENGTH_BYTES, length);
+    writeField(Long.BYTES, index.getState(id));
+    System.arraycopy(body, offset, buffer, bufferedBytes, length);
+    bufferedBytes += length;
+    endEntry();
+  }
+
+  private void writeMarker(int tag, int segmentCount) {
+    beginEntry(tag, MARKER_BYTES);
+    writeField(LENGTH_BYTES, syncedBytes);
+    writeField(COUNT_BYTES, head.protectedEntryCount);
+    writeField(COUNT_BYTES, segmentCount);
+    endEntry();
+  }
+
+  private void reserveInHead(int length) throws IOException {
+    int usedBytes = head.sizeBytes + bufferedBytes;
+    if (usedBytes > 0
+        && usedBytes + length + TRAILER_BYTES > budget.getSegmentBytes(index.getChargedBytes())) {
+      startSegment();
+    }
+  }
+
+  private void beginUpdateEntry(int kind, int id, int length) throws IOException {
+    reserveInHead(length);
+    head.updateBytes += length;
+    beginRecordEntry(kind, id, length);
+  }
+
+  private void beginRecordEntry(int kind, int id, int length) {
+    boolean isProtected = index.isProtected(id);
+    if (isProtected) {
+      head.protectedEntryCount++;
+      needsSeal = true;
+    }
+    beginEntry(isProtected ? kind | EntryFormat.FLAG : kind, length);
+    writeField(ID_BYTES, id);
+  }
+
+  private void beginEntry(int tag, int length) {
+    if (bufferedBytes + length > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(bufferedBytes + length, 2 * buffer.length));
+    }
+    entryStart = bufferedBytes;
+    writeField(EntryFormat.TAG_BYTES, tag);
+  }
+
+  private void writeField(int byteCount, long value) {
+    bufferedBytes = EntryFormat.writeInteger(buffer, bufferedBytes, byteCount, value);
+  }
+
+  private void endEntry() {
+    bufferedBytes += EntryFormat.CHECKSUM_BYTES;
+    int mask = head.getChecksumMask(head.sizeBytes + entryStart);
+    EntryFormat.writeChecksum(crc, buffer, entryStart, bufferedBytes - entryStart, mask);
+  }
+
+  private void syncHead() throws IOException {
+    flushBuffer();
+    storage.sync(head.name);
+    if (!headNameSynced) {
+      storage.syncDirectory();
+      headNameSynced = true;
+    }
+    syncedBytes = head.sizeBytes;
+  }
+
+  private void flushBuffer() throws IOException {
+    if (segments.getDiskBytes() + bufferedBytes > budget.capacityBytes) {
+      throw new IOException("The write would exceed the capacity of " + budget.capacityBytes);
+    }
+    storage.append(head.name, buffer, 0, bufferedBytes);
+    head.sizeBytes += bufferedBytes;
+    bufferedBytes = 0;
+  }
+}

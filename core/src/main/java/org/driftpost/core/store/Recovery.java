@@ -1,0 +1,183 @@
+package org.driftpost.core.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.Storage;
+
+/**
+ * Rebuilds the index from the log. It appends nothing, so it works on a full disk, and each of its
+ * steps may be interrupted and repeated.
+ */
+final class Recovery {
+  private final SegmentTable segments;
+  private final RecordIndex index;
+  private final List<Segment> retiredSegments = new ArrayList<>();
+  private byte[] buffer = new byte[0];
+  private int damagedRegionCount;
+  private boolean protectedEntryLost;
+  private boolean rollbackPending;
+  private int expectedSegmentCount;
+
+  Recovery(SegmentTable segments, RecordIndex index) {
+    this.segments = segments;
+    this.index = index;
+  }
+
+  /** Returns the segments in {@code storage}, oldest first. Other files are ignored. */
+  static List<Segment> listSegments(Storage storage) throws IOException {
+    List<Segment> found = new ArrayList<>();
+    for (String name : storage.listFiles()) {
+      Segment segment = Segment.parseName(name);
+      if (segment == null) {
+        continue;
+      }
+      Segment first = found.isEmpty() ? segment : found.get(0);
+      if (segment.salt != first.salt || segment.capacityBytes != first.capacityBytes) {
+        throw new StorageException(
+            "Files " + first.name + " and " + name + " belong to different stores", null);
+      }
+      long sizeBytes = storage.getSize(name);
+      if (sizeBytes >= 1 << RecordIndex.OFFSET_BITS) {
+        throw new StorageException("Store file " + name + " has " + sizeBytes + " bytes", null);
+      }
+      segment.sizeBytes = (int) sizeBytes;
+      found.add(segment);
+    }
+    found.sort(Comparator.comparingLong(segment -> segment.sequence));
+    return found;
+  }
+
+  /** Recovers the log. Returns false, and changes no file, if the log has no commit. */
+  boolean recoverLog() throws IOException {
+    if (!discardUncommittedTail()) {
+      return false;
+    }
+    for (Segment segment : segments.getAll()) {
+      replaySegment(segment);
+    }
+    for (Segment segment : retiredSegments) {
+      // A damaged copy leaves the original in use.
+      if (damagedRegionCount == 0 && segment.liveBytes == 0) {
+        segments.delete(segment);
+      }
+    }
+    if (segments.getAll().size() < expectedSegmentCount) {
+      damagedRegionCount += expectedSegmentCount - segments.getAll().size();
+      protectedEntryLost = true;
+    }
+    return true;
+  }
+
+  int getDamagedRegionCount() {
+    return Math.max(damagedRegionCount, isRollbackPossible() ? 1 : 0);
+  }
+
+  boolean isRollbackPossible() {
+    return protectedEntryLost || rollbackPending;
+  }
+
+  private boolean discardUncommittedTail() throws IOException {
+    for (int i = segments.getAll().size() - 1; i >= 0; i--) {
+      Segment segment = segments.getAll().get(i);
+      int committedBytes = findCommittedBytes(segment);
+      if (committedBytes > 0) {
+        // Also syncs a commit that a killed process wrote but did not sync.
+        segments.discardTail(segment, committedBytes);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int findCommittedBytes(Segment segment) throws IOException {
+    int committedBytes = 0;
+    EntryScanner scanner = scanSegment(segment);
+    while (scanner.moveToNext()) {
+      int kind = scanner.getKind();
+      if (kind == EntryFormat.COMMIT && scanner.getDamageEnd() <= scanner.getSyncedBytes()) {
+        committedBytes = scanner.getEnd();
+      } else if (kind == EntryFormat.COMMIT || kind == EntryFormat.END) {
+        committedBytes = Math.max(committedBytes, scanner.getSyncedBytes());
+      }
+    }
+    return committedBytes;
+  }
+
+  private void replaySegment(Segment segment) throws IOException {
+    EntryScanner scanner = scanSegment(segment);
+    int finalKind = segment == segments.getHead() ? EntryFormat.COMMIT : EntryFormat.END;
+    boolean complete = false;
+    int previousPutId = -1;
+    while (scanner.moveToNext()) {
+      int kind = scanner.getKind();
+      complete = kind == finalKind && scanner.getEnd() == segment.sizeBytes;
+      if (kind == EntryFormat.COMMIT || kind == EntryFormat.END) {
+        replayMarker(segment, scanner);
+        previousPutId = -1;
+      } else if (kind == EntryFormat.RETIRE) {
+        markRetired(scanner.getRetiredSequence(), segment);
+      } else if (kind != EntryFormat.PADDING) {
+        segment.protectedEntryCount += scanner.isFlagged() ? 1 : 0;
+        if (kind != EntryFormat.MIRROR || scanner.getId() != previousPutId) {
+          replayRecordEntry(segment, scanner);
+        }
+        previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
+      }
+    }
+    int regionCount = Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1);
+    segment.damaged = regionCount > 0;
+    damagedRegionCount += regionCount;
+    protectedEntryLost |= !complete;
+  }
+
+  private void replayMarker(Segment segment, EntryScanner scanner) {
+    protectedEntryLost |=
+        scanner.getProtectedEntryCount() != (segment.protectedEntryCount & EntryFormat.COUNT_MASK);
+    if (scanner.getKind() == EntryFormat.COMMIT) {
+      expectedSegmentCount = scanner.getSegmentCount();
+      rollbackPending = scanner.isFlagged();
+    }
+  }
+
+  private void replayRecordEntry(Segment segment, EntryScanner scanner) {
+    int id = scanner.getId();
+    switch (scanner.getKind()) {
+      case EntryFormat.STATE -> {
+        segment.updateBytes += EntryFormat.STATE_BYTES;
+        if (index.contains(id)) {
+          index.setState(id, scanner.getUpdatedState());
+        }
+      }
+      case EntryFormat.REMOVE -> {
+        segment.updateBytes += EntryFormat.REMOVE_BYTES;
+        index.remove(id);
+      }
+      default ->
+          index.put(
+              id,
+              scanner.getTypeCode(),
+              scanner.getBodyLength(),
+              scanner.getPutState(),
+              segment,
+              scanner.getStart());
+    }
+  }
+
+  private void markRetired(long sequence, Segment current) {
+    for (Segment segment : segments.getAll()) {
+      if (segment.sequence == sequence
+          && sequence < current.sequence
+          && !retiredSegments.contains(segment)) {
+        retiredSegments.add(segment);
+      }
+    }
+  }
+
+  private EntryScanner scanSegment(Segment segment) throws IOException {
+    buffer = segments.readSegment(segment, buffer);
+    return new EntryScanner(segment, buffer);
+  }
+}

@@ -1,0 +1,81 @@
+package org.driftpost.core.store;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.core.model.StorageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the log. Its name holds the format version, the capacity and the salt, so a file has
+ * no header whose loss would make the rest unreadable.
+ */
+final class Segment {
+  private static final int FORMAT_VERSION = 1;
+  private static final Pattern VERSIONED_NAME = Pattern.compile("v([0-9]{1,6})-(.*)\\.log");
+  private static final Pattern NAME_FIELDS =
+      Pattern.compile("([0-9]{1,15})-([0-9a-f]{8})-([0-9]{10,18})");
+
+  final String name;
+  final long capacityBytes;
+  final int salt;
+  final long sequence;
+
+  /** The index of this segment in the log's table, by which the record index refers to it. */
+  int slot;
+
+  int sizeBytes;
+
+  /** Bytes of live records, which compaction copies. */
+  int liveBytes;
+
+  /** Bytes of state and removal entries, which compaction may have to carry forward. */
+  int updateBytes;
+
+  int protectedEntryCount;
+  boolean hasDeadSecrets;
+  boolean damaged;
+
+  private Segment(String name, long capacityBytes, int salt, long sequence) {
+    this.name = name;
+    this.capacityBytes = capacityBytes;
+    this.salt = salt;
+    this.sequence = sequence;
+  }
+
+  static Segment create(long capacityBytes, int salt, long sequence) {
+    String name =
+        String.format(
+            Locale.ROOT, "v%d-%d-%08x-%010d.log", FORMAT_VERSION, capacityBytes, salt, sequence);
+    return new Segment(name, capacityBytes, salt, sequence);
+  }
+
+  /** Returns null if {@code name} is not the name of a segment. */
+  static @Nullable Segment parseName(String name) {
+    Matcher versioned = VERSIONED_NAME.matcher(name);
+    if (!versioned.matches()) {
+      return null;
+    }
+    if (Integer.parseInt(versioned.group(1)) != FORMAT_VERSION) {
+      throw new StorageException(
+          "Store file " + name + " has a format other than version " + FORMAT_VERSION, null);
+    }
+    Matcher fields = NAME_FIELDS.matcher(versioned.group(2));
+    if (!fields.matches()) {
+      return null;
+    }
+    return new Segment(
+        name,
+        Long.parseLong(fields.group(1)),
+        (int) Long.parseLong(fields.group(2), 16),
+        Long.parseLong(fields.group(3)));
+  }
+
+  /**
+   * Returns the value that is XORed into the checksum of the entry at {@code position}. Without it,
+   * recovery could take a stale block, or part of a stranger's envelope, for an entry.
+   */
+  int getChecksumMask(int position) {
+    return salt + (int) sequence * 0x9e3779b1 + position * 0x85ebca6b;
+  }
+}

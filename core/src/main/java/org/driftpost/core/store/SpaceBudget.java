@@ -1,0 +1,78 @@
+package org.driftpost.core.store;
+
+import org.driftpost.core.model.RefusedException;
+
+/**
+ * Divides the capacity so that any accepted commit fits after compaction: live records, one commit,
+ * a copy of one segment, and markers.
+ */
+final class SpaceBudget {
+  static final long MIN_CAPACITY_BYTES = 32_000;
+  static final long MAX_CAPACITY_BYTES = 64L << 30;
+
+  private static final int BLOCK_BYTES = 4096;
+  private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
+  private static final int MAX_SEGMENT_BYTES = 4 << 20;
+
+  /** An upper bound on the markers that one compaction leaves in the log, in bytes. */
+  private static final int COMPACTION_OVERHEAD_BYTES = 64;
+
+  final long capacityBytes;
+  final int minSegmentBytes;
+  final int maxSegmentBytes;
+  final long markerReserveBytes;
+
+  /** The new bodies that one commit may hold while the store is at its live limit. */
+  final long commitReserveBytes;
+
+  final long liveLimitBytes;
+
+  /** The distance between a record and its mirror, so that one bad block spares one of them. */
+  final int mirrorGapBytes;
+
+  SpaceBudget(long capacityBytes) {
+    if (capacityBytes < MIN_CAPACITY_BYTES || capacityBytes > MAX_CAPACITY_BYTES) {
+      throw new RefusedException(
+          "The storage capacity must be between "
+              + MIN_CAPACITY_BYTES
+              + " and "
+              + MAX_CAPACITY_BYTES
+              + " bytes, but is "
+              + capacityBytes);
+    }
+    this.capacityBytes = capacityBytes;
+    long smallStoreSegmentBytes = Math.min(capacityBytes / 16, PREFERRED_SEGMENT_BYTES);
+    maxSegmentBytes =
+        roundToBlocks(
+            Math.min(Math.max(capacityBytes / 64, smallStoreSegmentBytes), MAX_SEGMENT_BYTES));
+    minSegmentBytes = Math.min(maxSegmentBytes, PREFERRED_SEGMENT_BYTES);
+    markerReserveBytes = COMPACTION_OVERHEAD_BYTES * (2 * capacityBytes / minSegmentBytes + 2);
+    commitReserveBytes = Math.max(maxSegmentBytes, capacityBytes / 64);
+    liveLimitBytes = capacityBytes - maxSegmentBytes - commitReserveBytes - 2 * markerReserveBytes;
+    mirrorGapBytes = capacityBytes >= 1_000_000 ? BLOCK_BYTES : EntryFormat.PADDING_OVERHEAD_BYTES;
+  }
+
+  /** Returns the size at which a segment is closed. It follows the live size, not the cap. */
+  int getSegmentBytes(long liveBytes) {
+    return roundToBlocks(Math.max(minSegmentBytes, Math.min(maxSegmentBytes, liveBytes / 32)));
+  }
+
+  /** Returns the bytes that a record occupies in a segment, its mirror included. */
+  int getStoredBytes(int typeCode, int bodyLength) {
+    int entryBytes = EntryFormat.PUT_OVERHEAD_BYTES + bodyLength;
+    return RecordType.isMirrored(typeCode) ? 2 * entryBytes + mirrorGapBytes : entryBytes;
+  }
+
+  /**
+   * Returns the bytes that a record counts against the live limit. They include one state or
+   * removal entry, so that those never fail, and the room to move a record larger than a segment.
+   */
+  int getChargedBytes(int typeCode, int bodyLength) {
+    int storedBytes = getStoredBytes(typeCode, bodyLength);
+    return storedBytes + EntryFormat.STATE_BYTES + Math.max(0, storedBytes - maxSegmentBytes);
+  }
+
+  private static int roundToBlocks(long bytes) {
+    return (int) (bytes < BLOCK_BYTES ? bytes : bytes - bytes % BLOCK_BYTES);
+  }
+}
