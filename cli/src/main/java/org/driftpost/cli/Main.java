@@ -21,6 +21,7 @@ import picocli.CommandLine.ExitCode;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       // One subcommand per line, in the order of the help text.
+      ScenarioCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -21,6 +21,7 @@ public final class Scenario {
   private final Path directory;
   private final ScenarioSettings settings;
   private final List<NodeRow> nodes;
+  private final RelayLocator relayLocator;
   private final int[] nearestRelays;
   private final int[][] contacts;
 
@@ -28,7 +29,8 @@ public final class Scenario {
     this.directory = directory;
     settings = ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
     nodes = readNodes(directory.resolve("nodes.csv"));
-    nearestRelays = findNearestRelays(nodes);
+    relayLocator = new RelayLocator(nodes);
+    nearestRelays = findNearestRelays(nodes, relayLocator);
     contacts = readContacts(directory.resolve("channels.csv"), nodes.size());
   }
 
@@ -157,6 +159,8 @@ public final class Scenario {
                 table.getEnum(2, FaultRow.Kind.values())));
   }
 
+  RelayLocator getRelayLocator() { return relayLocator; }
+
   private static int getOtherNode(TableReader table, int column, int firstNode, int nodeCount) {
     int node = table.getInt(column, 0, nodeCount - 1);
     if (node == firstNode) {
@@ -206,8 +210,7 @@ public final class Scenario {
         .toArray(int[][]::new);
   }
 
-  private static int[] findNearestRelays(List<NodeRow> nodes) {
-    RelayLocator locator = new RelayLocator(nodes);
+  private static int[] findNearestRelays(List<NodeRow> nodes, RelayLocator locator) {
     return nodes.stream()
         .mapToInt(row -> row.position() == null ? -1 : locator.findNearestRelay(row.position()))
         .toArray();

@@ -1,0 +1,67 @@
+package org.driftpost.replay.scenario.generate;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+import org.driftpost.replay.scenario.generate.RoadMap.Village;
+/**
+ * Exploration and preferential return: no timetable and no fixed routes. A trip goes to a new village
+ * or to one visited before, may continue to others, and lasts from an hour to days. Contacts follow a gravity law.
+ */
+final class Explorers {
+  private final Sampler random;
+  private final RoadMap map;
+
+  Explorers(int areaCount, Sampler random) {
+    this.random = random;
+    map = new RoadMap(areaCount, 15, 2.5, 0.7, random);
+  }
+
+  void write(ScenarioWriter out) throws IOException {
+    List<Itinerary> itineraries = new ArrayList<>();
+    int[] firstPhones = new int[map.villages.size()];
+    for (Village village : map.villages) {
+      firstPhones[village.index()] = itineraries.size();
+      for (int i = 0; i < village.population(); i++) {
+        itineraries.add(planWeek(village));
+      }
+    }
+    new ItineraryWriter(map, itineraries, random).write(out, 0.85, 0.02);
+    Traffic traffic = new Traffic(random);
+    for (Village village : map.villages) {
+      double[] weights = map.getGravityWeights(village.index(), 1.8);
+      for (int i = 0; i < village.population(); i++) {
+        for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1)); count > 0; count--) {
+          Village other = map.villages.get(random.sampleIndex(weights));
+          traffic.addChannel(firstPhones[village.index()] + i, firstPhones[other.index()] + random.nextInt(other.population()), 1);
+        }
+      }
+    }
+    traffic.write(out, 35.0 * itineraries.size(), WEEK_SECONDS, 70);
+  }
+
+  private Itinerary planWeek(Village home) {
+    Itinerary plan = new Itinerary(map, home);
+    boolean hasVehicle = random.nextBoolean(0.15);
+    double metresPerSecond = (hasVehicle ? 7 : 1.6) * random.sampleLogNormal(0.25);
+    double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(0.8);
+    List<Village> visits = new ArrayList<>();
+    while (!plan.isComplete()) {
+      int departure = plan.getTimeSeconds() + (int) Math.min(WEEK_SECONDS, random.sampleExponential(meanGapSeconds));
+      plan.waitUntil(Itinerary.getNextDaylight(departure) + random.nextInt(2 * HOUR_SECONDS));
+      do {
+        // The chance of a new village falls as the number of visits grows.
+        boolean explores = visits.isEmpty() || random.nextBoolean(0.6 * StrictMath.pow(visits.size(), -0.21));
+        Village target = explores ? map.villages.get(random.sampleIndex(map.getGravityWeights(plan.getVillage().index(), hasVehicle ? 1.5 : 3))) : random.pickFrom(visits);
+        visits.add(target);
+        plan.travelByDaylight(target, metresPerSecond, random.nextInt(120, 1_200));
+        plan.waitFor(Math.min(3 * DAY_SECONDS, 3 * HOUR_SECONDS * random.sampleLogNormal(1.3)));
+      } while (random.nextBoolean(0.3));
+      plan.travelByDaylight(home, metresPerSecond, random.nextInt(120, 1_200));
+    }
+    return plan;
+  }
+}

@@ -1,0 +1,122 @@
+package org.driftpost.replay.scenario.generate;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.List;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+import org.driftpost.replay.scenario.generate.RoadMap.Village;
+/**
+ * Most households sleep on pastures kilometres from any box, and move between them. They mix at a
+ * market that is in another village each day of the week. A few traders follow the markets across areas.
+ */
+final class Herders {
+  private static final int HOUSEHOLD_SIZE = 6;
+  private static final int PHONES_PER_PASTURE = 24;
+  private static final double TRADER_SHARE = 0.04;
+
+  private final Sampler random;
+  private final RoadMap map;
+  private final List<Itinerary> itineraries = new ArrayList<>();
+  private final List<List<Integer>> residents = new ArrayList<>();
+  private final List<Integer> traders = new ArrayList<>();
+
+  Herders(int areaCount, Sampler random) {
+    this.random = random;
+    map = new RoadMap(areaCount, 10, 3.5, 1, random);
+  }
+
+  void write(ScenarioWriter out) throws IOException {
+    map.villages.forEach(this::addResidents);
+    new ItineraryWriter(map, itineraries, random).write(out, 0.7, 0.02);
+    Traffic traffic = new Traffic(random);
+    for (Village village : map.villages) {
+      double[] weights = map.getGravityWeights(village.index(), 2.2);
+      for (int phone : residents.get(village.index())) {
+        traffic.addChannel(phone, Math.max(0, phone - random.nextInt(1, HOUSEHOLD_SIZE)), 3);
+        for (int count = (int) (2 + 5 * random.sampleLogNormal(0.7)); count > 0; count--) {
+          traffic.addChannel(phone, random.pickFrom(residents.get(random.sampleIndex(weights))), 1);
+        }
+        if (!traders.isEmpty() && random.nextBoolean()) {
+          traffic.addChannel(phone, random.pickFrom(traders), 1);
+        }
+      }
+    }
+    traffic.write(out, 20.0 * itineraries.size(), WEEK_SECONDS, 50);
+  }
+
+  private void addResidents(Village village) {
+    List<Location> pastures = new ArrayList<>();
+    for (int i = 0; i <= village.population() / PHONES_PER_PASTURE; i++) {
+      pastures.add(new Location(random.samplePosition(village.location().center, 2_500), 400, 1.5));
+    }
+    List<Integer> phones = new ArrayList<>();
+    List<Location> nights = List.of();
+    for (int i = 0; i < village.population(); i++) {
+      if (i % HOUSEHOLD_SIZE == 0) {
+        nights = planNights(village, pastures);
+      }
+      phones.add(itineraries.size());
+      if (random.nextBoolean(TRADER_SHARE)) {
+        traders.add(itineraries.size());
+        itineraries.add(planTrader(village));
+      } else {
+        itineraries.add(planHerder(village, nights));
+      }
+    }
+    residents.add(phones);
+  }
+
+  /** Returns where a household camps on each day. Three in ten are settled in the village. */
+  private List<Location> planNights(Village village, List<Location> pastures) {
+    boolean settled = random.nextBoolean(0.3);
+    List<Location> nights = new ArrayList<>(List.of(settled ? village.location() : random.pickFrom(pastures)));
+    while (nights.size() < DAY_COUNT) {
+      nights.add(!settled && random.nextBoolean(0.35) ? random.pickFrom(pastures) : nights.get(nights.size() - 1));
+    }
+    return nights;
+  }
+
+  private Village getMarket(int area, int day) {
+    List<Village> villages = map.areas.get(area);
+    return villages.get((day + 3 * area) % DAY_COUNT % villages.size());
+  }
+
+  private Itinerary planHerder(Village home, List<Location> nights) {
+    Itinerary plan = new Itinerary(map, home);
+    for (int day = 0; day < DAY_COUNT; day++) {
+      plan.stayUntil(nights.get(day), day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 9 * HOUR_SECONDS));
+      Village market = getMarket(home.area(), day);
+      double distanceMetres = map.getDistanceMetres(home.index(), market.index());
+      if (random.nextBoolean(0.5 * StrictMath.exp(-distanceMetres / 8_000))) {
+        plan.waitFor(random.nextInt(600, 1_800));
+        plan.travelByDaylight(market, 2, 300);
+        plan.waitFor(random.nextInt(2 * HOUR_SECONDS, 5 * HOUR_SECONDS));
+        plan.travelByDaylight(home, 2, 300);
+      } else if (random.nextBoolean(0.25)) {
+        // An errand in the home village.
+        plan.stayUntil(nights.get(day), plan.getTimeSeconds() + random.nextInt(8 * HOUR_SECONDS));
+        plan.waitFor(random.nextInt(1_800, 2 * HOUR_SECONDS));
+      }
+      plan.stayUntil(nights.get(day), (day + 1) * DAY_SECONDS);
+    }
+    return plan;
+  }
+
+  private Itinerary planTrader(Village home) {
+    Itinerary plan = new Itinerary(map, home);
+    for (int day = 0; day < DAY_COUNT; day++) {
+      plan.waitUntil(day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 8 * HOUR_SECONDS));
+      int area = map.villages.get(random.sampleIndex(map.getGravityWeights(plan.getVillage().index(), 1.5))).area();
+      plan.travelByDaylight(getMarket(area, day), 6, random.nextInt(300, 1_500));
+      plan.waitUntil(day * DAY_SECONDS + random.nextInt(14 * HOUR_SECONDS, 17 * HOUR_SECONDS));
+      if (random.nextBoolean(0.4)) {
+        plan.travelByDaylight(home, 6, 300);
+      }
+    }
+    plan.waitUntil(WEEK_SECONDS);
+    return plan;
+  }
+}

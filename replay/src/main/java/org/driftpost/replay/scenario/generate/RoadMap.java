@@ -1,0 +1,157 @@
+package org.driftpost.replay.scenario.generate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.model.Position;
+import java.util.PriorityQueue;
+import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
+/** Villages of very unequal size, scattered around towns, and an irregular road graph between them. */
+final class RoadMap {
+  private static final int AREA_SPACING_METRES = 30_000;
+
+  /** The detour, relative to the direct distance, above which two near villages may get a road. */
+  private static final double MAX_DETOUR = 2.5;
+
+  /** A village; the first of an area is its town. */
+  record Village(int index, int area, Location location, int population) {}
+
+  /** One direction of a road. */
+  record Road(int from, int to, int lengthMetres, Location location) {}
+
+  final List<Village> villages = new ArrayList<>();
+  final List<List<Village>> areas = new ArrayList<>();
+  private final List<List<Road>> roads = new ArrayList<>();
+  private final Map<Integer, int[]> distancesByTarget = new HashMap<>();
+  private final Sampler random;
+  private final double roadEncounters;
+
+  /** Each area has 0.5 to 1.5 times {@code meanVillageCount}. The rates are as in {@link Location}. */
+  RoadMap(int areaCount, int meanVillageCount, double villageEncounters, double roadEncounters, Sampler random) {
+    this.random = random;
+    this.roadEncounters = roadEncounters;
+    int columnCount = (int) Math.ceil(Math.sqrt(areaCount));
+    for (int area = 0; area < areaCount; area++) {
+      Position gridPoint = new Position(area % columnCount * AREA_SPACING_METRES, area / columnCount * AREA_SPACING_METRES);
+      addArea(random.samplePosition(gridPoint, 5_000), meanVillageCount / 2 + random.nextInt(meanVillageCount + 1), villageEncounters);
+    }
+    addSpanningTree();
+    addShortcuts();
+  }
+
+  Village getTown(int area) { return areas.get(area).get(0); }
+
+  int getDistanceMetres(int from, int target) {
+    return distancesByTarget.computeIfAbsent(target, this::findDistances)[from];
+  }
+
+  /** Returns the first road of the shortest route between two different villages. */
+  Road getNextRoad(int from, int target) {
+    return Collections.min(roads.get(from), Comparator.comparingInt(road -> road.lengthMetres + getDistanceMetres(road.to, target)));
+  }
+
+  /** Returns cumulative weights of the villages by the gravity law: population over a power of distance. */
+  double[] getGravityWeights(int origin, double exponent) {
+    double[] weights = villages.stream()
+        .mapToDouble(village -> village.population * StrictMath.pow(4_000.0 + getDistanceMetres(village.index, origin), -exponent)).toArray();
+    Sampler.accumulate(weights);
+    return weights;
+  }
+
+  /** Village sizes follow Zipf's law, with noise. */
+  private void addArea(Position townPosition, int villageCount, double hourlyEncounters) {
+    double[] weights = new double[villageCount];
+    Arrays.setAll(weights, rank -> random.sampleLogNormal(0.3) * StrictMath.pow(rank + 1, -0.8));
+    Sampler.accumulate(weights);
+    int[] populations = new int[villageCount];
+    for (int phone = 0; phone < PHONES_PER_AREA; phone++) {
+      populations[random.sampleIndex(weights)]++;
+    }
+    List<Village> area = new ArrayList<>();
+    for (int rank = 0; rank < villageCount; rank++) {
+      Position position = rank == 0 ? townPosition : random.samplePosition(townPosition, 7_000);
+      area.add(new Village(villages.size() + rank, areas.size(), new Location(position, 250, hourlyEncounters), populations[rank]));
+      roads.add(new ArrayList<>());
+    }
+    villages.addAll(area);
+    areas.add(area);
+  }
+
+  /** Prim's algorithm. */
+  private void addSpanningTree() {
+    int[] parents = new int[villages.size()];
+    boolean[] connected = new boolean[villages.size()];
+    for (int latest = 0; latest >= 0; ) {
+      connected[latest] = true;
+      int next = -1;
+      for (int village = 0; village < parents.length; village++) {
+        if (connected[village]) {
+          continue;
+        }
+        if (getDirectMetres(village, latest) < getDirectMetres(village, parents[village])) {
+          parents[village] = latest;
+        }
+        if (next < 0 || getDirectMetres(village, parents[village]) < getDirectMetres(next, parents[next])) {
+          next = village;
+        }
+      }
+      if (next >= 0) {
+        addRoad(next, parents[next]);
+      }
+      latest = next;
+    }
+  }
+
+  /** Adds most of the roads that save a long detour, from a village to its town or between near towns. */
+  private void addShortcuts() {
+    for (Village village : villages) {
+      boolean isTown = getTown(village.area).index == village.index;
+      int[] targets = isTown ? IntStream.range(0, village.area).toArray() : new int[] {village.area};
+      for (int area : targets) {
+        int town = getTown(area).index;
+        int directMetres = getDirectMetres(village.index, town);
+        if (directMetres < 1.3 * AREA_SPACING_METRES && findDistances(town)[village.index] > MAX_DETOUR * directMetres && random.nextBoolean(0.7)) {
+          addRoad(village.index, town);
+        }
+      }
+    }
+  }
+
+  private void addRoad(int first, int second) {
+    Position a = villages.get(first).location.center;
+    Position b = villages.get(second).location.center;
+    Position middle = new Position((a.xMetres() + b.xMetres()) / 2, (a.yMetres() + b.yMetres()) / 2);
+    int lengthMetres = 1 + getDirectMetres(first, second);
+    roads.get(first).add(new Road(first, second, lengthMetres, new Location(middle, lengthMetres / 10, roadEncounters)));
+    roads.get(second).add(new Road(second, first, lengthMetres, new Location(middle, lengthMetres / 10, roadEncounters)));
+  }
+
+  private int getDirectMetres(int first, int second) {
+    Position a = villages.get(first).location.center;
+    Position b = villages.get(second).location.center;
+    long dx = (long) a.xMetres() - b.xMetres();
+    long dy = (long) a.yMetres() - b.yMetres();
+    return (int) Math.sqrt((double) (dx * dx + dy * dy));
+  }
+
+  /** Dijkstra's algorithm; a queue entry is a distance in its high half and a village in its low half. */
+  private int[] findDistances(int target) {
+    int[] distances = new int[villages.size()];
+    Arrays.fill(distances, -1);
+    PriorityQueue<Long> queue = new PriorityQueue<>(List.of((long) target));
+    while (!queue.isEmpty()) {
+      long entry = queue.poll();
+      int village = (int) entry;
+      if (distances[village] < 0) {
+        distances[village] = (int) (entry >>> 32);
+        roads.get(village).forEach(road -> queue.add(((long) (distances[village] + road.lengthMetres) << 32) | road.to));
+      }
+    }
+    return distances;
+  }
+}

@@ -1,0 +1,90 @@
+package org.driftpost.replay.scenario.generate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.driftpost.replay.scenario.FaultRow;
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.Role;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+/**
+ * Writes the five reference profiles. Published figures depend on their exact bytes, so the order of
+ * the random draws in the Valleys classes must never change.
+ */
+final class ValleysGenerator {
+  private static final double MESSAGES_PER_PHONE_DAY = 37.5;
+
+  private final Profile profile;
+  private final Sampler random;
+  private final ValleysMap map;
+  private final ValleysPopulation population;
+
+  ValleysGenerator(Profile profile, int areaCount, Sampler random) {
+    this.profile = profile;
+    this.random = random;
+    map = new ValleysMap(areaCount, random);
+    population = new ValleysPopulation(map, profile == Profile.SPARSE, random);
+  }
+
+  void write(ScenarioWriter out) throws IOException {
+    for (ValleysPopulation.Phone phone : population.phones) {
+      writeNode(out, Role.PHONE, map.villages.get(phone.home()));
+    }
+    for (ValleysMap.Village village : map.villages) {
+      writeNode(out, Role.RELAY, village);
+    }
+    for (int[] channel : population.channels) {
+      out.writeChannel(channel[0], channel[1]);
+    }
+    new ValleysEncounters(map, population, profile, random).writeEncounters(out);
+    writeMessages(out);
+    if (profile == Profile.SURGE) {
+      writeFaults(out);
+    }
+  }
+
+  private static void writeNode(ScenarioWriter out, Role role, ValleysMap.Village village) throws IOException {
+    out.writeNode(role, village.area(), new Position(village.x(), village.y()));
+  }
+
+  /** Channel activity is log-normal, and messages come in bursts with a mean length of 2. */
+  private void writeMessages(ScenarioWriter out) throws IOException {
+    double[] weights = new double[population.channels.size()];
+    Arrays.setAll(weights, channel -> random.sampleLogNormal(1.2));
+    Sampler.accumulate(weights);
+    for (int day = 0; day < DAY_COUNT; day++) {
+      List<MessageRow> rows = new ArrayList<>();
+      int loadFactor = profile == Profile.SURGE && day >= 2 && day < 4 ? 3 : 1;
+      while (rows.size() < population.phones.size() * MESSAGES_PER_PHONE_DAY * loadFactor) {
+        int[] channel = population.channels.get(random.sampleIndex(weights));
+        int side = random.nextInt(2);
+        int secondOfDay = 5 * 3_600 + random.nextInt(17 * 3_600);
+        do {
+          rows.add(new MessageRow(rows.size(), day * DAY_SECONDS + secondOfDay, channel[side], channel[1 - side], random.sampleMessageSize(80)));
+          secondOfDay += 5 + random.nextInt(120);
+        } while (random.nextBoolean() && secondOfDay < DAY_SECONDS);
+      }
+      out.writeMessages(rows);
+    }
+  }
+
+  /** Crashes hit 2% of the phones and 20% of the relays a day; one fault in ten is permanent. */
+  private void writeFaults(ScenarioWriter out) throws IOException {
+    List<FaultRow> rows = new ArrayList<>();
+    int phoneCount = population.phones.size();
+    for (int node = 0; node < phoneCount + map.villages.size(); node++) {
+      boolean destroyed = false;
+      for (int day = 0; day < DAY_COUNT && !destroyed; day++) {
+        if (random.nextDouble() < (node < phoneCount ? 0.02 : 0.2)) {
+          destroyed = random.nextInt(10) == 0;
+          int timeSeconds = day * DAY_SECONDS + 6 * 3_600 + random.nextInt(15 * 3_600);
+          rows.add(new FaultRow(timeSeconds, node, destroyed ? FaultRow.Kind.DESTROY : FaultRow.Kind.CRASH));
+        }
+      }
+    }
+    out.writeFaults(rows);
+  }
+}
