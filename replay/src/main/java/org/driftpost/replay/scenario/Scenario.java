@@ -159,7 +159,9 @@ public final class Scenario {
                 table.getEnum(2, FaultRow.Kind.values())));
   }
 
-  RelayLocator getRelayLocator() { return relayLocator; }
+  RelayLocator getRelayLocator() {
+    return relayLocator;
+  }
 
   private static int getOtherNode(TableReader table, int column, int firstNode, int nodeCount) {
     int node = table.getInt(column, 0, nodeCount - 1);

@@ -1,17 +1,18 @@
 package org.driftpost.replay.scenario;
 
 import java.util.Arrays;
-import org.driftpost.core.network.Design;
-import java.util.stream.IntStream;
 import java.util.Map;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.model.Position;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.network.RelaySite;
-import org.driftpost.core.network.Setting;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.Design;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.RandomSource;
+
 /**
  * Plans a scenario's network from what its operator may know: the relay positions, the workers who
  * live near each, and the travel before the measured period.
@@ -23,26 +24,38 @@ public final class ScenarioNetwork {
   private ScenarioNetwork() {}
 
   /**
-   * Returns the same file for the same arguments. It has one zone for {@link Design#BASELINE}, which
-   * also sends no receipts unless {@code overrides} says so, and for a scenario without positions.
+   * Returns the same file for the same arguments. It has one zone for {@link Design#BASELINE},
+   * which also sends no receipts unless {@code overrides} says so, and for a scenario without
+   * positions.
    */
-  public static NetworkFile create(Scenario scenario, Design design, Map<Setting, Double> overrides) {
+  public static NetworkFile create(
+      Scenario scenario, Design design, Map<Setting, Double> overrides) {
     // Simulated nodes have no secrets to keep, and fixed keys make a replay reproducible.
     SplittableRandom random = new SplittableRandom(0);
     RandomSource keys = random::nextLong;
-    NetworkBuilder builder = new NetworkBuilder(keys.nextBytes(KEY_BYTES), keys.nextBytes(KEY_BYTES)).setDesign(design);
+    NetworkBuilder builder =
+        new NetworkBuilder(keys.nextBytes(KEY_BYTES), keys.nextBytes(KEY_BYTES)).setDesign(design);
     if (design == Design.BASELINE) {
       builder.set(Setting.RECEIPTS, 0);
     }
     overrides.forEach(builder::set);
     if (design == Design.BASELINE || !hasPositions(scenario)) {
-      int phoneCount = (int) IntStream.range(0, scenario.getNodeCount()).filter(node -> !scenario.isRelay(node)).count();
+      int phoneCount =
+          (int)
+              IntStream.range(0, scenario.getNodeCount())
+                  .filter(node -> !scenario.isRelay(node))
+                  .count();
       return builder.addRelay(new RelaySite("all", new Position(0, 0), phoneCount)).build();
     }
     int[] relayIndexes = addRelays(scenario, builder);
     double dayCount = Math.max(1, scenario.getSettings().measureFromSeconds()) / DAY_SECONDS;
-    countTrips(scenario).forEach((pair, tripCount) ->
-        builder.addRoute(relayIndexes[(int) (pair >>> 32)], relayIndexes[pair.intValue()], (int) Math.ceil(tripCount / dayCount)));
+    countTrips(scenario)
+        .forEach(
+            (pair, tripCount) ->
+                builder.addRoute(
+                    relayIndexes[(int) (pair >>> 32)],
+                    relayIndexes[pair.intValue()],
+                    (int) Math.ceil(tripCount / dayCount)));
     return builder.build();
   }
 
@@ -53,7 +66,9 @@ public final class ScenarioNetwork {
       for (int i = 0; i < 10_000 && row != null && row.position() == null; i++) {
         row = reader.read();
       }
-      return row != null && row.position() != null && scenario.getRelayLocator().findNearestRelay(row.position()) >= 0;
+      return row != null
+          && row.position() != null
+          && scenario.getRelayLocator().findNearestRelay(row.position()) >= 0;
     }
   }
 
@@ -77,13 +92,18 @@ public final class ScenarioNetwork {
     return relayIndexes;
   }
 
-  /** Counts, by pair of relay nodes, how often a phone's next encounter was nearest to the other one. */
+  /**
+   * Counts, by pair of relay nodes, how often a phone's next encounter was nearest to the other
+   * one.
+   */
   private static Map<Long, Integer> countTrips(Scenario scenario) {
     Map<Long, Integer> tripCounts = new TreeMap<>();
     int[] lastRelays = new int[scenario.getNodeCount()];
     Arrays.fill(lastRelays, -1);
     try (RowReader<EncounterRow> reader = scenario.openEncounters()) {
-      for (EncounterRow row; (row = reader.read()) != null && row.startSeconds() < scenario.getSettings().measureFromSeconds(); ) {
+      for (EncounterRow row;
+          (row = reader.read()) != null
+              && row.startSeconds() < scenario.getSettings().measureFromSeconds(); ) {
         Position position = row.position();
         if (position == null) {
           continue;
@@ -92,7 +112,8 @@ public final class ScenarioNetwork {
         for (int node : new int[] {row.nodeA(), row.nodeB()}) {
           int last = lastRelays[node];
           if (last >= 0 && last != relay && !scenario.isRelay(node)) {
-            tripCounts.merge(((long) Math.min(last, relay) << 32) | Math.max(last, relay), 1, Integer::sum);
+            tripCounts.merge(
+                ((long) Math.min(last, relay) << 32) | Math.max(last, relay), 1, Integer::sum);
           }
           lastRelays[node] = relay;
         }

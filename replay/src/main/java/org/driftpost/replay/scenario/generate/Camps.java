@@ -1,20 +1,23 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
 import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.driftpost.replay.scenario.generate.RoadMap.Road;
 import org.driftpost.replay.scenario.generate.RoadMap.Village;
+
 /**
  * Crews work day and night shifts at camps. All travel is on timetabled buses, and a third of the
- * passes between areas close for 36 measured hours. Most traffic is to and from a few dispatchers in each town.
+ * passes between areas close for 36 measured hours. Most traffic is to and from a few dispatchers
+ * in each town.
  */
 final class Camps {
   private static final int CREW_SIZE = 20;
@@ -48,13 +51,19 @@ final class Camps {
         int phone = itineraries.size();
         boolean dispatcher = phone % PHONES_PER_AREA < DISPATCHERS_PER_AREA;
         int shiftStartHour = i / CREW_SIZE % 3 == 2 ? 19 : 7;
-        itineraries.add(planWeek(camp, dispatcher ? camp.location() : workSite, shiftStartHour, weights));
+        itineraries.add(
+            planWeek(camp, dispatcher ? camp.location() : workSite, shiftStartHour, weights));
         traffic.addChannel(phone, getDispatcher(camp.area()), 4);
         traffic.addChannel(phone, firstPhone + i / CREW_SIZE * CREW_SIZE, 2);
         for (int count = random.nextInt(1, 5); count > 0; count--) {
           int area = map.villages.get(random.sampleIndex(weights)).area();
           traffic.addChannel(phone, firstPhone + random.nextInt(camp.population()), 0.5);
-          traffic.addChannel(phone, dispatcher ? getDispatcher(area) : area * PHONES_PER_AREA + random.nextInt(PHONES_PER_AREA), dispatcher ? 10 : 1);
+          traffic.addChannel(
+              phone,
+              dispatcher
+                  ? getDispatcher(area)
+                  : area * PHONES_PER_AREA + random.nextInt(PHONES_PER_AREA),
+              dispatcher ? 10 : 1);
         }
       }
     }
@@ -67,7 +76,8 @@ final class Camps {
     return area * PHONES_PER_AREA + random.nextInt(DISPATCHERS_PER_AREA);
   }
 
-  private Itinerary planWeek(Village camp, Location workSite, int shiftStartHour, double[] gravityWeights) {
+  private Itinerary planWeek(
+      Village camp, Location workSite, int shiftStartHour, double[] gravityWeights) {
     Itinerary plan = new Itinerary(map, camp);
     boolean courier = random.nextBoolean(0.02);
     for (int day = -1; day < DAY_COUNT; day++) {
@@ -78,7 +88,10 @@ final class Camps {
       plan.waitUntil(shiftStart);
       boolean onLeave = random.nextBoolean(0.03);
       if (courier || onLeave || random.nextBoolean(0.06)) {
-        int area = courier || onLeave ? map.villages.get(random.sampleIndex(gravityWeights)).area() : camp.area();
+        int area =
+            courier || onLeave
+                ? map.villages.get(random.sampleIndex(gravityWeights)).area()
+                : camp.area();
         plan.travel(map.getTown(area), BUS_METRES_PER_SECOND, 300, this::getDepartureSeconds);
         plan.waitFor(random.nextInt(HOUR_SECONDS, onLeave ? 2 * DAY_SECONDS : 4 * HOUR_SECONDS));
         plan.travel(camp, BUS_METRES_PER_SECOND, 300, this::getDepartureSeconds);
@@ -94,10 +107,17 @@ final class Camps {
   private int getDepartureSeconds(Road road, int timeSeconds) {
     int fromArea = map.villages.get(road.from()).area();
     int toArea = map.villages.get(road.to()).area();
-    Service service = services.computeIfAbsent(road, unused -> new Service((fromArea == toArea ? 1 : 3) * HOUR_SECONDS, random.nextInt(3 * HOUR_SECONDS)));
+    Service service =
+        services.computeIfAbsent(
+            road,
+            unused ->
+                new Service(
+                    (fromArea == toArea ? 1 : 3) * HOUR_SECONDS, random.nextInt(3 * HOUR_SECONDS)));
     boolean closes = fromArea != toArea && (fromArea + toArea) % 3 == 1;
-    int departure = timeSeconds + Math.floorMod(service.phaseSeconds - timeSeconds, service.headwaySeconds);
-    while (Itinerary.getNextDaylight(departure) != departure || (closes && departure >= CLOSURE_START_SECONDS && departure < CLOSURE_END_SECONDS)) {
+    int departure =
+        timeSeconds + Math.floorMod(service.phaseSeconds - timeSeconds, service.headwaySeconds);
+    while (Itinerary.getNextDaylight(departure) != departure
+        || (closes && departure >= CLOSURE_START_SECONDS && departure < CLOSURE_END_SECONDS)) {
       departure += service.headwaySeconds;
     }
     return departure;

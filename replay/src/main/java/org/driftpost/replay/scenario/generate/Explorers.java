@@ -1,15 +1,18 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.replay.scenario.generate.RoadMap.Village;
+
 /**
- * Exploration and preferential return: no timetable and no fixed routes. A trip goes to a new village
- * or to one visited before, may continue to others, and lasts from an hour to days. Contacts follow a gravity law.
+ * Exploration and preferential return: no timetable and no fixed routes. A trip goes to a new
+ * village or to one visited before, may continue to others, and lasts from an hour to days.
+ * Contacts follow a gravity law.
  */
 final class Explorers {
   private final Sampler random;
@@ -34,9 +37,14 @@ final class Explorers {
     for (Village village : map.villages) {
       double[] weights = map.getGravityWeights(village.index(), 1.8);
       for (int i = 0; i < village.population(); i++) {
-        for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1)); count > 0; count--) {
+        for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1));
+            count > 0;
+            count--) {
           Village other = map.villages.get(random.sampleIndex(weights));
-          traffic.addChannel(firstPhones[village.index()] + i, firstPhones[other.index()] + random.nextInt(other.population()), 1);
+          traffic.addChannel(
+              firstPhones[village.index()] + i,
+              firstPhones[other.index()] + random.nextInt(other.population()),
+              1);
         }
       }
     }
@@ -50,12 +58,20 @@ final class Explorers {
     double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(0.8);
     List<Village> visits = new ArrayList<>();
     while (!plan.isComplete()) {
-      int departure = plan.getTimeSeconds() + (int) Math.min(WEEK_SECONDS, random.sampleExponential(meanGapSeconds));
+      int departure =
+          plan.getTimeSeconds()
+              + (int) Math.min(WEEK_SECONDS, random.sampleExponential(meanGapSeconds));
       plan.waitUntil(Itinerary.getNextDaylight(departure) + random.nextInt(2 * HOUR_SECONDS));
       do {
         // The chance of a new village falls as the number of visits grows.
-        boolean explores = visits.isEmpty() || random.nextBoolean(0.6 * StrictMath.pow(visits.size(), -0.21));
-        Village target = explores ? map.villages.get(random.sampleIndex(map.getGravityWeights(plan.getVillage().index(), hasVehicle ? 1.5 : 3))) : random.pickFrom(visits);
+        boolean explores =
+            visits.isEmpty() || random.nextBoolean(0.6 * StrictMath.pow(visits.size(), -0.21));
+        Village target =
+            explores
+                ? map.villages.get(
+                    random.sampleIndex(
+                        map.getGravityWeights(plan.getVillage().index(), hasVehicle ? 1.5 : 3)))
+                : random.pickFrom(visits);
         visits.add(target);
         plan.travelByDaylight(target, metresPerSecond, random.nextInt(120, 1_200));
         plan.waitFor(Math.min(3 * DAY_SECONDS, 3 * HOUR_SECONDS * random.sampleLogNormal(1.3)));

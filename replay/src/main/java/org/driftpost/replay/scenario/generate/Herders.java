@@ -1,16 +1,19 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.replay.scenario.generate.RoadMap.Village;
+
 /**
  * Most households sleep on pastures kilometres from any box, and move between them. They mix at a
- * market that is in another village each day of the week. A few traders follow the markets across areas.
+ * market that is in another village each day of the week. A few traders follow the markets across
+ * areas.
  */
 final class Herders {
   private static final int HOUSEHOLD_SIZE = 6;
@@ -72,9 +75,13 @@ final class Herders {
   /** Returns where a household camps on each day. Three in ten are settled in the village. */
   private List<Location> planNights(Village village, List<Location> pastures) {
     boolean settled = random.nextBoolean(0.3);
-    List<Location> nights = new ArrayList<>(List.of(settled ? village.location() : random.pickFrom(pastures)));
+    List<Location> nights =
+        new ArrayList<>(List.of(settled ? village.location() : random.pickFrom(pastures)));
     while (nights.size() < DAY_COUNT) {
-      nights.add(!settled && random.nextBoolean(0.35) ? random.pickFrom(pastures) : nights.get(nights.size() - 1));
+      nights.add(
+          !settled && random.nextBoolean(0.35)
+              ? random.pickFrom(pastures)
+              : nights.get(nights.size() - 1));
     }
     return nights;
   }
@@ -87,7 +94,8 @@ final class Herders {
   private Itinerary planHerder(Village home, List<Location> nights) {
     Itinerary plan = new Itinerary(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
-      plan.stayUntil(nights.get(day), day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 9 * HOUR_SECONDS));
+      plan.stayUntil(
+          nights.get(day), day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 9 * HOUR_SECONDS));
       Village market = getMarket(home.area(), day);
       double distanceMetres = map.getDistanceMetres(home.index(), market.index());
       if (random.nextBoolean(0.5 * StrictMath.exp(-distanceMetres / 8_000))) {
@@ -109,7 +117,10 @@ final class Herders {
     Itinerary plan = new Itinerary(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
       plan.waitUntil(day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 8 * HOUR_SECONDS));
-      int area = map.villages.get(random.sampleIndex(map.getGravityWeights(plan.getVillage().index(), 1.5))).area();
+      int area =
+          map.villages
+              .get(random.sampleIndex(map.getGravityWeights(plan.getVillage().index(), 1.5)))
+              .area();
       plan.travelByDaylight(getMarket(area, day), 6, random.nextInt(300, 1_500));
       plan.waitUntil(day * DAY_SECONDS + random.nextInt(14 * HOUR_SECONDS, 17 * HOUR_SECONDS));
       if (random.nextBoolean(0.4)) {

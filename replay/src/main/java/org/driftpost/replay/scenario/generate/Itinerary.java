@@ -1,12 +1,14 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.replay.scenario.generate.RoadMap.Road;
 import org.driftpost.replay.scenario.generate.RoadMap.Village;
+
 /** One worker's week, planned stay by stay and then played back. */
 final class Itinerary {
   /** When a traveller can set out on a road. */
@@ -32,18 +34,26 @@ final class Itinerary {
     timeSeconds = -DAY_SECONDS;
   }
 
-  /** Returns {@code timeSeconds} if it is from 06:00 to 20:00, or else 06:00 of the next morning. */
+  /**
+   * Returns {@code timeSeconds} if it is from 06:00 to 20:00, or else 06:00 of the next morning.
+   */
   static int getNextDaylight(int timeSeconds) {
     int sinceDawn = Math.floorMod(timeSeconds - 6 * HOUR_SECONDS, DAY_SECONDS);
     return sinceDawn < 14 * HOUR_SECONDS ? timeSeconds : timeSeconds - sinceDawn + DAY_SECONDS;
   }
 
-  boolean isComplete() { return timeSeconds >= WEEK_SECONDS; }
+  boolean isComplete() {
+    return timeSeconds >= WEEK_SECONDS;
+  }
 
-  int getTimeSeconds() { return timeSeconds; }
+  int getTimeSeconds() {
+    return timeSeconds;
+  }
 
   /** Returns the village that the worker last entered. */
-  Village getVillage() { return village; }
+  Village getVillage() {
+    return village;
+  }
 
   /** Does nothing if {@code endSeconds} has passed. */
   void stayUntil(Location location, int endSeconds) {
@@ -53,9 +63,13 @@ final class Itinerary {
     }
   }
 
-  void waitUntil(int endSeconds) { stayUntil(village.location(), endSeconds); }
+  void waitUntil(int endSeconds) {
+    stayUntil(village.location(), endSeconds);
+  }
 
-  void waitFor(double seconds) { waitUntil(timeSeconds + (int) seconds); }
+  void waitFor(double seconds) {
+    waitUntil(timeSeconds + (int) seconds);
+  }
 
   /** Follows the shortest route, and stops for {@code stopSeconds} in each village on it. */
   void travel(Village target, double metresPerSecond, int stopSeconds, Timetable timetable) {

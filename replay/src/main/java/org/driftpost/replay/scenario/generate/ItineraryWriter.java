@@ -1,18 +1,20 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import org.driftpost.replay.scenario.EncounterRow;
-import java.io.IOException;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+
 import com.carrotsearch.hppc.IntArrayList;
-import org.driftpost.replay.scenario.LinkType;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
-import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
-import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
-import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.LinkType;
+
 /**
  * Turns itineraries into nodes and encounters. Workers differ widely in how many phones and boxes
  * they meet, half of their encounters are with the same few people, and encounters may overlap.
@@ -32,22 +34,26 @@ final class ItineraryWriter {
     this.map = map;
     this.itineraries = itineraries;
     this.random = random;
-    phoneFactors = itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(0.6)).toArray();
-    relayFactors = itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(0.9)).toArray();
+    phoneFactors =
+        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(0.6)).toArray();
+    relayFactors =
+        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(0.9)).toArray();
   }
 
   /**
-   * Every town and {@code relayShare} of the other villages have a box. {@code nightActivity} scales
-   * the encounter rates from 22:00 to 06:00.
+   * Every town and {@code relayShare} of the other villages have a box. {@code nightActivity}
+   * scales the encounter rates from 22:00 to 06:00.
    */
   void write(ScenarioWriter out, double relayShare, double nightActivity) throws IOException {
     for (Itinerary itinerary : itineraries) {
       Location home = itinerary.home.location();
-      out.writeNode(Role.PHONE, itinerary.home.area(), random.samplePosition(home.center, home.sigmaMetres));
+      out.writeNode(
+          Role.PHONE, itinerary.home.area(), random.samplePosition(home.center, home.sigmaMetres));
     }
     for (RoadMap.Village village : map.villages) {
       if (map.getTown(village.area()).equals(village) || random.nextBoolean(relayShare)) {
-        village.location().relay = out.writeNode(Role.RELAY, village.area(), village.location().center);
+        village.location().relay =
+            out.writeNode(Role.RELAY, village.area(), village.location().center);
       }
     }
     int[] offUntilSeconds = new int[itineraries.size()];
@@ -59,11 +65,15 @@ final class ItineraryWriter {
           offUntilSeconds[phone] = time + (int) random.sampleExponential(10 * HOUR_SECONDS);
         }
         if (time >= offUntilSeconds[phone]) {
-          groups.computeIfAbsent(itineraries.get(phone).getLocation(time), unused -> new IntArrayList()).add(phone);
+          groups
+              .computeIfAbsent(
+                  itineraries.get(phone).getLocation(time), unused -> new IntArrayList())
+              .add(phone);
         }
       }
       int hour = time % DAY_SECONDS / HOUR_SECONDS;
-      double activeHours = (hour >= 6 && hour < 22 ? 1 : nightActivity) * STEP_SECONDS / HOUR_SECONDS;
+      double activeHours =
+          (hour >= 6 && hour < 22 ? 1 : nightActivity) * STEP_SECONDS / HOUR_SECONDS;
       List<EncounterRow> rows = new ArrayList<>();
       for (Map.Entry<Location, IntArrayList> group : groups.entrySet()) {
         addEncounters(group.getKey(), group.getValue(), time, activeHours, rows);
@@ -72,24 +82,45 @@ final class ItineraryWriter {
     }
   }
 
-  private void addEncounters(Location location, IntArrayList group, int timeSeconds, double activeHours, List<EncounterRow> rows) {
+  private void addEncounters(
+      Location location,
+      IntArrayList group,
+      int timeSeconds,
+      double activeHours,
+      List<EncounterRow> rows) {
     for (int index = 0; index < group.size(); index++) {
       int phone = group.get(index);
-      if (group.size() > 1 && random.nextBoolean(location.hourlyEncounters * phoneFactors[phone] * activeHours)) {
-        int distance = 1 + random.nextInt(Math.min(group.size() - 1, random.nextBoolean() ? CLIQUE_RADIUS : group.size()));
+      if (group.size() > 1
+          && random.nextBoolean(location.hourlyEncounters * phoneFactors[phone] * activeHours)) {
+        int distance =
+            1
+                + random.nextInt(
+                    Math.min(
+                        group.size() - 1, random.nextBoolean() ? CLIQUE_RADIUS : group.size()));
         Position position = random.samplePosition(location.center, location.sigmaMetres);
-        rows.add(createRow(timeSeconds, phone, group.get((index + distance) % group.size()), 0.05, position));
+        rows.add(
+            createRow(
+                timeSeconds, phone, group.get((index + distance) % group.size()), 0.05, position));
       }
-      if (location.relay >= 0 && random.nextBoolean(HOURLY_RELAY_ENCOUNTERS * relayFactors[phone] * activeHours)) {
-        rows.add(createRow(timeSeconds, phone, location.relay, 0.2, random.samplePosition(location.center, 30)));
+      if (location.relay >= 0
+          && random.nextBoolean(HOURLY_RELAY_ENCOUNTERS * relayFactors[phone] * activeHours)) {
+        rows.add(
+            createRow(
+                timeSeconds,
+                phone,
+                location.relay,
+                0.2,
+                random.samplePosition(location.center, 30)));
       }
     }
   }
 
-  private EncounterRow createRow(int timeSeconds, int nodeA, int nodeB, double wifiShare, Position position) {
+  private EncounterRow createRow(
+      int timeSeconds, int nodeA, int nodeB, double wifiShare, Position position) {
     int startSeconds = timeSeconds + random.nextInt(STEP_SECONDS);
     int lengthSeconds = (int) Math.min(STEP_SECONDS, 5 + 20 * random.sampleLogNormal(0.8));
     LinkType link = random.nextBoolean(wifiShare) ? LinkType.WIFI : LinkType.RADIO;
-    return new EncounterRow(startSeconds, startSeconds + lengthSeconds, nodeA, nodeB, link, position);
+    return new EncounterRow(
+        startSeconds, startSeconds + lengthSeconds, nodeA, nodeB, link, position);
   }
 }

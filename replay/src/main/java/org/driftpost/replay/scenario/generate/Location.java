@@ -1,7 +1,10 @@
 package org.driftpost.replay.scenario.generate;
 
 import org.driftpost.core.model.Position;
-/** Where phones can meet: a village, a work site, a pasture, a road or a bus. Compared by identity. */
+
+/**
+ * Where phones can meet: a village, a work site, a pasture, a road or a bus. Compared by identity.
+ */
 final class Location {
   final Position center;
   final int sigmaMetres;

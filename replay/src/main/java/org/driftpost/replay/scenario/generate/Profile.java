@@ -1,13 +1,24 @@
 package org.driftpost.replay.scenario.generate;
 
-import org.driftpost.core.envelope.Envelope;
 import java.io.IOException;
-import java.util.Locale;
 import java.nio.file.Path;
+import java.util.Locale;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.replay.scenario.ScenarioSettings;
-/** The synthetic scenarios. Equal arguments give equal files, and per-device rates do not depend on the scale. */
+
+/**
+ * The synthetic scenarios. Equal arguments give equal files, and per-device rates do not depend on
+ * the scale.
+ */
 public enum Profile {
-  VALLEYS, SPARSE, SLOW_RADIO, RELOCATION, SURGE, EXPLORERS, HERDERS, CAMPS;
+  VALLEYS,
+  SPARSE,
+  SLOW_RADIO,
+  RELOCATION,
+  SURGE,
+  EXPLORERS,
+  HERDERS,
+  CAMPS;
 
   public static final double MAX_SCALE = 30;
 
@@ -34,8 +45,15 @@ public enum Profile {
         case CAMPS -> new Camps(areaCount, random).write(out);
         default -> new ValleysGenerator(this, areaCount, random).write(out);
       }
-      out.finish(new ScenarioSettings(this + "-scale" + scale + "-seed" + seed, WEEK_SECONDS, Envelope.MAX_TTL_SECONDS,
-          2 * DAY_SECONDS, 4 * DAY_SECONDS, ScenarioWriter.createLinks(this == SLOW_RADIO ? 680 : ScenarioWriter.RADIO_BYTES_PER_SECOND)));
+      out.finish(
+          new ScenarioSettings(
+              this + "-scale" + scale + "-seed" + seed,
+              WEEK_SECONDS,
+              Envelope.MAX_TTL_SECONDS,
+              2 * DAY_SECONDS,
+              4 * DAY_SECONDS,
+              ScenarioWriter.createLinks(
+                  this == SLOW_RADIO ? 680 : ScenarioWriter.RADIO_BYTES_PER_SECOND)));
     }
   }
 }

@@ -1,17 +1,21 @@
 package org.driftpost.replay.scenario.generate;
 
+import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.driftpost.core.model.Position;
 import java.util.PriorityQueue;
-import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
-/** Villages of very unequal size, scattered around towns, and an irregular road graph between them. */
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Position;
+
+/**
+ * Villages of very unequal size, scattered around towns, and an irregular road graph between them.
+ */
 final class RoadMap {
   private static final int AREA_SPACING_METRES = 30_000;
 
@@ -31,20 +35,34 @@ final class RoadMap {
   private final Sampler random;
   private final double roadEncounters;
 
-  /** Each area has 0.5 to 1.5 times {@code meanVillageCount}. The rates are as in {@link Location}. */
-  RoadMap(int areaCount, int meanVillageCount, double villageEncounters, double roadEncounters, Sampler random) {
+  /**
+   * Each area has 0.5 to 1.5 times {@code meanVillageCount}. The rates are as in {@link Location}.
+   */
+  RoadMap(
+      int areaCount,
+      int meanVillageCount,
+      double villageEncounters,
+      double roadEncounters,
+      Sampler random) {
     this.random = random;
     this.roadEncounters = roadEncounters;
     int columnCount = (int) Math.ceil(Math.sqrt(areaCount));
     for (int area = 0; area < areaCount; area++) {
-      Position gridPoint = new Position(area % columnCount * AREA_SPACING_METRES, area / columnCount * AREA_SPACING_METRES);
-      addArea(random.samplePosition(gridPoint, 5_000), meanVillageCount / 2 + random.nextInt(meanVillageCount + 1), villageEncounters);
+      Position gridPoint =
+          new Position(
+              area % columnCount * AREA_SPACING_METRES, area / columnCount * AREA_SPACING_METRES);
+      addArea(
+          random.samplePosition(gridPoint, 5_000),
+          meanVillageCount / 2 + random.nextInt(meanVillageCount + 1),
+          villageEncounters);
     }
     addSpanningTree();
     addShortcuts();
   }
 
-  Village getTown(int area) { return areas.get(area).get(0); }
+  Village getTown(int area) {
+    return areas.get(area).get(0);
+  }
 
   int getDistanceMetres(int from, int target) {
     return distancesByTarget.computeIfAbsent(target, this::findDistances)[from];
@@ -52,13 +70,24 @@ final class RoadMap {
 
   /** Returns the first road of the shortest route between two different villages. */
   Road getNextRoad(int from, int target) {
-    return Collections.min(roads.get(from), Comparator.comparingInt(road -> road.lengthMetres + getDistanceMetres(road.to, target)));
+    return Collections.min(
+        roads.get(from),
+        Comparator.comparingInt(road -> road.lengthMetres + getDistanceMetres(road.to, target)));
   }
 
-  /** Returns cumulative weights of the villages by the gravity law: population over a power of distance. */
+  /**
+   * Returns cumulative weights of the villages by the gravity law: population over a power of
+   * distance.
+   */
   double[] getGravityWeights(int origin, double exponent) {
-    double[] weights = villages.stream()
-        .mapToDouble(village -> village.population * StrictMath.pow(4_000.0 + getDistanceMetres(village.index, origin), -exponent)).toArray();
+    double[] weights =
+        villages.stream()
+            .mapToDouble(
+                village ->
+                    village.population
+                        * StrictMath.pow(
+                            4_000.0 + getDistanceMetres(village.index, origin), -exponent))
+            .toArray();
     Sampler.accumulate(weights);
     return weights;
   }
@@ -75,7 +104,12 @@ final class RoadMap {
     List<Village> area = new ArrayList<>();
     for (int rank = 0; rank < villageCount; rank++) {
       Position position = rank == 0 ? townPosition : random.samplePosition(townPosition, 7_000);
-      area.add(new Village(villages.size() + rank, areas.size(), new Location(position, 250, hourlyEncounters), populations[rank]));
+      area.add(
+          new Village(
+              villages.size() + rank,
+              areas.size(),
+              new Location(position, 250, hourlyEncounters),
+              populations[rank]));
       roads.add(new ArrayList<>());
     }
     villages.addAll(area);
@@ -96,7 +130,8 @@ final class RoadMap {
         if (getDirectMetres(village, latest) < getDirectMetres(village, parents[village])) {
           parents[village] = latest;
         }
-        if (next < 0 || getDirectMetres(village, parents[village]) < getDirectMetres(next, parents[next])) {
+        if (next < 0
+            || getDirectMetres(village, parents[village]) < getDirectMetres(next, parents[next])) {
           next = village;
         }
       }
@@ -107,15 +142,21 @@ final class RoadMap {
     }
   }
 
-  /** Adds most of the roads that save a long detour, from a village to its town or between near towns. */
+  /**
+   * Adds most of the roads that save a long detour, from a village to its town or between near
+   * towns.
+   */
   private void addShortcuts() {
     for (Village village : villages) {
       boolean isTown = getTown(village.area).index == village.index;
-      int[] targets = isTown ? IntStream.range(0, village.area).toArray() : new int[] {village.area};
+      int[] targets =
+          isTown ? IntStream.range(0, village.area).toArray() : new int[] {village.area};
       for (int area : targets) {
         int town = getTown(area).index;
         int directMetres = getDirectMetres(village.index, town);
-        if (directMetres < 1.3 * AREA_SPACING_METRES && findDistances(town)[village.index] > MAX_DETOUR * directMetres && random.nextBoolean(0.7)) {
+        if (directMetres < 1.3 * AREA_SPACING_METRES
+            && findDistances(town)[village.index] > MAX_DETOUR * directMetres
+            && random.nextBoolean(0.7)) {
           addRoad(village.index, town);
         }
       }
@@ -125,10 +166,25 @@ final class RoadMap {
   private void addRoad(int first, int second) {
     Position a = villages.get(first).location.center;
     Position b = villages.get(second).location.center;
-    Position middle = new Position((a.xMetres() + b.xMetres()) / 2, (a.yMetres() + b.yMetres()) / 2);
+    Position middle =
+        new Position((a.xMetres() + b.xMetres()) / 2, (a.yMetres() + b.yMetres()) / 2);
     int lengthMetres = 1 + getDirectMetres(first, second);
-    roads.get(first).add(new Road(first, second, lengthMetres, new Location(middle, lengthMetres / 10, roadEncounters)));
-    roads.get(second).add(new Road(second, first, lengthMetres, new Location(middle, lengthMetres / 10, roadEncounters)));
+    roads
+        .get(first)
+        .add(
+            new Road(
+                first,
+                second,
+                lengthMetres,
+                new Location(middle, lengthMetres / 10, roadEncounters)));
+    roads
+        .get(second)
+        .add(
+            new Road(
+                second,
+                first,
+                lengthMetres,
+                new Location(middle, lengthMetres / 10, roadEncounters)));
   }
 
   private int getDirectMetres(int first, int second) {
@@ -139,7 +195,10 @@ final class RoadMap {
     return (int) Math.sqrt((double) (dx * dx + dy * dy));
   }
 
-  /** Dijkstra's algorithm; a queue entry is a distance in its high half and a village in its low half. */
+  /**
+   * Dijkstra's algorithm; a queue entry is a distance in its high half and a village in its low
+   * half.
+   */
   private int[] findDistances(int target) {
     int[] distances = new int[villages.size()];
     Arrays.fill(distances, -1);
@@ -149,7 +208,11 @@ final class RoadMap {
       int village = (int) entry;
       if (distances[village] < 0) {
         distances[village] = (int) (entry >>> 32);
-        roads.get(village).forEach(road -> queue.add(((long) (distances[village] + road.lengthMetres) << 32) | road.to));
+        roads
+            .get(village)
+            .forEach(
+                road ->
+                    queue.add(((long) (distances[village] + road.lengthMetres) << 32) | road.to));
       }
     }
     return distances;

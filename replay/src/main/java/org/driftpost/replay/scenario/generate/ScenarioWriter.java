@@ -1,25 +1,29 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.io.Closeable;
-import java.util.Comparator;
-import org.driftpost.replay.scenario.EncounterRow;
-import org.driftpost.replay.scenario.FaultRow;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import org.driftpost.replay.scenario.LinkSettings;
-import org.driftpost.replay.scenario.LinkType;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.driftpost.replay.scenario.MessageRow;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.FaultRow;
+import org.driftpost.replay.scenario.LinkSettings;
+import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.ScenarioSettings;
-import java.io.Writer;
-/** Writes a scenario directory. scenario.toml comes last, so an interrupted run leaves nothing that loads. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a scenario directory. scenario.toml comes last, so an interrupted run leaves nothing that
+ * loads.
+ */
 final class ScenarioWriter implements Closeable {
   /** LoRa SF7 at 500 kHz. */
   static final int RADIO_BYTES_PER_SECOND = 2_700;
@@ -45,13 +49,27 @@ final class ScenarioWriter implements Closeable {
   }
 
   static Map<LinkType, LinkSettings> createLinks(int radioBytesPerSecond) {
-    return Map.of(LinkType.RADIO, new LinkSettings(radioBytesPerSecond, 255, 16, 0.05), LinkType.WIFI, new LinkSettings(250_000, 1_200, 60, 0.01));
+    return Map.of(
+        LinkType.RADIO,
+        new LinkSettings(radioBytesPerSecond, 255, 16, 0.05),
+        LinkType.WIFI,
+        new LinkSettings(250_000, 1_200, 60, 0.01));
   }
 
   /** Writes the next node, and returns its number. */
   int writeNode(Role role, int area, @Nullable Position position) throws IOException {
     int storageBytes = role == Role.PHONE ? PHONE_STORAGE_BYTES : RELAY_STORAGE_BYTES;
-    nodes.write(nodeCount + "," + toText(role) + "," + storageBytes + "," + area + "," + toText(position) + "\n");
+    nodes.write(
+        nodeCount
+            + ","
+            + toText(role)
+            + ","
+            + storageBytes
+            + ","
+            + area
+            + ","
+            + toText(position)
+            + "\n");
     return nodeCount++;
   }
 
@@ -63,7 +81,19 @@ final class ScenarioWriter implements Closeable {
   void writeEncounters(List<EncounterRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(EncounterRow::startSeconds));
     for (EncounterRow row : rows) {
-      encounters.write(row.startSeconds() + "," + row.endSeconds() + "," + row.nodeA() + "," + row.nodeB() + "," + toText(row.link()) + "," + toText(row.position()) + "\n");
+      encounters.write(
+          row.startSeconds()
+              + ","
+              + row.endSeconds()
+              + ","
+              + row.nodeA()
+              + ","
+              + row.nodeB()
+              + ","
+              + toText(row.link())
+              + ","
+              + toText(row.position())
+              + "\n");
     }
   }
 
@@ -71,7 +101,15 @@ final class ScenarioWriter implements Closeable {
   void writeMessages(List<MessageRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(MessageRow::timeSeconds));
     for (MessageRow row : rows) {
-      messages.write(row.timeSeconds() + "," + row.sender() + "," + row.recipient() + "," + row.sizeBytes() + "\n");
+      messages.write(
+          row.timeSeconds()
+              + ","
+              + row.sender()
+              + ","
+              + row.recipient()
+              + ","
+              + row.sizeBytes()
+              + "\n");
     }
   }
 
@@ -87,20 +125,34 @@ final class ScenarioWriter implements Closeable {
   void finish(ScenarioSettings settings) throws IOException {
     close();
     // A JSON string is also a TOML basic string.
-    StringBuilder toml = new StringBuilder("name = " + JsonNodeFactory.instance.textNode(settings.name()) + "\n");
-    toml.append("duration_s = %s\nmessage_ttl_s = %s\nmeasure_from_s = %s\nmeasure_to_s = %s\n".formatted(
-        settings.durationSeconds(), settings.messageTtlSeconds(), settings.measureFromSeconds(), settings.measureToSeconds()));
+    StringBuilder toml =
+        new StringBuilder("name = " + JsonNodeFactory.instance.textNode(settings.name()) + "\n");
+    toml.append(
+        "duration_s = %s\nmessage_ttl_s = %s\nmeasure_from_s = %s\nmeasure_to_s = %s\n"
+            .formatted(
+                settings.durationSeconds(),
+                settings.messageTtlSeconds(),
+                settings.measureFromSeconds(),
+                settings.measureToSeconds()));
     for (LinkType type : LinkType.values()) {
       LinkSettings link = settings.getLink(type);
-      toml.append("\n[links.%s]\nbytes_per_s = %s\nmtu_bytes = %s\npacket_overhead_bytes = %s\nloss = %s\n".formatted(
-          toText(type), link.bytesPerSecond(), link.mtuBytes(), link.packetOverheadBytes(), link.loss()));
+      toml.append(
+          "\n[links.%s]\nbytes_per_s = %s\nmtu_bytes = %s\npacket_overhead_bytes = %s\nloss = %s\n"
+              .formatted(
+                  toText(type),
+                  link.bytesPerSecond(),
+                  link.mtuBytes(),
+                  link.packetOverheadBytes(),
+                  link.loss()));
     }
     Files.writeString(directory.resolve(ScenarioSettings.FILE_NAME), toml);
   }
 
   @Override
   public void close() throws IOException {
-    try (nodes; channels; encounters) {
+    try (nodes;
+        channels;
+        encounters) {
       messages.close();
     }
   }
@@ -111,7 +163,9 @@ final class ScenarioWriter implements Closeable {
     return writer;
   }
 
-  private static String toText(Enum<?> value) { return value.name().toLowerCase(Locale.ROOT); }
+  private static String toText(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
 
   private static String toText(@Nullable Position position) {
     return position == null ? "," : position.xMetres() + "," + position.yMetres();

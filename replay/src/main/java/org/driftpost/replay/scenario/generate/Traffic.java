@@ -1,37 +1,50 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.carrotsearch.hppc.DoubleArrayList;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import org.driftpost.replay.scenario.MessageRow;
-import java.util.Set;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
-/** Uneven traffic: channel activity is log-normal, days differ in load, and messages come in bursts. */
+
+import com.carrotsearch.hppc.DoubleArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.replay.scenario.MessageRow;
+
+/**
+ * Uneven traffic: channel activity is log-normal, days differ in load, and messages come in bursts.
+ */
 final class Traffic {
   /** The relative load of each hour of the day. */
-  private static final double[] HOURLY_LOAD = {1, 1, 1, 1, 2, 5, 12, 16, 12, 9, 8, 9, 12, 10, 8, 8, 10, 14, 18, 20, 16, 9, 4, 2};
+  private static final double[] HOURLY_LOAD = {
+    1, 1, 1, 1, 2, 5, 12, 16, 12, 9, 8, 9, 12, 10, 8, 8, 10, 14, 18, 20, 16, 9, 4, 2
+  };
 
   private final Sampler random;
   private final Set<Long> pairs = new HashSet<>();
   private final List<int[]> channels = new ArrayList<>();
   private final DoubleArrayList weights = new DoubleArrayList();
 
-  Traffic(Sampler random) { this.random = random; }
+  Traffic(Sampler random) {
+    this.random = random;
+  }
 
-  /** Adds a channel unless it exists or both nodes are the same. {@code activity} scales its traffic. */
+  /**
+   * Adds a channel unless it exists or both nodes are the same. {@code activity} scales its
+   * traffic.
+   */
   void addChannel(int nodeA, int nodeB, double activity) {
-    if (nodeA != nodeB && pairs.add(((long) Math.min(nodeA, nodeB) << 32) | Math.max(nodeA, nodeB))) {
+    if (nodeA != nodeB
+        && pairs.add(((long) Math.min(nodeA, nodeB) << 32) | Math.max(nodeA, nodeB))) {
       channels.add(new int[] {nodeA, nodeB});
       weights.add(activity * random.sampleLogNormal(1.4));
     }
   }
 
   /** Writes the channels, and about {@code dailyCount} messages a day until {@code endSeconds}. */
-  void write(ScenarioWriter out, double dailyCount, int endSeconds, int medianBytes) throws IOException {
+  void write(ScenarioWriter out, double dailyCount, int endSeconds, int medianBytes)
+      throws IOException {
     for (int[] channel : channels) {
       out.writeChannel(channel[0], channel[1]);
     }
@@ -46,9 +59,17 @@ final class Traffic {
       while (rows.size() < count) {
         int[] channel = channels.get(random.sampleIndex(channelWeights));
         int side = random.nextInt(2);
-        int second = random.sampleIndex(hourWeights) * HOUR_SECONDS + random.nextInt(Math.min(length, HOUR_SECONDS));
+        int second =
+            random.sampleIndex(hourWeights) * HOUR_SECONDS
+                + random.nextInt(Math.min(length, HOUR_SECONDS));
         for (boolean more = true; more && second < length; more = random.nextBoolean(0.45)) {
-          rows.add(new MessageRow(rows.size(), dayStart + second, channel[side], channel[1 - side], random.sampleMessageSize(medianBytes)));
+          rows.add(
+              new MessageRow(
+                  rows.size(),
+                  dayStart + second,
+                  channel[side],
+                  channel[1 - side],
+                  random.sampleMessageSize(medianBytes)));
           second += 5 + (int) random.sampleExponential(90);
         }
       }

@@ -1,20 +1,22 @@
 package org.driftpost.replay.scenario.generate;
 
+import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
+import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+import static org.driftpost.replay.scenario.generate.ValleysMap.VILLAGES_PER_AREA;
+import static org.driftpost.replay.scenario.generate.ValleysMap.getTown;
+
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import org.driftpost.replay.scenario.EncounterRow;
-import java.io.IOException;
-import org.driftpost.replay.scenario.LinkType;
 import java.util.List;
 import org.driftpost.core.model.Position;
-import static org.driftpost.replay.scenario.generate.ValleysMap.VILLAGES_PER_AREA;
-import static org.driftpost.replay.scenario.generate.ValleysMap.getTown;
-import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
-import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.generate.ValleysMap.Village;
-import org.driftpost.replay.scenario.generate.ValleysPopulation.Phone;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.Mobility;
+import org.driftpost.replay.scenario.generate.ValleysPopulation.Phone;
+
 /** The daily movement and the encounters of the reference profiles. */
 final class ValleysEncounters {
 
@@ -26,7 +28,6 @@ final class ValleysEncounters {
   private static final int ROUND_SECONDS = 450;
   private static final int PASS_SLOTS = 4;
   private static final int NO_LOCATION = -1;
-
 
   private final ValleysMap map;
   private final ValleysPopulation population;
@@ -56,8 +57,8 @@ final class ValleysEncounters {
 
     void stay(int location, int slotCount) {
       for (int i = 0; i < slotCount && slot < SLOT_COUNT; i++) {
-locations[slot++] = location;
-}
+        locations[slot++] = location;
+      }
     }
 
     void travel(int target) {
@@ -65,8 +66,8 @@ locations[slot++] = location;
         int next = map.getNextHop(village, target);
         int passSlots = map.getArea(next) == map.getArea(village) ? 0 : PASS_SLOTS;
         if (slot + passSlots >= SLOT_COUNT) {
-return;
-}
+          return;
+        }
         stay(NO_LOCATION, passSlots);
         village = next;
         stay(village, 1);
@@ -86,8 +87,8 @@ return;
       plan.travel(sparse ? getTown(map.walkAreas(area, 1 + random.nextInt(2))) : phone.routeEnd());
       plan.stay(plan.village, 3 + random.nextInt(4));
       if (plan.slot < SLOT_COUNT / 2 + 3) {
-plan.travel(phone.home());
-}
+        plan.travel(phone.home());
+      }
     } else if (phone.mobility() == Mobility.AREA_TRAVELLER && draw < 0.8) {
       for (int stop = 1 + random.nextInt(2); stop > 0; stop--) {
         plan.travel(town + random.nextInt(VILLAGES_PER_AREA));
@@ -107,40 +108,44 @@ plan.travel(phone.home());
 
   void writeEncounters(ScenarioWriter out) throws IOException {
     int[] overnight = phones.stream().mapToInt(Phone::home).toArray();
-      for (int day = 0; day < DAY_COUNT; day++) {
-        if (profile == Profile.RELOCATION && day == 1) {
-population.relocateTeams();
-}
-        int[][] locations = new int[phones.size()][];
-        for (int phone = 0; phone < phones.size(); phone++) {
-          Itinerary plan = planDay(phones.get(phone), overnight[phone]);
-          overnight[phone] = plan.village;
-          locations[phone] = plan.locations;
-          boolean switchedOff = random.nextDouble() < 0.03;
-          if (switchedOff) {
-Arrays.fill(locations[phone], NO_LOCATION);
-}
-        }
-        for (int slot = 0; slot < SLOT_COUNT; slot++) {
-          List<List<Integer>> present = new ArrayList<>();
-          for (int i = 0; i < map.villages.size() + population.getTeamCount(); i++) {
-present.add(new ArrayList<>());
-}
-          for (int phone = 0; phone < phones.size(); phone++) {
-            if (locations[phone][slot] >= 0) {
-present.get(locations[phone][slot]).add(phone);
-}
-          }
-          for (int round = 0; round < ROUNDS_PER_SLOT; round++) {
-            int startSeconds = day * DAY_SECONDS + FIRST_SLOT_SECONDS + (slot * ROUNDS_PER_SLOT + round) * ROUND_SECONDS;
-            writeRound(out, present, startSeconds);
-          }
+    for (int day = 0; day < DAY_COUNT; day++) {
+      if (profile == Profile.RELOCATION && day == 1) {
+        population.relocateTeams();
+      }
+      int[][] locations = new int[phones.size()][];
+      for (int phone = 0; phone < phones.size(); phone++) {
+        Itinerary plan = planDay(phones.get(phone), overnight[phone]);
+        overnight[phone] = plan.village;
+        locations[phone] = plan.locations;
+        boolean switchedOff = random.nextDouble() < 0.03;
+        if (switchedOff) {
+          Arrays.fill(locations[phone], NO_LOCATION);
         }
       }
+      for (int slot = 0; slot < SLOT_COUNT; slot++) {
+        List<List<Integer>> present = new ArrayList<>();
+        for (int i = 0; i < map.villages.size() + population.getTeamCount(); i++) {
+          present.add(new ArrayList<>());
+        }
+        for (int phone = 0; phone < phones.size(); phone++) {
+          if (locations[phone][slot] >= 0) {
+            present.get(locations[phone][slot]).add(phone);
+          }
+        }
+        for (int round = 0; round < ROUNDS_PER_SLOT; round++) {
+          int startSeconds =
+              day * DAY_SECONDS
+                  + FIRST_SLOT_SECONDS
+                  + (slot * ROUNDS_PER_SLOT + round) * ROUND_SECONDS;
+          writeRound(out, present, startSeconds);
+        }
+      }
+    }
   }
 
   /** Each phone has at most one encounter per round; a relay serves up to 7 phones in turn. */
-  private void writeRound(ScenarioWriter out, List<List<Integer>> present, int startSeconds) throws IOException {
+  private void writeRound(ScenarioWriter out, List<List<Integer>> present, int startSeconds)
+      throws IOException {
     List<EncounterRow> rows = new ArrayList<>();
     for (int location = 0; location < present.size(); location++) {
       List<Integer> group = present.get(location);
@@ -157,21 +162,33 @@ present.get(locations[phone][slot]).add(phone);
       }
       for (; index + 1 < group.size(); index += 2) {
         int offsetSeconds = random.nextInt(390);
-        rows.add(createRow(startSeconds + offsetSeconds, group.get(index), group.get(index + 1), 0.05, location));
+        rows.add(
+            createRow(
+                startSeconds + offsetSeconds,
+                group.get(index),
+                group.get(index + 1),
+                0.05,
+                location));
       }
     }
     out.writeEncounters(rows);
   }
 
   /** A work site lies up to 1 km from its team's village on each axis. */
-  private EncounterRow createRow(int startSeconds, int nodeA, int nodeB, double wifiShare, int location) {
+  private EncounterRow createRow(
+      int startSeconds, int nodeA, int nodeB, double wifiShare, int location) {
     int endSeconds = startSeconds + 10 + random.nextInt(51);
     LinkType link = random.nextDouble() < wifiShare ? LinkType.WIFI : LinkType.RADIO;
     boolean isSite = location >= map.villages.size();
     Village village = map.villages.get(isSite ? phones.get(nodeA).home() : location);
     int dx = isSite ? location * 7_919 % 2_000 - 1_000 : 0;
     int dy = isSite ? location * 4_729 % 2_000 - 1_000 : 0;
-    return new EncounterRow(startSeconds, endSeconds, nodeA, nodeB, link, new Position(village.x() + dx, village.y() + dy));
+    return new EncounterRow(
+        startSeconds,
+        endSeconds,
+        nodeA,
+        nodeB,
+        link,
+        new Position(village.x() + dx, village.y() + dy));
   }
-
 }

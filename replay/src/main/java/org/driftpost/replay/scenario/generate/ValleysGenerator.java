@@ -1,18 +1,20 @@
 package org.driftpost.replay.scenario.generate;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.driftpost.replay.scenario.FaultRow;
-import java.io.IOException;
-import java.util.List;
-import org.driftpost.replay.scenario.MessageRow;
-import org.driftpost.core.model.Position;
-import org.driftpost.core.model.Role;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_COUNT;
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.FaultRow;
+import org.driftpost.replay.scenario.MessageRow;
+
 /**
- * Writes the five reference profiles. Published figures depend on their exact bytes, so the order of
- * the random draws in the Valleys classes must never change.
+ * Writes the five reference profiles. Published figures depend on their exact bytes, so the order
+ * of the random draws in the Valleys classes must never change.
  */
 final class ValleysGenerator {
   private static final double MESSAGES_PER_PHONE_DAY = 37.5;
@@ -46,7 +48,8 @@ final class ValleysGenerator {
     }
   }
 
-  private static void writeNode(ScenarioWriter out, Role role, ValleysMap.Village village) throws IOException {
+  private static void writeNode(ScenarioWriter out, Role role, ValleysMap.Village village)
+      throws IOException {
     out.writeNode(role, village.area(), new Position(village.x(), village.y()));
   }
 
@@ -63,7 +66,13 @@ final class ValleysGenerator {
         int side = random.nextInt(2);
         int secondOfDay = 5 * 3_600 + random.nextInt(17 * 3_600);
         do {
-          rows.add(new MessageRow(rows.size(), day * DAY_SECONDS + secondOfDay, channel[side], channel[1 - side], random.sampleMessageSize(80)));
+          rows.add(
+              new MessageRow(
+                  rows.size(),
+                  day * DAY_SECONDS + secondOfDay,
+                  channel[side],
+                  channel[1 - side],
+                  random.sampleMessageSize(80)));
           secondOfDay += 5 + random.nextInt(120);
         } while (random.nextBoolean() && secondOfDay < DAY_SECONDS);
       }
@@ -81,7 +90,9 @@ final class ValleysGenerator {
         if (random.nextDouble() < (node < phoneCount ? 0.02 : 0.2)) {
           destroyed = random.nextInt(10) == 0;
           int timeSeconds = day * DAY_SECONDS + 6 * 3_600 + random.nextInt(15 * 3_600);
-          rows.add(new FaultRow(timeSeconds, node, destroyed ? FaultRow.Kind.DESTROY : FaultRow.Kind.CRASH));
+          rows.add(
+              new FaultRow(
+                  timeSeconds, node, destroyed ? FaultRow.Kind.DESTROY : FaultRow.Kind.CRASH));
         }
       }
     }

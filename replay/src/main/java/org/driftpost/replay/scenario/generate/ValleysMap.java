@@ -3,8 +3,9 @@ package org.driftpost.replay.scenario.generate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /** The villages and roads of the reference profiles. */
 final class ValleysMap {
   static final int VILLAGES_PER_AREA = 15;
@@ -21,13 +22,17 @@ final class ValleysMap {
     this.areaCount = areaCount;
     this.random = random;
     createVillages();
-    nextHops = IntStream.range(0, villages.size()).mapToObj(this::findNextHops).toArray(int[][]::new);
+    nextHops =
+        IntStream.range(0, villages.size()).mapToObj(this::findNextHops).toArray(int[][]::new);
   }
 
-  int getArea(int village) { return villages.get(village).area(); }
+  int getArea(int village) {
+    return villages.get(village).area();
+  }
 
-  int getNextHop(int village, int target) { return nextHops[target][village]; }
-
+  int getNextHop(int village, int target) {
+    return nextHops[target][village];
+  }
 
   static int getTown(int area) {
     return area * VILLAGES_PER_AREA;
@@ -56,11 +61,11 @@ final class ValleysMap {
       boolean preferWest = hasWest && (!hasNorth || random.nextBoolean());
       boolean both = random.nextDouble() < 0.5;
       if (hasWest && (preferWest || both)) {
-addRoad(town, getTown(area - 1));
-}
+        addRoad(town, getTown(area - 1));
+      }
       if (hasNorth && (!preferWest || both)) {
-addRoad(town, getTown(area - columnCount));
-}
+        addRoad(town, getTown(area - columnCount));
+      }
     }
   }
 
@@ -98,10 +103,9 @@ addRoad(town, getTown(area - columnCount));
       List<Integer> towns =
           roads.get(town).stream().filter(village -> villages.get(village).parent() < 0).toList();
       if (!towns.isEmpty()) {
-town = random.pickFrom(towns);
-}
+        town = random.pickFrom(towns);
+      }
     }
     return villages.get(town).area();
   }
-
 }

@@ -1,17 +1,23 @@
 package org.driftpost.replay.scenario.generate;
 
+import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
+import static org.driftpost.replay.scenario.generate.ValleysMap.VILLAGES_PER_AREA;
+import static org.driftpost.replay.scenario.generate.ValleysMap.getTown;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import static org.driftpost.replay.scenario.generate.ValleysMap.VILLAGES_PER_AREA;
-import static org.driftpost.replay.scenario.generate.ValleysMap.getTown;
-import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
+
 /** The workers of the reference profiles, and their channels. */
 final class ValleysPopulation {
   private static final int TEAM_SIZE = 16;
 
-  enum Mobility { RESIDENT, AREA_TRAVELLER, LONG_HAUL }
+  enum Mobility {
+    RESIDENT,
+    AREA_TRAVELLER,
+    LONG_HAUL
+  }
 
   record Phone(int home, int team, Mobility mobility, int routeEnd, boolean dispatcher) {}
 
@@ -32,25 +38,26 @@ final class ValleysPopulation {
     createChannels();
   }
 
-  int getTeamCount() { return teamCount; }
-
+  int getTeamCount() {
+    return teamCount;
+  }
 
   private void createPhones() {
     for (int area = 0; area < map.areaCount; area++) {
       double[] weights = new double[VILLAGES_PER_AREA];
       for (int i = 0; i < weights.length; i++) {
-weights[i] = (i == 0 ? 3 : 1) * random.sampleLogNormal(0.45);
-}
+        weights[i] = (i == 0 ? 3 : 1) * random.sampleLogNormal(0.45);
+      }
       Sampler.accumulate(weights);
       int[] populations = new int[VILLAGES_PER_AREA];
       for (int i = 0; i < PHONES_PER_AREA; i++) {
-populations[random.sampleIndex(weights)]++;
-}
+        populations[random.sampleIndex(weights)]++;
+      }
       for (int i = 0; i < VILLAGES_PER_AREA; i++) {
         for (int member = 0; member < populations[i]; member++) {
           if (member % TEAM_SIZE == 0) {
-teamCount++;
-}
+            teamCount++;
+          }
           double draw = random.nextDouble();
           Mobility mobility =
               draw < (sparse ? 0.94 : 0.80)
@@ -71,14 +78,20 @@ teamCount++;
     for (int phone = 0; phone < phones.size(); phone++) {
       Phone owner = phones.get(phone);
       int area = map.getArea(owner.home());
-      int count = owner.dispatcher() ? 400 : (int) Math.min(80, 3 + 10 * random.sampleLogNormal(0.6));
+      int count =
+          owner.dispatcher() ? 400 : (int) Math.min(80, 3 + 10 * random.sampleLogNormal(0.6));
       for (int attempt = 0; count > 0 && attempt < 5_000; attempt++) {
         double draw = random.nextDouble();
         int peer;
-        if (draw < 0.40) {peer = random.pickFrom(residents.get(owner.home()));}
-        else if (draw < 0.73) {peer = pickPhone(area);}
-        else if (draw < 0.88) {peer = pickPhone(map.walkAreas(area, 1));}
-        else {peer = pickPhone(random.nextInt(map.areaCount));}
+        if (draw < 0.40) {
+          peer = random.pickFrom(residents.get(owner.home()));
+        } else if (draw < 0.73) {
+          peer = pickPhone(area);
+        } else if (draw < 0.88) {
+          peer = pickPhone(map.walkAreas(area, 1));
+        } else {
+          peer = pickPhone(random.nextInt(map.areaCount));
+        }
         long key = ((long) Math.min(phone, peer) << 32) | Math.max(phone, peer);
         if (peer != phone && existing.add(key)) {
           channels.add(new int[] {phone, peer});
@@ -101,8 +114,8 @@ teamCount++;
           int home = getTown(map.getArea(phone.home())) + offset;
           return offset >= VILLAGES_PER_AREA
               ? phone
-              : new Phone(home, phone.team(), phone.mobility(), phone.routeEnd(), phone.dispatcher());
+              : new Phone(
+                  home, phone.team(), phone.mobility(), phone.routeEnd(), phone.dispatcher());
         });
   }
-
 }
