@@ -1,70 +1,179 @@
 package org.driftpost.core;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.carry.EnvelopeIndex;
+import org.driftpost.core.carry.EnvelopeState;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.encounter.LinkEncounter;
+import org.driftpost.core.encounter.NodeContext;
+import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One Driftpost device. It performs no I/O of its own, starts no thread, and has no timers outside
  * encounters. Not thread-safe: the host serializes all calls on it and on its encounters.
+ *
+ * <p>Any call may throw {@link StorageException}. The node's encounters are then closed, and its
+ * next call reloads it from disk.
  */
 public final class Node implements AutoCloseable {
+  public static final int MAX_ENCOUNTER_COUNT = 32;
+
+  private static final byte NODE_RECORD_VERSION = 1;
+
+  /** Receives one carried envelope. A relay box's deposit has a count of 0. */
+  public interface EnvelopeVisitor {
+    void visitEnvelope(long address, int destinationZone, int count);
+  }
+
+  private final Platform platform;
+  private final Counters counters = new Counters();
+  private final List<Encounter> encounters = new ArrayList<>();
+  private NodeContext context;
+
+  /** Set when the stored network file is newer than the one in {@link #context}. */
+  private boolean networkUpdated;
+
+  private Node(Platform platform, RecordStore records, boolean create) {
+    this.platform = platform;
+    context = loadContext(records, create);
+  }
+
   /** Creates a node with a new identity in empty storage. */
   public static Node create(Platform platform, Role role, long storageBytes, NetworkFile network) {
-    throw new UnsupportedOperationException();
+    RecordStore records = RecordStore.create(platform.storage(), storageBytes, platform.listener());
+    byte[] nodeBody = {NODE_RECORD_VERSION, (byte) (role == Role.RELAY ? 1 : 0)};
+    records.insert(RecordType.NODE, nodeBody, 0, nodeBody.length, 0);
+    byte[] networkBody = network.encode();
+    records.insert(RecordType.NETWORK, networkBody, 0, networkBody.length, 0);
+    Node node = new Node(platform, records, true);
+    records.commit();
+    return node;
   }
 
   /** Opens an existing node. Empty storage is an error, never a new identity. */
   public static Node open(Platform platform) {
-    throw new UnsupportedOperationException();
+    return new Node(platform, RecordStore.open(platform.storage(), platform.listener()), false);
+  }
+
+  private NodeContext loadContext(RecordStore records, boolean create) {
+    byte[] nodeBody = readBody(records, RecordType.NODE);
+    if (nodeBody[0] != NODE_RECORD_VERSION) {
+      throw new StorageException("node record version " + nodeBody[0] + " is newer than this release", null);
+    }
+    Role role = nodeBody[1] == 1 ? Role.RELAY : Role.PHONE;
+    NetworkFile network = NetworkFile.decode(readBody(records, RecordType.NETWORK));
+    return new NodeContext(platform, records, role, network, counters, create);
+  }
+
+  private static int findRecordId(RecordStore records, RecordType type) {
+    int[] recordId = {-1};
+    records.forEach(type, (id, buffer, offset, length) -> recordId[0] = id);
+    if (recordId[0] < 0) {
+      throw new StorageException("the store has no " + type + " record", null);
+    }
+    return recordId[0];
+  }
+
+  private static byte[] readBody(RecordStore records, RecordType type) {
+    int id = findRecordId(records, type);
+    byte[] body = new byte[records.getLength(id)];
+    records.read(id, body, 0);
+    return body;
+  }
+
+  /** Returns the components, reloaded if they are out of date, with the clock read. */
+  private NodeContext getContext() {
+    if (context.records.isFailed() || networkUpdated) {
+      closeEncounters();
+      RecordStore records = context.records.isFailed() ? RecordStore.open(platform.storage(), platform.listener()) : context.records;
+      context = loadContext(records, false);
+      networkUpdated = false;
+    }
+    context.clock.update();
+    return context;
   }
 
   /** Returns the owner's contacts and messages. Call it anew for each operation. */
   public Messenger getMessenger() {
-    throw new UnsupportedOperationException();
+    return getContext().endpoint.getMessenger();
   }
 
+  /** Tells the node where it is. Only the zone is kept, and it never leaves the device as such. */
   public void setPosition(Position position) {
-    throw new UnsupportedOperationException();
+    NodeContext node = getContext();
+    node.router.setCurrentZone(node.network.getZoneMap().findZone(position));
   }
 
+  /** States that the owner travels to {@code zone}, and receives there until the given time. */
   public void setTrip(int zone, long untilSeconds) {
-    throw new UnsupportedOperationException();
+    NodeContext node = getContext();
+    int zoneCount = node.network.getZoneMap().getZoneCount();
+    if (zone < 0 || zone >= zoneCount) {
+      throw new RefusedException("zone " + zone + " is outside 0 to " + (zoneCount - 1));
+    }
+    node.router.setTrip(zone, untilSeconds);
+    node.runDueTasks();
+    node.records.commit();
   }
 
   /** Accepts the current wall clock as correct, on the owner's word. */
   public void confirmWallClock() {
-    throw new UnsupportedOperationException();
+    NodeContext node = getContext();
+    node.clock.confirmWallClock();
+    node.records.commit();
   }
 
   /** Tells the node that its storage is an old copy. Call it right after {@link #open}. */
   public void handleRestore() {
-    throw new UnsupportedOperationException();
+    NodeContext node = getContext();
+    closeEncounters();
+    node.envelopes.removeRestored();
+    node.endpoint.handleRestore();
+    node.records.commit();
   }
 
   public NetworkFile getNetwork() {
-    throw new UnsupportedOperationException();
+    return getContext().network;
   }
 
-  /** Installs a newer file of the same network, which then spreads through encounters. */
+  /** Installs a newer file of the same network. The node's next call ends its open encounters. */
   public void updateNetwork(NetworkFile update) {
-    throw new UnsupportedOperationException();
+    NodeContext node = getContext();
+    if (!node.network.isSupersededBy(update)) {
+      throw new RefusedException(
+          "network file " + update.getSerialNumber() + " is not a later version of the installed file " + node.network.getSerialNumber() + " from the same operator");
+    }
+    byte[] body = update.encode();
+    if (!node.reserveSpace(RecordStore.getRecordBytes(body.length))) {
+      throw new RefusedException("the store has no room for a network file of " + body.length + " bytes");
+    }
+    node.records.replace(findRecordId(node.records, RecordType.NETWORK), body);
+    node.records.commit();
+    networkUpdated = true;
   }
 
   /** Returns a fresh discovery beacon, which looks random without the network key. */
   public byte[] createBeacon() {
-    throw new UnsupportedOperationException();
+    return Beacon.create(getNetworkKeys().get(0), platform.random());
   }
 
   /** Starts an encounter with a peer known to be in range; null at the encounter limit. */
   public @Nullable Encounter startEncounter(LinkProperties properties) {
-    throw new UnsupportedOperationException();
+    byte[] networkKey = getNetworkKeys().get(0);
+    return countEncounters() < MAX_ENCOUNTER_COUNT ? register(new LinkEncounter(context, properties, networkKey, true)) : null;
   }
 
   /**
@@ -72,30 +181,81 @@ public final class Node implements AutoCloseable {
    * a beacon or a handshake of this network, and the encounter limit allows one.
    */
   public @Nullable Encounter acceptEncounter(LinkProperties properties, byte[] frame, int length) {
-    throw new UnsupportedOperationException();
+    List<byte[]> networkKeys = getNetworkKeys();
+    if (countEncounters() >= MAX_ENCOUNTER_COUNT) {
+      return null;
+    }
+    for (byte[] networkKey : networkKeys) {
+      boolean beacon = Beacon.isBeacon(networkKey, frame, length);
+      LinkEncounter encounter = new LinkEncounter(context, properties, networkKey, beacon);
+      if (beacon || encounter.tryHandleFrame(frame, length)) {
+        return register(encounter);
+      }
+    }
+    return null;
   }
 
   public NodeStatus getStatus() {
-    throw new UnsupportedOperationException();
+    NodeContext node = getContext();
+    return new NodeStatus(
+        node.role,
+        node.network.isAdHoc(),
+        node.network.getSerialNumber(),
+        node.router.getCurrentZone(),
+        node.router.getHomeZone(),
+        node.envelopes.getIndex().getLiveCount(),
+        node.records.getLiveBytes(),
+        node.records.getDiskBytes(),
+        node.records.getCapacityBytes(),
+        countEncounters(),
+        node.clock.isTrusted(),
+        node.doPeersDisagreeOnTime(),
+        node.records.getDamagedRegionCount());
   }
 
   public Counters getCounters() {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Receives one carried envelope. */
-  public interface EnvelopeVisitor {
-    void visitEnvelope(long address, int destinationZone, int count);
+    return counters;
   }
 
   /** Visits every carried envelope, for checkers and reports. */
   public void forEachEnvelope(EnvelopeVisitor visitor) {
-    throw new UnsupportedOperationException();
+    EnvelopeIndex index = getContext().envelopes.getIndex();
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      if (index.isLive(slot)) {
+        long state = index.getState(slot);
+        visitor.visitEnvelope(index.getAddress(slot), EnvelopeState.getZone(state), EnvelopeState.getCount(state));
+      }
+    }
   }
 
   /** Closes the encounters and commits what is staged. */
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    closeEncounters();
+    if (!context.records.isFailed()) {
+      context.records.commit();
+    }
+  }
+
+  private List<byte[]> getNetworkKeys() {
+    NodeContext node = getContext();
+    return node.network.getNetworkKeys(node.clock.getNowSeconds());
+  }
+
+  private Encounter register(Encounter encounter) {
+    encounters.add(encounter);
+    return encounter;
+  }
+
+  private int countEncounters() {
+    encounters.removeIf(Encounter::isClosed);
+    return encounters.size();
+  }
+
+  private void closeEncounters() {
+    for (Encounter encounter : encounters) {
+      encounter.close();
+    }
+    encounters.clear();
   }
 }

@@ -31,6 +31,33 @@ public enum Setting {
 
   // Encounters.
 
+  /** The share of handoffs whose count gets a secret adjustment. */
+  ADJUSTMENT_PROBABILITY(0.25, 0, 1),
+
+  /** Hash bits per entry of a phone's announcement; an entry takes 6.4 fewer on air. */
+  PHONE_ENTRY_BITS(21, 16, 31),
+
+  /** Hash bits per entry of a box's announcement, which is larger and gets more tests. */
+  RELAY_ENTRY_BITS(23, 16, 31),
+
+  /** The most entries in a phone's announcement. */
+  PHONE_ANNOUNCEMENT_ENTRIES(1024, 32, 65_536),
+
+  /** The most airtime for a phone's announcement. */
+  PHONE_ANNOUNCEMENT_SECONDS(2, 0.1, 60),
+
+  /** The most airtime for a box's announcement. */
+  RELAY_ANNOUNCEMENT_SECONDS(12, 0.1, 60),
+
+  /** The mean number of entries, matches and decoys together, in a request to a phone. */
+  PHONE_REQUEST_MEAN(3, 1, 128),
+
+  /** The same for each 1,024 entries that a box announces. */
+  RELAY_REQUEST_MEAN(4, 1, 128),
+
+  /** The most envelopes that a phone deposits with a box in one round. */
+  MAX_DEPOSITS(96, 0, 100_000),
+
   /** Scales every privacy delay. 0 also lifts the request limits, as in an ad hoc network. */
   PRIVACY_DELAY_SECONDS(4 * 3600, 0, 24 * 3600);
 

@@ -8,6 +8,7 @@ public enum RecordType {
   ENVELOPE(4),
   MOVEMENT(5),
   RELAY_CREDENTIAL(6),
+  PEER_HISTORY(15),
 
   IDENTITY(16),
   INVITATION(17),

@@ -1,0 +1,157 @@
+package org.driftpost.core.encounter;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import org.driftpost.core.carry.EnvelopeIndex;
+import org.driftpost.core.carry.EnvelopeState;
+import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.routing.HandoffPolicy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The envelopes that one round offers to the peer, most valuable first: the routing policy's
+ * choice, within the privacy rules for relay boxes.
+ */
+final class HandoffPlan {
+  static final int NOT_OFFERED = -1;
+
+  /** The given count of a deposit, which leaves the phone's copies where they are. */
+  static final int DEPOSIT = 0;
+
+  /** An older envelope is likely in the box already, beyond the end of its announcement. */
+  private static final long MAX_DEPOSIT_AGE_SECONDS = 12 * 3600;
+
+  private static final float DEPOSIT_PRIORITY = 1;
+
+  private final NodeContext node;
+  private final HandoffPolicy policy;
+  private final int currentZone;
+  private final long nowSeconds;
+
+  /** Whether the rules apply that limit what a phone shows to a relay box. */
+  private final boolean phoneToRelay;
+
+  private final boolean isolated;
+
+  // Both queues hold priority bits (high half) and handle, ascending, so the newest wins a tie.
+  private final LongArrayList transitQueue = new LongArrayList();
+  private final LongArrayList localQueue = new LongArrayList();
+
+  /** Envelopes for this zone wait for the peer's announcement, which shows those that it has. */
+  private boolean localQueueReady;
+
+  HandoffPlan(NodeContext node, HandoffPolicy policy, Role peerRole, boolean isolated) {
+    this.node = node;
+    this.policy = policy;
+    this.isolated = isolated;
+    currentZone = node.router.getCurrentZone();
+    nowSeconds = node.clock.getNowSeconds();
+    phoneToRelay = !node.baseline && node.role == Role.PHONE && peerRole == Role.RELAY;
+    fillQueues();
+  }
+
+  private void fillQueues() {
+    EnvelopeIndex index = node.index;
+    float[] priorities = new float[node.network.getZoneMap().getZoneCount()];
+    Arrays.fill(priorities, Float.NaN);
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      long state = index.getState(slot);
+      int zone = EnvelopeState.getZone(state);
+      if (!index.isLive(slot) || zone >= priorities.length) {
+        continue;
+      }
+      if (Float.isNaN(priorities[zone])) {
+        priorities[zone] = getPriority(zone);
+      }
+      if (priorities[zone] > 0 && getGivenCount(slot, EnvelopeState.getCount(state)) != NOT_OFFERED) {
+        long key = (long) Float.floatToIntBits(priorities[zone]) << 32 | index.getHandle(slot);
+        (isLocal(zone) ? localQueue : transitQueue).add(key);
+      }
+    }
+    Arrays.sort(transitQueue.buffer, 0, transitQueue.size());
+    Arrays.sort(localQueue.buffer, 0, localQueue.size());
+  }
+
+  private float getPriority(int zone) {
+    if (phoneToRelay && isLocal(zone)) {
+      return DEPOSIT_PRIORITY;
+    }
+    return phoneToRelay && !isolated ? 0 : (float) policy.getPriority(zone);
+  }
+
+  boolean isLocal(int zone) {
+    return node.baseline || zone == currentZone;
+  }
+
+  /** Returns the copies to give out of {@code count}, {@link #DEPOSIT} or {@link #NOT_OFFERED}. */
+  int getGivenCount(int slot, int count) {
+    long state = node.index.getState(slot);
+    long remainingSeconds = node.index.getExpirySeconds(slot) - nowSeconds;
+    if (count == 0 || remainingSeconds <= 0) {
+      return NOT_OFFERED;
+    }
+    int zone = EnvelopeState.getZone(state);
+    long heldSeconds = EnvelopeState.getHeldSeconds(state, nowSeconds);
+    if (phoneToRelay) {
+      if (!mayShowToRelay(state, heldSeconds)) {
+        return NOT_OFFERED;
+      }
+      if (isLocal(zone) && (!isolated || count == 1)) {
+        return isolated || heldSeconds < MAX_DEPOSIT_AGE_SECONDS ? DEPOSIT : NOT_OFFERED;
+      }
+    }
+    int givenCount = policy.getCopiesToGive(zone, count, heldSeconds, remainingSeconds);
+    return givenCount > 0 ? Math.min(givenCount, Math.min(count, HandoffLedger.COUNT_CAP)) : NOT_OFFERED;
+  }
+
+  /** A box must not see who wrote an envelope, nor one phone with one envelope at two boxes. */
+  private boolean mayShowToRelay(long state, long heldSeconds) {
+    if (!isolated) {
+      return !EnvelopeState.hasFlag(state, EnvelopeState.OWN | EnvelopeState.EXCHANGED_WITH_RELAY);
+    }
+    return !EnvelopeState.hasFlag(state, EnvelopeState.EXCHANGED_WITH_RELAY)
+        || heldSeconds >= node.network.getInt(Setting.PRIVACY_DELAY_SECONDS);
+  }
+
+  /** Releases the envelopes for this zone, except those that {@code announcement} shows. */
+  void releaseLocalQueue(@Nullable PeerAnnouncement announcement) {
+    localQueueReady = true;
+    if (announcement == null) {
+      return;
+    }
+    LongArrayList addresses = new LongArrayList(localQueue.size());
+    for (int i = 0; i < localQueue.size(); i++) {
+      int slot = node.index.findByHandle((int) localQueue.get(i));
+      addresses.add(slot == EnvelopeIndex.ABSENT ? 0 : node.index.getAddress(slot));
+    }
+    LongArrayList hashes = new LongArrayList(addresses.size());
+    announcement.appendHashes(addresses, hashes);
+    int keptCount = 0;
+    for (int i = 0; i < hashes.size(); i++) {
+      if (announcement.findEntry(hashes.get(i)) == PeerAnnouncement.NO_ENTRY) {
+        localQueue.set(keptCount++, localQueue.get(i));
+      }
+    }
+    localQueue.elementsCount = keptCount;
+    if (phoneToRelay && !isolated) {
+      // The same maximum for every phone bounds what one visit shows to a box.
+      localQueue.removeRange(0, Math.max(0, keptCount - node.network.getInt(Setting.MAX_DEPOSITS)));
+    }
+  }
+
+  /** Returns the handle of the next envelope to offer, or {@link EnvelopeIndex#ABSENT}. */
+  int pollHandle() {
+    long transitKey = getLastKey(transitQueue);
+    long localKey = localQueueReady ? getLastKey(localQueue) : -1;
+    if (transitKey < 0 && localKey < 0) {
+      return EnvelopeIndex.ABSENT;
+    }
+    return (int) (transitKey > localKey ? transitQueue : localQueue).removeLast();
+  }
+
+  private static long getLastKey(LongArrayList queue) {
+    return queue.isEmpty() ? -1 : queue.get(queue.size() - 1);
+  }
+}

@@ -1,0 +1,126 @@
+package org.driftpost.core.encounter;
+
+import com.carrotsearch.hppc.IntHashSet;
+import java.util.ArrayDeque;
+import org.driftpost.core.carry.EnvelopeState;
+import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.BatchAnswer;
+import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.store.RecordStore;
+import org.jspecify.annotations.Nullable;
+
+/** The receiver's side of an encounter's handoffs: admission, and steps 2 and 4. */
+final class HandoffReceiver {
+  /** One encounter may fill this fraction of the store per {@link #QUOTA_PERIOD_MILLIS}. */
+  private static final int QUOTA_DIVISOR = 8;
+
+  private static final long QUOTA_PERIOD_MILLIS = 3_600_000;
+
+  /** A byte that displaces another counts this many times, so one visit cannot flush a store. */
+  private static final int EVICTION_COST_FACTOR = 4;
+
+  /** The longest lifetime of an honest envelope, plus a day for the difference between clocks. */
+  private static final long MAX_REMAINING_SECONDS = Envelope.MAX_TTL_SECONDS + Envelope.MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
+
+  private final NodeContext node;
+  private final IntHashSet exchangedHandles;
+  private final int exchangeFlags;
+
+  /** An element is null for a declined item or a deposit. */
+  private final ArrayDeque<HandoffLedger.@Nullable Handoff[]> openBatches = new ArrayDeque<>();
+
+  private long nextHandoffId;
+  private long quotaBytes;
+  private long quotaRefillMillis = Long.MIN_VALUE;
+
+  HandoffReceiver(NodeContext node, IntHashSet exchangedHandles, int exchangeFlags, long firstHandoffId) {
+    this.node = node;
+    this.exchangedHandles = exchangedHandles;
+    this.exchangeFlags = exchangeFlags;
+    nextHandoffId = firstHandoffId;
+  }
+
+  /** Step 2: durably stores the admitted items, and returns the acknowledgment. */
+  byte[] handleBatch(Batch batch) {
+    if (openBatches.size() == Batch.MAX_OPEN_COUNT) {
+      throw new MalformedDataException("more than " + Batch.MAX_OPEN_COUNT + " unconfirmed batches");
+    }
+    HandoffLedger.@Nullable Handoff[] handoffs = new HandoffLedger.Handoff[batch.offsets().length];
+    openBatches.add(handoffs);
+    int storedBits = 0;
+    for (int item = 0; item < handoffs.length; item++) {
+      long id = nextHandoffId++;
+      int offset = batch.offsets()[item];
+      int givenCount = batch.getGivenCount(item);
+      // A recipient carries its own envelope like any other, so the giver learns nothing.
+      node.deliverIfOwn(batch.buffer(), offset);
+      if (!admit(batch.buffer(), offset, givenCount)) {
+        node.counters.add(Counter.ENVELOPES_DECLINED, 1);
+        continue;
+      }
+      storedBits |= 1 << item;
+      if (givenCount == HandoffPlan.DEPOSIT) {
+        node.envelopes.add(batch.buffer(), offset, 0, EnvelopeState.DEPOSITED);
+      } else {
+        HandoffLedger.Handoff handoff = node.ledger.addProvisional(id, batch.buffer(), offset, givenCount, exchangeFlags);
+        exchangedHandles.add(handoff.handle());
+        handoffs[item] = handoff;
+      }
+    }
+    node.records.commit();
+    return new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT);
+  }
+
+  /** The answer does not depend on whether the node holds the envelope, which would disclose it. */
+  private boolean admit(byte[] buffer, int offset, int givenCount) {
+    long remainingSeconds = Envelope.getExpirySeconds(buffer, offset) - node.clock.getNowSeconds();
+    if (remainingSeconds <= 0
+        || (remainingSeconds > MAX_REMAINING_SECONDS && node.clock.isTrusted())
+        || Envelope.getZone(buffer, offset) >= node.network.getZoneMap().getZoneCount()
+        || (givenCount == HandoffPlan.DEPOSIT && node.role != Role.RELAY)) {
+      return false;
+    }
+    long nowMillis = node.platform.clock().getMonotonicMillis();
+    if (nowMillis >= quotaRefillMillis) {
+      quotaRefillMillis = nowMillis + QUOTA_PERIOD_MILLIS;
+      quotaBytes = node.records.getCapacityBytes() / QUOTA_DIVISOR;
+    }
+    int recordBytes = RecordStore.getRecordBytes(Envelope.getLength(buffer[offset]));
+    int costBytes = node.eviction.isFull() ? recordBytes * EVICTION_COST_FACTOR : recordBytes;
+    if (costBytes > quotaBytes || !node.eviction.reserveForStranger(recordBytes)) {
+      return false;
+    }
+    quotaBytes -= costBytes;
+    return true;
+  }
+
+  /** Step 4. It needs no commit of its own: losing it leaves the total within the bound. */
+  void handleConfirmation(BatchAnswer giverKeptCopy) {
+    HandoffLedger.@Nullable Handoff[] handoffs = openBatches.poll();
+    if (handoffs == null) {
+      throw new MalformedDataException("confirmation without an open batch");
+    }
+    for (int item = 0; item < handoffs.length; item++) {
+      HandoffLedger.Handoff handoff = handoffs[item];
+      if (handoff != null) {
+        node.ledger.addRemainder(handoff, giverKeptCopy.isSet(item));
+      }
+    }
+  }
+
+  void close() {
+    for (HandoffLedger.@Nullable Handoff[] handoffs : openBatches) {
+      for (HandoffLedger.Handoff handoff : handoffs) {
+        if (handoff != null) {
+          node.ledger.releaseProvisional(handoff);
+        }
+      }
+    }
+    openBatches.clear();
+  }
+}

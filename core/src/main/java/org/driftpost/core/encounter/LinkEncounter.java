@@ -1,0 +1,103 @@
+package org.driftpost.core.encounter;
+
+import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.MalformedDataException;
+
+/** An {@link Exchange} on a {@link Link}. A protocol error or a failed store ends it. */
+public final class LinkEncounter implements Encounter {
+  private final NodeContext node;
+  private final Exchange exchange;
+  private final Link link;
+  private boolean closed;
+
+  public LinkEncounter(NodeContext node, LinkProperties properties, byte[] networkKey, boolean initiator) {
+    this.node = node;
+    exchange = new Exchange(node, properties);
+    link = new Link(initiator, networkKey, properties, node.platform.clock(), node.random, exchange);
+  }
+
+  /** Handles a frame, and returns whether it was authentic. */
+  public boolean tryHandleFrame(byte[] frame, int length) {
+    if (isClosed()) {
+      return false;
+    }
+    node.clock.update();
+    try {
+      boolean authentic = link.handleFrame(frame, length);
+      node.counters.add(Counter.FRAME_BYTES_RECEIVED, authentic ? length : 0);
+      return authentic;
+    } catch (MalformedDataException e) {
+      handleProtocolError();
+      return false;
+    }
+  }
+
+  @Override
+  public void handleFrame(byte[] frame, int length) {
+    tryHandleFrame(frame, length);
+  }
+
+  @Override
+  public int pollTransmit(byte[] frame) {
+    int length = isClosed() ? 0 : link.pollTransmit(frame);
+    if (length > 0) {
+      node.counters.add(Counter.FRAMES_SENT, 1);
+      node.counters.add(Counter.FRAME_BYTES_SENT, length);
+    }
+    return length;
+  }
+
+  @Override
+  public long getDeadlineMillis() {
+    return isClosed() ? Long.MAX_VALUE : Math.min(link.getDeadlineMillis(), getRoundDeadlineMillis());
+  }
+
+  private long getRoundDeadlineMillis() {
+    return link.isIdle() ? exchange.getRoundDeadlineMillis() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void handleTimeout() {
+    if (isClosed()) {
+      return;
+    }
+    node.clock.update();
+    try {
+      if (node.platform.clock().getMonotonicMillis() >= getRoundDeadlineMillis()) {
+        exchange.startRound();
+      }
+      link.handleTimeout();
+    } catch (MalformedDataException e) {
+      handleProtocolError();
+    }
+    if (link.isClosed()) {
+      close();
+    }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return isClosed() || (link.isIdle() && exchange.isDrained());
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed || node.records.isFailed();
+  }
+
+  @Override
+  public void close() {
+    boolean wasOpen = !isClosed();
+    closed = true;
+    if (wasOpen) {
+      exchange.close();
+    }
+  }
+
+  private void handleProtocolError() {
+    node.counters.add(Counter.PROTOCOL_ERRORS, 1);
+    close();
+  }
+}

@@ -1,0 +1,120 @@
+package org.driftpost.core.encounter;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.io.ByteArrayOutputStream;
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.LongArrayList;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.filter.BinaryFuseFilter;
+import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/** The pages that have arrived of the peer's announcement. */
+final class PeerAnnouncement {
+  static final long NO_ENTRY = -1;
+
+  private static final int MAX_FILTER_BYTES = 1 << 20;
+
+  /** The most entries that a page can encode. */
+  private static final int MAX_PAGE_ENTRY_COUNT = 1024;
+
+  /** Real requests sometimes lag behind their page, so one decoy in this many does too. */
+  private static final int LATE_DECOY_DIVISOR = 6;
+
+  private final boolean baseline;
+  private final AddressPrf saltedPrf;
+  private final ByteArrayOutputStream filterBytes = new ByteArrayOutputStream(0);
+  private final IntIntHashMap pageIndexByValue;
+  private final IntArrayList values;
+  private final int[] pageValues = new int[MAX_PAGE_ENTRY_COUNT];
+  private @Nullable BinaryFuseFilter filter;
+  private int valueBits;
+  private int pageCount;
+  private boolean complete;
+
+  PeerAnnouncement(boolean baseline, byte[] salt) {
+    this.baseline = baseline;
+    saltedPrf = new AddressPrf(salt);
+    int expectedCount = baseline ? 0 : MAX_PAGE_ENTRY_COUNT;
+    pageIndexByValue = new IntIntHashMap(expectedCount);
+    values = new IntArrayList(expectedCount);
+  }
+
+  void addPage(Page page) {
+    if (complete || (pageCount > 0 && page.valueBits() != valueBits)) {
+      throw new MalformedDataException("page " + pageCount + " does not continue the announcement");
+    }
+    valueBits = page.valueBits();
+    complete = page.last();
+    if (baseline) {
+      addFilterChunk(page.content());
+    } else {
+      addRicePage(page.content());
+    }
+    pageCount++;
+  }
+
+  private void addFilterChunk(byte[] chunk) {
+    if (filterBytes.size() + chunk.length > MAX_FILTER_BYTES) {
+      throw new MalformedDataException("filter exceeds " + MAX_FILTER_BYTES + " bytes");
+    }
+    filterBytes.write(chunk, 0, chunk.length);
+    if (complete) {
+      filter = BinaryFuseFilter.decode(filterBytes.toByteArray());
+    }
+  }
+
+  private void addRicePage(byte[] content) {
+    int count = RicePage.decode(content, 0, content.length, valueBits, pageValues);
+    if (pageCount == AnnouncementPlan.MAX_PAGE_COUNT || count > AnnouncementPlan.PAGE_ENTRY_COUNT) {
+      throw new MalformedDataException("page " + pageCount + " with " + count + " entries exceeds the limits");
+    }
+    values.add(pageValues, 0, count);
+    for (int i = 0; i < count; i++) {
+      pageIndexByValue.put(pageValues[i], pageCount);
+    }
+  }
+
+  boolean isComplete() {
+    return complete;
+  }
+
+  /** Returns the entries received so far; 0 for a filter, whose entries cannot be listed. */
+  int getEntryCount() {
+    return values.size();
+  }
+
+  /** Appends the salted hashes of the addresses that {@code hashes} does not cover yet. */
+  void appendHashes(LongArrayList addresses, LongArrayList hashes) {
+    int start = hashes.size();
+    hashes.resize(addresses.size());
+    saltedPrf.apply(addresses.buffer, start, addresses.size() - start, hashes.buffer, start);
+  }
+
+  /** Returns the {@link Request} entry that matches {@code hash}, or {@link #NO_ENTRY}. */
+  long findEntry(long hash) {
+    int value = Page.getValue(hash, valueBits);
+    if (baseline) {
+      return filter != null && filter.contains(hash) ? Request.toEntry(0, value) : NO_ENTRY;
+    }
+    int pageIndex = pageIndexByValue.getOrDefault(value, -1);
+    return pageIndex < 0 ? NO_ENTRY : Request.toEntry(pageIndex, value);
+  }
+
+  /** Returns a random entry, mostly from {@code firstNewEntry} on, or {@link #NO_ENTRY}. */
+  long pickDecoy(int firstNewEntry, RandomSource random) {
+    if (baseline) {
+      return Request.toEntry(0, Page.getValue(random.nextLong(), valueBits));
+    }
+    if (values.size() == firstNewEntry) {
+      return NO_ENTRY;
+    }
+    int start = random.nextInt(LATE_DECOY_DIVISOR) == 0 ? 0 : firstNewEntry;
+    int value = values.get(start + random.nextInt(values.size() - start));
+    return Request.toEntry(pageIndexByValue.get(value), value);
+  }
+}

@@ -1,0 +1,106 @@
+package org.driftpost.core.encounter;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Setting;
+import org.jspecify.annotations.Nullable;
+
+/** The recipient's side of one announcement: tests addresses, and hides matches among decoys. */
+final class Requester {
+  /** A request follows each run of this many entries, so that a short encounter delivers too. */
+  private static final int ENTRIES_PER_REQUEST = 1024;
+
+  /** A phone with more channels than this requests more in proportion, in its own zone only. */
+  private static final int CHANNELS_PER_REQUEST_UNIT = 48;
+
+  /** Bounds the work that following a chain of matches can cause. */
+  private static final int MAX_FOLLOWING_TESTS = 4096;
+
+  private final NodeContext node;
+  private final PeerAnnouncement announcement;
+  private final Role peerRole;
+  private final boolean receiving;
+  private final LongArrayList addresses = new LongArrayList();
+  private final LongArrayList hashes = new LongArrayList();
+  private final LongHashSet matchedAddresses = new LongHashSet();
+
+  /** Indexes into {@link #addresses} of the matches that no request has had room for. */
+  private final ArrayDeque<Integer> pendingMatches = new ArrayDeque<>();
+
+  private final LongHashSet requestedEntries = new LongHashSet();
+  private final int maxTestCount;
+  private int coveredEntryCount;
+
+  Requester(NodeContext node, PeerAnnouncement announcement, Role peerRole) {
+    this.node = node;
+    this.announcement = announcement;
+    this.peerRole = peerRole;
+    receiving = node.isInReceivingZone();
+    if (receiving) {
+      node.endpoint.collectExpectedAddresses(peerRole, addresses);
+      node.counters.add(Counter.ANNOUNCEMENTS_TESTED, 1);
+    }
+    maxTestCount = addresses.size() + MAX_FOLLOWING_TESTS;
+  }
+
+  /** Returns the request that is due after the latest page, or null. */
+  byte @Nullable [] createRequest() {
+    int newEntryCount = announcement.getEntryCount() - coveredEntryCount;
+    if (!announcement.isComplete() && newEntryCount < ENTRIES_PER_REQUEST) {
+      return null;
+    }
+    findMatches();
+    int coverCount = node.privacyEnabled ? sampleRequestCount() : 0;
+    boolean limited = node.privacyEnabled && !node.baseline;
+    LongArrayList entries = new LongArrayList();
+    while (entries.size() < (limited ? coverCount : Request.MAX_ENTRY_COUNT) && !pendingMatches.isEmpty()) {
+      int match = pendingMatches.remove();
+      if (!limited || node.requestLimiter.tryAcquire(addresses.get(match), node.clock.getNowSeconds())) {
+        addEntry(entries, announcement.findEntry(hashes.get(match)));
+      }
+    }
+    for (int attempt = 0; entries.size() < coverCount && attempt < 4 * coverCount; attempt++) {
+      addEntry(entries, announcement.pickDecoy(coveredEntryCount, node.random));
+    }
+    coveredEntryCount += newEntryCount;
+    long[] sortedEntries = entries.toArray();
+    // Sorted, so that the order does not tell matches from decoys.
+    Arrays.sort(sortedEntries);
+    return entries.isEmpty() ? null : new Request(sortedEntries).encode();
+  }
+
+  private void addEntry(LongArrayList entries, long entry) {
+    if (entry != PeerAnnouncement.NO_ENTRY && requestedEntries.add(entry)) {
+      entries.add(entry);
+    }
+  }
+
+  private void findMatches() {
+    for (int i = 0; i < addresses.size(); i++) {
+      if (i == hashes.size()) {
+        node.counters.add(Counter.ADDRESS_TESTS, addresses.size() - i);
+        announcement.appendHashes(addresses, hashes);
+      }
+      if (announcement.findEntry(hashes.get(i)) != PeerAnnouncement.NO_ENTRY && matchedAddresses.add(addresses.get(i))) {
+        pendingMatches.add(i);
+        if (addresses.size() < maxTestCount) {
+          node.endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+        }
+      }
+    }
+  }
+
+  /** Draws the size of a request, which does not depend on the matches. */
+  private int sampleRequestCount() {
+    double mean = node.network.get(peerRole == Role.RELAY ? Setting.RELAY_REQUEST_MEAN : Setting.PHONE_REQUEST_MEAN);
+    if (receiving && !node.baseline) {
+      mean *= Math.max(1, node.endpoint.getChannelCount() / CHANNELS_PER_REQUEST_UNIT);
+    }
+    return (int) Math.min(Request.MAX_ENTRY_COUNT, Math.round(mean * (0.5 + node.random.nextDouble())));
+  }
+}

@@ -1,0 +1,49 @@
+package org.driftpost.core.encounter;
+
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.MalformedDataException;
+
+/** Decides when two nodes that stay in range start another round. */
+final class RoundTimer {
+  private static final long MIN_INTERVAL_MILLIS = 1_000;
+  private static final long MAX_INTERVAL_MILLIS = 64_000;
+
+  /** Repeated announcements may take at most this fraction of a link's time. */
+  private static final int AIRTIME_DIVISOR = 5;
+
+  /** The rounds that a peer may start beyond one per {@link #MIN_INTERVAL_MILLIS}. */
+  private static final int BURST_ROUND_COUNT = 8;
+
+  private final int bytesPerSecond;
+  private long roundStartMillis;
+  private long rateLimitMillis = Long.MIN_VALUE;
+  private long idleIntervalMillis = MIN_INTERVAL_MILLIS;
+  private long roundBytes;
+
+  RoundTimer(LinkProperties link) {
+    bytesPerSecond = Math.max(1, link.bytesPerSecond());
+  }
+
+  void handleRoundStarted(long nowMillis, boolean afterChange) {
+    rateLimitMillis = Math.max(rateLimitMillis, nowMillis) + MIN_INTERVAL_MILLIS / 2;
+    if (rateLimitMillis - nowMillis > BURST_ROUND_COUNT * MIN_INTERVAL_MILLIS) {
+      throw new MalformedDataException("the peer starts more than 2 rounds a second");
+    }
+    roundStartMillis = nowMillis;
+    roundBytes = 0;
+    idleIntervalMillis = Math.min(MAX_INTERVAL_MILLIS, 2 * (afterChange ? MIN_INTERVAL_MILLIS : idleIntervalMillis));
+  }
+
+  void handleAnnouncementBytes(int length) {
+    roundBytes += length;
+  }
+
+  /**
+   * Returns when the next round is due. Rounds also come without a change, ever more rarely: they
+   * fetch the matches that a limited request had no room for, without disclosing that there are any.
+   */
+  long getDeadlineMillis(boolean changed) {
+    long airtimeMillis = roundBytes * 1000 / bytesPerSecond * AIRTIME_DIVISOR;
+    return roundStartMillis + Math.max(airtimeMillis, changed ? MIN_INTERVAL_MILLIS : idleIntervalMillis);
+  }
+}

@@ -1,0 +1,36 @@
+package org.driftpost.core.encounter.wire;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
+
+/**
+ * Starts a round. {@code round} counts modulo 256; {@code coarseTime} is Unix time in units of
+ * {@link #TIME_UNIT_SECONDS} modulo 65,536, too coarse for clock skew to identify a device.
+ */
+public record Hello(Role role, int round, int coarseTime) {
+  public static final int TIME_UNIT_SECONDS = 6 * 3600;
+  private static final int VERSION = 1;
+
+  public static int toCoarseTime(long nowSeconds) {
+    return (int) (nowSeconds / TIME_UNIT_SECONDS) & 0xffff;
+  }
+
+  public byte[] encode() {
+    return ByteBuffer.allocate(5)
+        .put(RecordKind.HELLO)
+        .put((byte) (VERSION << 4 | (role == Role.RELAY ? 1 : 0)))
+        .put((byte) round)
+        .putShort((short) coarseTime)
+        .array();
+  }
+
+  /** Decodes what follows the kind byte. */
+  public static Hello decode(ByteBuffer body) {
+    int header = body.get() & 0xff;
+    if (header >>> 4 != VERSION) {
+      throw new MalformedDataException("unsupported hello version " + (header >>> 4));
+    }
+    return new Hello((header & 1) == 1 ? Role.RELAY : Role.PHONE, body.get() & 0xff, body.getShort() & 0xffff);
+  }
+}

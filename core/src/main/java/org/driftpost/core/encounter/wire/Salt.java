@@ -1,0 +1,23 @@
+package org.driftpost.core.encounter.wire;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.crypto.Sha256;
+
+/** Derives the salts of an encounter, which bind each announcement to its link and direction. */
+public final class Salt {
+  private Salt() {}
+
+  /** Returns the key under which the given side hashes the addresses that it announces. */
+  public static byte[] deriveAnnouncementSalt(byte[] handshakeHash, boolean initiator, int round) {
+    return derive(handshakeHash, 'a', initiator, round);
+  }
+
+  public static byte[] deriveDirectSalt(byte[] handshakeHash, boolean initiator, int round) {
+    return derive(handshakeHash, 'd', initiator, round);
+  }
+
+  private static byte[] derive(byte[] handshakeHash, char purpose, boolean initiator, int round) {
+    byte[] context = ByteBuffer.allocate(6).put((byte) purpose).put((byte) (initiator ? 1 : 0)).putInt(round).array();
+    return Sha256.hash(handshakeHash, context);
+  }
+}
