@@ -53,7 +53,12 @@ public final class Node implements AutoCloseable {
 
   /** Creates a node with a new identity in empty storage. */
   public static Node create(Platform platform, Role role, long storageBytes, NetworkFile network) {
-    RecordStore records = RecordStore.create(platform.storage(), storageBytes, platform.listener());
+    RecordStore records =
+        RecordStore.create(
+            platform.storage(),
+            storageBytes,
+            (int) platform.random().nextLong(),
+            platform.listener());
     byte[] nodeBody = {NODE_RECORD_VERSION, (byte) (role == Role.RELAY ? 1 : 0)};
     records.insert(RecordType.NODE, nodeBody, 0, nodeBody.length, 0);
     byte[] networkBody = network.encode();
@@ -71,7 +76,8 @@ public final class Node implements AutoCloseable {
   private NodeContext loadContext(RecordStore records, boolean create) {
     byte[] nodeBody = readBody(records, RecordType.NODE);
     if (nodeBody[0] != NODE_RECORD_VERSION) {
-      throw new StorageException("node record version " + nodeBody[0] + " is newer than this release", null);
+      throw new StorageException(
+          "node record version " + nodeBody[0] + " is newer than this release", null);
     }
     Role role = nodeBody[1] == 1 ? Role.RELAY : Role.PHONE;
     NetworkFile network = NetworkFile.decode(readBody(records, RecordType.NETWORK));
@@ -98,7 +104,10 @@ public final class Node implements AutoCloseable {
   private NodeContext getContext() {
     if (context.records.isFailed() || networkUpdated) {
       closeEncounters();
-      RecordStore records = context.records.isFailed() ? RecordStore.open(platform.storage(), platform.listener()) : context.records;
+      RecordStore records =
+          context.records.isFailed()
+              ? RecordStore.open(platform.storage(), platform.listener())
+              : context.records;
       context = loadContext(records, false);
       networkUpdated = false;
     }
@@ -154,11 +163,16 @@ public final class Node implements AutoCloseable {
     NodeContext node = getContext();
     if (!node.network.isSupersededBy(update)) {
       throw new RefusedException(
-          "network file " + update.getSerialNumber() + " is not a later version of the installed file " + node.network.getSerialNumber() + " from the same operator");
+          "network file "
+              + update.getSerialNumber()
+              + " is not a later version of the installed file "
+              + node.network.getSerialNumber()
+              + " from the same operator");
     }
     byte[] body = update.encode();
     if (!node.reserveSpace(RecordStore.getRecordBytes(body.length))) {
-      throw new RefusedException("the store has no room for a network file of " + body.length + " bytes");
+      throw new RefusedException(
+          "the store has no room for a network file of " + body.length + " bytes");
     }
     node.records.replace(findRecordId(node.records, RecordType.NETWORK), body);
     node.records.commit();
@@ -173,7 +187,9 @@ public final class Node implements AutoCloseable {
   /** Starts an encounter with a peer known to be in range; null at the encounter limit. */
   public @Nullable Encounter startEncounter(LinkProperties properties) {
     byte[] networkKey = getNetworkKeys().get(0);
-    return countEncounters() < MAX_ENCOUNTER_COUNT ? register(new LinkEncounter(context, properties, networkKey, true)) : null;
+    return countEncounters() < MAX_ENCOUNTER_COUNT
+        ? register(new LinkEncounter(context, properties, networkKey, true))
+        : null;
   }
 
   /**
@@ -223,7 +239,8 @@ public final class Node implements AutoCloseable {
     for (int slot = 0; slot < index.getSlotCount(); slot++) {
       if (index.isLive(slot)) {
         long state = index.getState(slot);
-        visitor.visitEnvelope(index.getAddress(slot), EnvelopeState.getZone(state), EnvelopeState.getCount(state));
+        visitor.visitEnvelope(
+            index.getAddress(slot), EnvelopeState.getZone(state), EnvelopeState.getCount(state));
       }
     }
   }

@@ -1,6 +1,5 @@
 package org.driftpost.core.carry;
 
-
 /**
  * The stored 64-bit state of a carried envelope, from the high bits: arrival in minutes since the
  * Unix epoch (28), destination zone (16), flags (6), count (14).
@@ -26,7 +25,8 @@ public final class EnvelopeState {
   private EnvelopeState() {}
 
   static long create(long arrivalSeconds, int zone, int flags, int count) {
-    return withFlags(arrivalSeconds / 60 << ARRIVAL_SHIFT | (long) zone << ZONE_SHIFT | count, flags);
+    return withFlags(
+        arrivalSeconds / 60 << ARRIVAL_SHIFT | (long) zone << ZONE_SHIFT | count, flags);
   }
 
   public static int getCount(long state) {

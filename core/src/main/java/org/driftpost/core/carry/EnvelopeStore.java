@@ -47,14 +47,20 @@ public final class EnvelopeStore {
         (id, buffer, offset, length) -> {
           order.add(EnvelopeState.getArrivalMinutes(records.getState(id)) << 32 | fields.size());
           fields.add(id, Envelope.getAddress(buffer, offset));
-          fields.add(Sha256.hash64(buffer, offset, length), Envelope.getExpirySeconds(buffer, offset));
+          fields.add(
+              Sha256.hash64(buffer, offset, length), Envelope.getExpirySeconds(buffer, offset));
         });
     Arrays.sort(order.buffer, 0, order.size());
     index.rebuild(order.size());
     for (int i = 0; i < order.size(); i++) {
       int first = (int) order.get(i);
       int id = (int) fields.get(first);
-      index.add(id, fields.get(first + 1), fields.get(first + 2), fields.get(first + 3), records.getState(id));
+      index.add(
+          id,
+          fields.get(first + 1),
+          fields.get(first + 2),
+          fields.get(first + 3),
+          records.getState(id));
     }
   }
 

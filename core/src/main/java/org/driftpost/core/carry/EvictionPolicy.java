@@ -38,7 +38,13 @@ public final class EvictionPolicy {
 
   private long failedScanSeconds = -RESCAN_SECONDS;
 
-  public EvictionPolicy(RecordStore records, EnvelopeStore envelopes, NodeClock clock, Router router, Design design, Role role) {
+  public EvictionPolicy(
+      RecordStore records,
+      EnvelopeStore envelopes,
+      NodeClock clock,
+      Router router,
+      Design design,
+      Role role) {
     this.records = records;
     this.envelopes = envelopes;
     this.clock = clock;
@@ -95,9 +101,12 @@ public final class EvictionPolicy {
 
   private void evictTier(Tier tier, long targetBytes) {
     EnvelopeIndex index = envelopes.getIndex();
-    for (int slot = 0; slot < index.getSlotCount() && records.getLiveBytes() > targetBytes; slot++) {
+    for (int slot = 0;
+        slot < index.getSlotCount() && records.getLiveBytes() > targetBytes;
+        slot++) {
       if (index.isLive(slot) && isInTier(index, slot, tier) && !envelopes.isLocked(slot)) {
-        envelopes.remove(slot, tier == Tier.EXPIRED ? RemovalReason.EXPIRED : RemovalReason.EVICTED);
+        envelopes.remove(
+            slot, tier == Tier.EXPIRED ? RemovalReason.EXPIRED : RemovalReason.EVICTED);
       }
     }
   }

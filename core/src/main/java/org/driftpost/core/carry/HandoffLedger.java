@@ -44,7 +44,8 @@ public final class HandoffLedger {
     int bound = getAdjustmentBound(givenCount);
     int slot = envelopes.add(buffer, offset, bound, flags);
     envelopes.changeLockedCount(slot, bound);
-    listener.onHandoffStep(id, index.getAddress(slot), HandoffStep.PROVISIONAL_ADD, givenCount, bound);
+    listener.onHandoffStep(
+        id, index.getAddress(slot), HandoffStep.PROVISIONAL_ADD, givenCount, bound);
     return new Handoff(id, index.getHandle(slot), givenCount);
   }
 
@@ -110,7 +111,8 @@ public final class HandoffLedger {
 
   private void applyStep(Handoff handoff, int slot, HandoffStep step, int change) {
     envelopes.changeCount(slot, change);
-    listener.onHandoffStep(handoff.id(), index.getAddress(slot), step, handoff.givenCount(), change);
+    listener.onHandoffStep(
+        handoff.id(), index.getAddress(slot), step, handoff.givenCount(), change);
   }
 
   private static int getAdjustmentBound(int givenCount) {

@@ -14,7 +14,8 @@ import org.driftpost.core.platform.RandomSource;
  *
  * @param paddingCount random entries to append, which hide the exact count
  */
-record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int paddingCount, int valueBits) {
+record AnnouncementPlan(
+    IntArrayList handles, LongArrayList addresses, int paddingCount, int valueBits) {
   static final int PAGE_ENTRY_COUNT = 256;
 
   /** A request has one byte for the page index. */
@@ -38,7 +39,8 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int paddi
       return fromSlots(node.index, slots, 0, valueBits);
     }
     boolean relay = node.role == Role.RELAY;
-    int valueBits = node.network.getInt(relay ? Setting.RELAY_ENTRY_BITS : Setting.PHONE_ENTRY_BITS);
+    int valueBits =
+        node.network.getInt(relay ? Setting.RELAY_ENTRY_BITS : Setting.PHONE_ENTRY_BITS);
     int budget = getEntryBudget(node, link, valueBits);
     if (slots.size() > budget) {
       if (relay) {
@@ -47,8 +49,10 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int paddi
         keepNewestAndSample(slots, budget, node.random);
       }
     }
-    int paddedCount = (Math.max(1, slots.size()) + PADDING_MULTIPLE - 1) / PADDING_MULTIPLE * PADDING_MULTIPLE;
-    return fromSlots(node.index, slots, node.privacyEnabled ? paddedCount - slots.size() : 0, valueBits);
+    int paddedCount =
+        (Math.max(1, slots.size()) + PADDING_MULTIPLE - 1) / PADDING_MULTIPLE * PADDING_MULTIPLE;
+    return fromSlots(
+        node.index, slots, node.privacyEnabled ? paddedCount - slots.size() : 0, valueBits);
   }
 
   private static IntArrayList selectAnnounceable(NodeContext node) {
@@ -56,7 +60,8 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int paddi
     int zone = node.router.getCurrentZone();
     long nowSeconds = node.clock.getNowSeconds();
     // An envelope that only its author holds would identify the author.
-    int hiddenFlags = node.privacyEnabled && !node.baseline && node.role == Role.PHONE ? EnvelopeState.UNSENT : 0;
+    int hiddenFlags =
+        node.privacyEnabled && !node.baseline && node.role == Role.PHONE ? EnvelopeState.UNSENT : 0;
     IntArrayList slots = new IntArrayList(index.getLiveCount());
     for (int slot = index.getSlotCount() - 1; slot >= 0; slot--) {
       long state = index.getState(slot);
@@ -72,9 +77,16 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int paddi
 
   private static int getEntryBudget(NodeContext node, LinkProperties link, int valueBits) {
     boolean relay = node.role == Role.RELAY;
-    double budgetBytes = link.bytesPerSecond() * node.network.get(relay ? Setting.RELAY_ANNOUNCEMENT_SECONDS : Setting.PHONE_ANNOUNCEMENT_SECONDS);
-    budgetBytes = Math.min(budgetBytes, RELAY_PACKET_BUDGET * (link.mtuBytes() - FRAME_OVERHEAD_BYTES));
-    int limit = relay ? MAX_PAGE_COUNT * PAGE_ENTRY_COUNT : node.network.getInt(Setting.PHONE_ANNOUNCEMENT_ENTRIES);
+    double budgetBytes =
+        link.bytesPerSecond()
+            * node.network.get(
+                relay ? Setting.RELAY_ANNOUNCEMENT_SECONDS : Setting.PHONE_ANNOUNCEMENT_SECONDS);
+    budgetBytes =
+        Math.min(budgetBytes, RELAY_PACKET_BUDGET * (link.mtuBytes() - FRAME_OVERHEAD_BYTES));
+    int limit =
+        relay
+            ? MAX_PAGE_COUNT * PAGE_ENTRY_COUNT
+            : node.network.getInt(Setting.PHONE_ANNOUNCEMENT_ENTRIES);
     int budget = (int) Math.min(limit, budgetBytes * Byte.SIZE / (valueBits - RICE_SAVING_BITS));
     return Math.max(PADDING_MULTIPLE, budget - budget % PADDING_MULTIPLE);
   }
@@ -95,13 +107,18 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int paddi
     double stride = (double) (slots.size() - newestCount) / (budget - newestCount);
     double phase = random.nextDouble();
     for (int i = newestCount; i < budget; i++) {
-      slots.set(i, slots.get(Math.min(slots.size() - 1, newestCount + (int) ((i - newestCount + phase) * stride))));
+      slots.set(
+          i,
+          slots.get(
+              Math.min(
+                  slots.size() - 1, newestCount + (int) ((i - newestCount + phase) * stride))));
     }
     slots.elementsCount = budget;
   }
 
   /** Converts {@code slots} to handles in place. */
-  private static AnnouncementPlan fromSlots(EnvelopeIndex index, IntArrayList slots, int paddingCount, int valueBits) {
+  private static AnnouncementPlan fromSlots(
+      EnvelopeIndex index, IntArrayList slots, int paddingCount, int valueBits) {
     LongArrayList addresses = new LongArrayList(slots.size());
     for (int i = 0; i < slots.size(); i++) {
       addresses.add(index.getAddress(slots.get(i)));

@@ -41,7 +41,10 @@ final class Announcer {
       hashes[i] = node.random.nextLong();
     }
     filter = node.baseline ? BinaryFuseFilter.build(hashes, hashes.length) : new byte[0];
-    pageCount = node.baseline ? countPages(filter.length, FILTER_CHUNK_BYTES) : countPages(hashes.length, AnnouncementPlan.PAGE_ENTRY_COUNT);
+    pageCount =
+        node.baseline
+            ? countPages(filter.length, FILTER_CHUNK_BYTES)
+            : countPages(hashes.length, AnnouncementPlan.PAGE_ENTRY_COUNT);
   }
 
   boolean hasPage() {
@@ -53,7 +56,8 @@ final class Announcer {
     byte[] content;
     if (node.baseline) {
       int start = pageIndex * FILTER_CHUNK_BYTES;
-      content = Arrays.copyOfRange(filter, start, Math.min(filter.length, start + FILTER_CHUNK_BYTES));
+      content =
+          Arrays.copyOfRange(filter, start, Math.min(filter.length, start + FILTER_CHUNK_BYTES));
     } else {
       int start = getPageStart(pageIndex);
       int[] values = new int[getPageEnd(pageIndex) - start];
@@ -71,7 +75,8 @@ final class Announcer {
       int limit = Math.min(MAX_PENDING_REPLIES, pendingReplies.size() + MAX_REPLIES_PER_ENTRY);
       int end = getPageEnd(pageIndex);
       for (int i = getPageStart(pageIndex); i < end; i++) {
-        if (Page.getValue(hashes[i], plan.valueBits()) == Request.getValue(entry) && pendingReplies.size() < limit) {
+        if (Page.getValue(hashes[i], plan.valueBits()) == Request.getValue(entry)
+            && pendingReplies.size() < limit) {
           pendingReplies.add(i);
         }
       }
@@ -100,7 +105,9 @@ final class Announcer {
   }
 
   private int getPageEnd(int pageIndex) {
-    return node.baseline ? hashes.length : Math.min(hashes.length, (pageIndex + 1) * AnnouncementPlan.PAGE_ENTRY_COUNT);
+    return node.baseline
+        ? hashes.length
+        : Math.min(hashes.length, (pageIndex + 1) * AnnouncementPlan.PAGE_ENTRY_COUNT);
   }
 
   private static int countPages(int length, int pageLength) {

@@ -10,7 +10,12 @@ final class CoverEnvelope {
   static byte[] create(NodeContext node) {
     RandomSource random = node.random;
     long expirySeconds = node.clock.getNowSeconds() + random.nextInt(Envelope.MAX_TTL_SECONDS);
-    byte[] envelope = Envelope.create(random.nextInt(Envelope.SIZE_CLASS_COUNT), random.nextLong(), expirySeconds, Math.max(0, node.router.getCurrentZone()));
+    byte[] envelope =
+        Envelope.create(
+            random.nextInt(Envelope.SIZE_CLASS_COUNT),
+            random.nextLong(),
+            expirySeconds,
+            Math.max(0, node.router.getCurrentZone()));
     byte[] ciphertext = random.nextBytes(envelope.length - Envelope.HEADER_BYTES);
     System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
     return envelope;

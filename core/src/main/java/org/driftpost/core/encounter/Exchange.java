@@ -31,7 +31,8 @@ final class Exchange implements Link.Handler {
   private static final int MAX_URGENT_RECORD_COUNT = 1024;
 
   /** What exists once the first hello has arrived. */
-  private record Parts(Peer peer, HandoffGiver giver, HandoffReceiver receiver, List<Extension> extensions) {}
+  private record Parts(
+      Peer peer, HandoffGiver giver, HandoffReceiver receiver, List<Extension> extensions) {}
 
   private final NodeContext node;
   private final LinkProperties link;
@@ -78,7 +79,8 @@ final class Exchange implements Link.Handler {
     seenChangeCount = node.changeCount;
     round = null;
     roundNumber++;
-    addControlRecord(new Hello(node.role, roundNumber, Hello.toCoarseTime(node.clock.getNowSeconds())).encode());
+    addControlRecord(
+        new Hello(node.role, roundNumber, Hello.toCoarseTime(node.clock.getNowSeconds())).encode());
   }
 
   /** Returns when the next round is due, or {@link Long#MAX_VALUE} while this one is running. */
@@ -98,7 +100,8 @@ final class Exchange implements Link.Handler {
     node.platform.listener().onRecord(handshakeHash, false, buffer, offset, length);
     drained = false;
     if (urgentRecords.size() > MAX_URGENT_RECORD_COUNT) {
-      throw new MalformedDataException("the peer leaves " + urgentRecords.size() + " records unread");
+      throw new MalformedDataException(
+          "the peer leaves " + urgentRecords.size() + " records unread");
     }
     try {
       ByteBuffer body = ByteBuffer.wrap(buffer, offset, length);
@@ -112,13 +115,18 @@ final class Exchange implements Link.Handler {
     switch (kind) {
       case RecordKind.HELLO -> handleHello(Hello.decode(body));
       case RecordKind.REPLY -> handleReply(body);
-      case RecordKind.BATCH -> addControlRecord(getParts().receiver().handleBatch(Batch.decode(body)));
-      case RecordKind.ACKNOWLEDGMENT -> addControlRecord(getParts().giver().handleAcknowledgment(BatchAnswer.decode(body)));
+      case RecordKind.BATCH ->
+          addControlRecord(getParts().receiver().handleBatch(Batch.decode(body)));
+      case RecordKind.ACKNOWLEDGMENT ->
+          addControlRecord(getParts().giver().handleAcknowledgment(BatchAnswer.decode(body)));
       case RecordKind.CONFIRMATION -> handleConfirmation(BatchAnswer.decode(body));
       default -> {
         int extension = kind - RecordKind.FIRST_EXTENSION;
         if (extension >= 0 && extension < getParts().extensions().size()) {
-          getParts().extensions().get(extension).handleRecord(body.array(), body.position(), body.remaining());
+          getParts()
+              .extensions()
+              .get(extension)
+              .handleRecord(body.array(), body.position(), body.remaining());
         } else if (round != null) {
           // Without a round, the record belongs to the previous one, and is obsolete.
           dispatchRoundRecord(round, kind, body);
@@ -145,7 +153,8 @@ final class Exchange implements Link.Handler {
       startRound();
     }
     if (hello.round() != (roundNumber & 0xff)) {
-      throw new MalformedDataException("hello for round " + hello.round() + " in round " + roundNumber);
+      throw new MalformedDataException(
+          "hello for round " + hello.round() + " in round " + roundNumber);
     }
     if (parts == null) {
       node.history.recordEncounter(hello.role());
@@ -157,7 +166,10 @@ final class Exchange implements Link.Handler {
   }
 
   private Parts createParts(Peer peer) {
-    int flags = node.role == Role.PHONE && peer.role() == Role.RELAY ? EnvelopeState.EXCHANGED_WITH_RELAY : 0;
+    int flags =
+        node.role == Role.PHONE && peer.role() == Role.RELAY
+            ? EnvelopeState.EXCHANGED_WITH_RELAY
+            : 0;
     // Both sides derive the same ID for each handoff, and report it to their listeners.
     ByteBuffer hash = ByteBuffer.wrap(handshakeHash);
     long firstGivenId = hash.getLong(initiator ? 0 : Long.BYTES);
@@ -175,7 +187,8 @@ final class Exchange implements Link.Handler {
 
   private void handleReply(ByteBuffer body) {
     if (!body.hasRemaining() || Envelope.getLength(body.get(body.position())) != body.remaining()) {
-      throw new MalformedDataException("reply of " + body.remaining() + " bytes is not one envelope");
+      throw new MalformedDataException(
+          "reply of " + body.remaining() + " bytes is not one envelope");
     }
     if (node.deliverIfOwn(body.array(), body.position())) {
       node.records.commit();

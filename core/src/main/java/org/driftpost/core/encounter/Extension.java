@@ -13,6 +13,8 @@ public interface Extension {
   /** Returns the next record for the peer's extension, or null. */
   byte @Nullable [] pollRecord();
 
-  /** Handles a record of the peer's extension. {@link MalformedDataException} ends the encounter. */
+  /**
+   * Handles a record of the peer's extension. {@link MalformedDataException} ends the encounter.
+   */
   void handleRecord(byte[] buffer, int offset, int length);
 }

@@ -34,7 +34,12 @@ final class HandoffGiver {
   /** Set when the peer declines a whole batch, so that no more airtime goes into this round. */
   private boolean declined;
 
-  HandoffGiver(NodeContext node, LinkProperties link, IntHashSet exchangedHandles, int exchangeFlags, long firstHandoffId) {
+  HandoffGiver(
+      NodeContext node,
+      LinkProperties link,
+      IntHashSet exchangedHandles,
+      int exchangeFlags,
+      long firstHandoffId) {
     this.node = node;
     this.exchangedHandles = exchangedHandles;
     this.exchangeFlags = exchangeFlags;

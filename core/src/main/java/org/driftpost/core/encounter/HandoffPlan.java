@@ -65,7 +65,8 @@ final class HandoffPlan {
       if (Float.isNaN(priorities[zone])) {
         priorities[zone] = getPriority(zone);
       }
-      if (priorities[zone] > 0 && getGivenCount(slot, EnvelopeState.getCount(state)) != NOT_OFFERED) {
+      if (priorities[zone] > 0
+          && getGivenCount(slot, EnvelopeState.getCount(state)) != NOT_OFFERED) {
         long key = (long) Float.floatToIntBits(priorities[zone]) << 32 | index.getHandle(slot);
         (isLocal(zone) ? localQueue : transitQueue).add(key);
       }
@@ -103,7 +104,9 @@ final class HandoffPlan {
       }
     }
     int givenCount = policy.getCopiesToGive(zone, count, heldSeconds, remainingSeconds);
-    return givenCount > 0 ? Math.min(givenCount, Math.min(count, HandoffLedger.COUNT_CAP)) : NOT_OFFERED;
+    return givenCount > 0
+        ? Math.min(givenCount, Math.min(count, HandoffLedger.COUNT_CAP))
+        : NOT_OFFERED;
   }
 
   /** A box must not see who wrote an envelope, nor one phone with one envelope at two boxes. */

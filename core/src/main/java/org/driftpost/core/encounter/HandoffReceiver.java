@@ -10,6 +10,7 @@ import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ final class HandoffReceiver {
   private static final int EVICTION_COST_FACTOR = 4;
 
   /** The longest lifetime of an honest envelope, plus a day for the difference between clocks. */
-  private static final long MAX_REMAINING_SECONDS = Envelope.MAX_TTL_SECONDS + Envelope.MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
+  private static final long MAX_REMAINING_SECONDS =
+      Envelope.MAX_TTL_SECONDS + Envelope.MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
 
   private final NodeContext node;
   private final IntHashSet exchangedHandles;
@@ -38,7 +40,8 @@ final class HandoffReceiver {
   private long quotaBytes;
   private long quotaRefillMillis = Long.MIN_VALUE;
 
-  HandoffReceiver(NodeContext node, IntHashSet exchangedHandles, int exchangeFlags, long firstHandoffId) {
+  HandoffReceiver(
+      NodeContext node, IntHashSet exchangedHandles, int exchangeFlags, long firstHandoffId) {
     this.node = node;
     this.exchangedHandles = exchangedHandles;
     this.exchangeFlags = exchangeFlags;
@@ -48,7 +51,8 @@ final class HandoffReceiver {
   /** Step 2: durably stores the admitted items, and returns the acknowledgment. */
   byte[] handleBatch(Batch batch) {
     if (openBatches.size() == Batch.MAX_OPEN_COUNT) {
-      throw new MalformedDataException("more than " + Batch.MAX_OPEN_COUNT + " unconfirmed batches");
+      throw new MalformedDataException(
+          "more than " + Batch.MAX_OPEN_COUNT + " unconfirmed batches");
     }
     HandoffLedger.@Nullable Handoff[] handoffs = new HandoffLedger.Handoff[batch.offsets().length];
     openBatches.add(handoffs);
@@ -59,21 +63,31 @@ final class HandoffReceiver {
       int givenCount = batch.getGivenCount(item);
       // A recipient carries its own envelope like any other, so the giver learns nothing.
       node.deliverIfOwn(batch.buffer(), offset);
-      if (!admit(batch.buffer(), offset, givenCount)) {
-        node.counters.add(Counter.ENVELOPES_DECLINED, 1);
-        continue;
-      }
-      storedBits |= 1 << item;
-      if (givenCount == HandoffPlan.DEPOSIT) {
-        node.envelopes.add(batch.buffer(), offset, 0, EnvelopeState.DEPOSITED);
-      } else {
-        HandoffLedger.Handoff handoff = node.ledger.addProvisional(id, batch.buffer(), offset, givenCount, exchangeFlags);
-        exchangedHandles.add(handoff.handle());
-        handoffs[item] = handoff;
+      try {
+        if (admit(batch.buffer(), offset, givenCount)) {
+          handoffs[item] = storeItem(id, batch.buffer(), offset, givenCount);
+          storedBits |= 1 << item;
+        }
+      } catch (RefusedException commitIsFull) {
+        // A very small store cannot stage a whole batch beside its live records; the rest is
+        // declined.
       }
     }
+    node.counters.add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));
     node.records.commit();
     return new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT);
+  }
+
+  private HandoffLedger.@Nullable Handoff storeItem(
+      long id, byte[] buffer, int offset, int givenCount) {
+    if (givenCount == HandoffPlan.DEPOSIT) {
+      node.envelopes.add(buffer, offset, 0, EnvelopeState.DEPOSITED);
+      return null;
+    }
+    HandoffLedger.Handoff handoff =
+        node.ledger.addProvisional(id, buffer, offset, givenCount, exchangeFlags);
+    exchangedHandles.add(handoff.handle());
+    return handoff;
   }
 
   /** The answer does not depend on whether the node holds the envelope, which would disclose it. */

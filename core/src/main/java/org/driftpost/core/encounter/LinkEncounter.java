@@ -12,10 +12,12 @@ public final class LinkEncounter implements Encounter {
   private final Link link;
   private boolean closed;
 
-  public LinkEncounter(NodeContext node, LinkProperties properties, byte[] networkKey, boolean initiator) {
+  public LinkEncounter(
+      NodeContext node, LinkProperties properties, byte[] networkKey, boolean initiator) {
     this.node = node;
     exchange = new Exchange(node, properties);
-    link = new Link(initiator, networkKey, properties, node.platform.clock(), node.random, exchange);
+    link =
+        new Link(initiator, networkKey, properties, node.platform.clock(), node.random, exchange);
   }
 
   /** Handles a frame, and returns whether it was authentic. */
@@ -51,7 +53,9 @@ public final class LinkEncounter implements Encounter {
 
   @Override
   public long getDeadlineMillis() {
-    return isClosed() ? Long.MAX_VALUE : Math.min(link.getDeadlineMillis(), getRoundDeadlineMillis());
+    return isClosed()
+        ? Long.MAX_VALUE
+        : Math.min(link.getDeadlineMillis(), getRoundDeadlineMillis());
   }
 
   private long getRoundDeadlineMillis() {

@@ -51,7 +51,13 @@ public final class NodeContext implements Carrier {
   int changeCount;
 
   /** Loads the components; stages a new identity if {@code create} is set. */
-  public NodeContext(Platform platform, RecordStore records, Role role, NetworkFile network, Counters counters, boolean create) {
+  public NodeContext(
+      Platform platform,
+      RecordStore records,
+      Role role,
+      NetworkFile network,
+      Counters counters,
+      boolean create) {
     this.platform = platform;
     this.records = records;
     this.role = role;
@@ -68,7 +74,13 @@ public final class NodeContext implements Carrier {
     ledger = new HandoffLedger(envelopes, platform, network);
     eviction = new EvictionPolicy(records, envelopes, clock, router, network.getDesign(), role);
     history = new PeerHistory(records, clock, network.getInt(Setting.PRIVACY_DELAY_SECONDS));
-    endpoint = new Endpoint(create, network, records, clock, random, platform.listener(), counters, this);
+    endpoint =
+        new Endpoint(create, network, records, clock, random, platform.listener(), counters, this);
+    if (records.isRollbackPossible()) {
+      // A lost deduplication entry or address index has the same effect as an old disk.
+      endpoint.handleRestore();
+      records.commit();
+    }
   }
 
   /** Applies what time has made due. New own envelopes are durable before they can leave. */
@@ -114,7 +126,10 @@ public final class NodeContext implements Carrier {
   /** Returns whether the node may request its own messages here without disclosing a journey. */
   boolean isInReceivingZone() {
     int zone = router.getCurrentZone();
-    return baseline || !privacyEnabled || zone == router.getHomeZone() || zone == router.getTripZone();
+    return baseline
+        || !privacyEnabled
+        || zone == router.getHomeZone()
+        || zone == router.getTripZone();
   }
 
   /** Stages the delivery of an envelope if it is for this node, and returns whether it was. */

@@ -1,9 +1,9 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.io.ByteArrayOutputStream;
 import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
+import java.io.ByteArrayOutputStream;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Request;
@@ -71,7 +71,8 @@ final class PeerAnnouncement {
   private void addRicePage(byte[] content) {
     int count = RicePage.decode(content, 0, content.length, valueBits, pageValues);
     if (pageCount == AnnouncementPlan.MAX_PAGE_COUNT || count > AnnouncementPlan.PAGE_ENTRY_COUNT) {
-      throw new MalformedDataException("page " + pageCount + " with " + count + " entries exceeds the limits");
+      throw new MalformedDataException(
+          "page " + pageCount + " with " + count + " entries exceeds the limits");
     }
     values.add(pageValues, 0, count);
     for (int i = 0; i < count; i++) {

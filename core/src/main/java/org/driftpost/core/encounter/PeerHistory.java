@@ -46,7 +46,8 @@ final class PeerHistory {
     if (peerRole == Role.RELAY && relayBalance == 0) {
       balanceStartSeconds = clock.getNowSeconds();
     }
-    int balance = Math.max(0, Math.min(MAX_BALANCE, relayBalance + (peerRole == Role.RELAY ? 1 : -1)));
+    int balance =
+        Math.max(0, Math.min(MAX_BALANCE, relayBalance + (peerRole == Role.RELAY ? 1 : -1)));
     if (balance != relayBalance) {
       relayBalance = balance;
       save();
@@ -59,7 +60,8 @@ final class PeerHistory {
    */
   boolean isIsolated() {
     return privacyDelaySeconds == 0
-        || (relayBalance >= ISOLATION_BALANCE && Math.abs(clock.getNowSeconds() - balanceStartSeconds) >= privacyDelaySeconds);
+        || (relayBalance >= ISOLATION_BALANCE
+            && Math.abs(clock.getNowSeconds() - balanceStartSeconds) >= privacyDelaySeconds);
   }
 
   /** Returns the band to ask of a box: the newest, or after an absence each older one in turn. */
@@ -78,8 +80,10 @@ final class PeerHistory {
   }
 
   void recordPeerTime(int peerCoarseTime) {
-    boolean agrees = Math.abs((short) (peerCoarseTime - Hello.toCoarseTime(clock.getNowSeconds()))) <= 1;
-    timeDisagreementScore = Math.max(0, Math.min(2 * TIME_WARNING_SCORE, timeDisagreementScore + (agrees ? -1 : 1)));
+    boolean agrees =
+        Math.abs((short) (peerCoarseTime - Hello.toCoarseTime(clock.getNowSeconds()))) <= 1;
+    timeDisagreementScore =
+        Math.max(0, Math.min(2 * TIME_WARNING_SCORE, timeDisagreementScore + (agrees ? -1 : 1)));
   }
 
   boolean doPeersDisagreeOnTime() {
@@ -107,7 +111,8 @@ final class PeerHistory {
             .array();
     if (recordId >= 0) {
       records.replace(recordId, body);
-    } else if (records.getLiveBytes() + RecordStore.getRecordBytes(RECORD_BYTES) <= records.getLiveLimitBytes()) {
+    } else if (records.getLiveBytes() + RecordStore.getRecordBytes(RECORD_BYTES)
+        <= records.getLiveLimitBytes()) {
       recordId = records.insert(RecordType.PEER_HISTORY, body, 0, body.length, 0);
     }
   }

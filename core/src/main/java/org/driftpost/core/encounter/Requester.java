@@ -58,9 +58,11 @@ final class Requester {
     int coverCount = node.privacyEnabled ? sampleRequestCount() : 0;
     boolean limited = node.privacyEnabled && !node.baseline;
     LongArrayList entries = new LongArrayList();
-    while (entries.size() < (limited ? coverCount : Request.MAX_ENTRY_COUNT) && !pendingMatches.isEmpty()) {
+    while (entries.size() < (limited ? coverCount : Request.MAX_ENTRY_COUNT)
+        && !pendingMatches.isEmpty()) {
       int match = pendingMatches.remove();
-      if (!limited || node.requestLimiter.tryAcquire(addresses.get(match), node.clock.getNowSeconds())) {
+      if (!limited
+          || node.requestLimiter.tryAcquire(addresses.get(match), node.clock.getNowSeconds())) {
         addEntry(entries, announcement.findEntry(hashes.get(match)));
       }
     }
@@ -86,7 +88,8 @@ final class Requester {
         node.counters.add(Counter.ADDRESS_TESTS, addresses.size() - i);
         announcement.appendHashes(addresses, hashes);
       }
-      if (announcement.findEntry(hashes.get(i)) != PeerAnnouncement.NO_ENTRY && matchedAddresses.add(addresses.get(i))) {
+      if (announcement.findEntry(hashes.get(i)) != PeerAnnouncement.NO_ENTRY
+          && matchedAddresses.add(addresses.get(i))) {
         pendingMatches.add(i);
         if (addresses.size() < maxTestCount) {
           node.endpoint.collectFollowingAddresses(addresses.get(i), addresses);
@@ -97,10 +100,13 @@ final class Requester {
 
   /** Draws the size of a request, which does not depend on the matches. */
   private int sampleRequestCount() {
-    double mean = node.network.get(peerRole == Role.RELAY ? Setting.RELAY_REQUEST_MEAN : Setting.PHONE_REQUEST_MEAN);
+    double mean =
+        node.network.get(
+            peerRole == Role.RELAY ? Setting.RELAY_REQUEST_MEAN : Setting.PHONE_REQUEST_MEAN);
     if (receiving && !node.baseline) {
       mean *= Math.max(1, node.endpoint.getChannelCount() / CHANNELS_PER_REQUEST_UNIT);
     }
-    return (int) Math.min(Request.MAX_ENTRY_COUNT, Math.round(mean * (0.5 + node.random.nextDouble())));
+    return (int)
+        Math.min(Request.MAX_ENTRY_COUNT, Math.round(mean * (0.5 + node.random.nextDouble())));
   }
 }

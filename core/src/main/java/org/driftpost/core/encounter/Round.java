@@ -33,7 +33,8 @@ final class Round {
     }
 
     @Override
-    public int getCopiesToGive(int destinationZone, int count, long heldSeconds, long remainingSeconds) {
+    public int getCopiesToGive(
+        int destinationZone, int count, long heldSeconds, long remainingSeconds) {
       return destinationZone == currentZone || count > 1 ? count / 2 : count;
     }
   }
@@ -74,7 +75,9 @@ final class Round {
             Salt.deriveDirectSalt(peer.handshakeHash(), !initiator, number));
     peerAnnouncement =
         isAnnouncedTo(node.role)
-            ? new PeerAnnouncement(node.baseline, Salt.deriveAnnouncementSalt(peer.handshakeHash(), !initiator, number))
+            ? new PeerAnnouncement(
+                node.baseline,
+                Salt.deriveAnnouncementSalt(peer.handshakeHash(), !initiator, number))
             : null;
   }
 
@@ -94,7 +97,7 @@ final class Round {
     boolean withoutClaim =
         !node.baseline
             && node.role != peer.role()
-            && (node.role == Role.PHONE ? !isolated : claim.routing().length == 0 && !isOneZone());
+            && (node.role == Role.PHONE ? !isolated : claim.routing().length == 0);
     HandoffPolicy policy =
         withoutClaim
             ? new UnclaimedPolicy(node.router.getCurrentZone())
@@ -105,13 +108,11 @@ final class Round {
     }
     plan = newPlan;
     if (isAnnouncedTo(peer.role())) {
-      byte[] salt = Salt.deriveAnnouncementSalt(peer.handshakeHash(), peer.localInitiator(), number);
-      announcer = new Announcer(node, AnnouncementPlan.create(node, peer.link(), claim.ageBand()), salt);
+      byte[] salt =
+          Salt.deriveAnnouncementSalt(peer.handshakeHash(), peer.localInitiator(), number);
+      announcer =
+          new Announcer(node, AnnouncementPlan.create(node, peer.link(), claim.ageBand()), salt);
     }
-  }
-
-  private boolean isOneZone() {
-    return node.network.getZoneMap().getZoneCount() == 1;
   }
 
   void handlePage(Page page) {

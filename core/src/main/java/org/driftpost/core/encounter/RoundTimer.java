@@ -31,7 +31,8 @@ final class RoundTimer {
     }
     roundStartMillis = nowMillis;
     roundBytes = 0;
-    idleIntervalMillis = Math.min(MAX_INTERVAL_MILLIS, 2 * (afterChange ? MIN_INTERVAL_MILLIS : idleIntervalMillis));
+    idleIntervalMillis =
+        Math.min(MAX_INTERVAL_MILLIS, 2 * (afterChange ? MIN_INTERVAL_MILLIS : idleIntervalMillis));
   }
 
   void handleAnnouncementBytes(int length) {
@@ -40,10 +41,12 @@ final class RoundTimer {
 
   /**
    * Returns when the next round is due. Rounds also come without a change, ever more rarely: they
-   * fetch the matches that a limited request had no room for, without disclosing that there are any.
+   * fetch the matches that a limited request had no room for, without disclosing that there are
+   * any.
    */
   long getDeadlineMillis(boolean changed) {
     long airtimeMillis = roundBytes * 1000 / bytesPerSecond * AIRTIME_DIVISOR;
-    return roundStartMillis + Math.max(airtimeMillis, changed ? MIN_INTERVAL_MILLIS : idleIntervalMillis);
+    return roundStartMillis
+        + Math.max(airtimeMillis, changed ? MIN_INTERVAL_MILLIS : idleIntervalMillis);
   }
 }

@@ -42,7 +42,8 @@ public record Batch(byte[] buffer, int[] offsets) {
       position += 1 + Envelope.getLength(body.get(position + 1));
     }
     if (position != body.limit()) {
-      throw new MalformedDataException("batch of " + body.remaining() + " bytes is not whole items");
+      throw new MalformedDataException(
+          "batch of " + body.remaining() + " bytes is not whole items");
     }
     return new Batch(body.array(), Arrays.copyOf(offsets, itemCount));
   }

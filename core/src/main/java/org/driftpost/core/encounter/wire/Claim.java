@@ -10,7 +10,11 @@ public record Claim(int ageBand, byte[] routing) {
   public static final int AGE_BAND_COUNT = 4;
 
   public byte[] encode() {
-    return ByteBuffer.allocate(2 + routing.length).put(RecordKind.CLAIM).put((byte) ageBand).put(routing).array();
+    return ByteBuffer.allocate(2 + routing.length)
+        .put(RecordKind.CLAIM)
+        .put((byte) ageBand)
+        .put(routing)
+        .array();
   }
 
   /** Decodes what follows the kind byte. */

@@ -31,6 +31,7 @@ public record Hello(Role role, int round, int coarseTime) {
     if (header >>> 4 != VERSION) {
       throw new MalformedDataException("unsupported hello version " + (header >>> 4));
     }
-    return new Hello((header & 1) == 1 ? Role.RELAY : Role.PHONE, body.get() & 0xff, body.getShort() & 0xffff);
+    return new Hello(
+        (header & 1) == 1 ? Role.RELAY : Role.PHONE, body.get() & 0xff, body.getShort() & 0xffff);
   }
 }

@@ -21,7 +21,8 @@ public record Request(long[] entries) {
   }
 
   public byte[] encode() {
-    ByteBuffer record = ByteBuffer.allocate(1 + entries.length * ENTRY_BYTES).put(RecordKind.REQUEST);
+    ByteBuffer record =
+        ByteBuffer.allocate(1 + entries.length * ENTRY_BYTES).put(RecordKind.REQUEST);
     for (long entry : entries) {
       record.put((byte) getPageIndex(entry)).putInt(getValue(entry));
     }

@@ -17,7 +17,12 @@ public final class Salt {
   }
 
   private static byte[] derive(byte[] handshakeHash, char purpose, boolean initiator, int round) {
-    byte[] context = ByteBuffer.allocate(6).put((byte) purpose).put((byte) (initiator ? 1 : 0)).putInt(round).array();
+    byte[] context =
+        ByteBuffer.allocate(6)
+            .put((byte) purpose)
+            .put((byte) (initiator ? 1 : 0))
+            .putInt(round)
+            .array();
     return Sha256.hash(handshakeHash, context);
   }
 }
