@@ -8,6 +8,8 @@ import java.io.OutputStreamWriter;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
+import org.driftpost.cli.replay.ReplayCommand;
+import org.driftpost.cli.replay.WorkerCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -22,6 +24,8 @@ import picocli.CommandLine.ExitCode;
     subcommands = {
       // One subcommand per line, in the order of the help text.
       ScenarioCommand.class,
+      ReplayCommand.class,
+      WorkerCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

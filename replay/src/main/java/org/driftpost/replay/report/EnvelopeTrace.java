@@ -48,7 +48,8 @@ public final class EnvelopeTrace {
     this.sampleMask = sampleMask;
   }
 
-  static long getSampleMask(int nodeCount) {
+  /** An envelope is traced if its address has none of these bits. */
+  public static long getSampleMask(int nodeCount) {
     return Integer.highestOneBit(Math.max(1, nodeCount / FULLY_TRACED_NODES)) - 1L;
   }
 

@@ -1,0 +1,164 @@
+package org.driftpost.cli.replay;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.Design;
+import org.driftpost.core.network.Setting;
+import org.driftpost.replay.distributed.Coordinator;
+import org.driftpost.replay.distributed.LocalWorkers;
+import org.driftpost.replay.engine.EncounterHook;
+import org.driftpost.replay.engine.LoadScaler;
+import org.driftpost.replay.engine.LocalReplay;
+import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.replay.report.ReplayResult;
+import org.driftpost.replay.report.ReportWriter;
+import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioNetwork;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code driftpost replay}. */
+@Command(
+    name = "replay",
+    description = {
+      "Run real nodes through a scenario in virtual time.",
+      "Writes report.html, report.json and deliveries.csv. A broken promise gives exit status 1."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ReplayCommand implements Callable<Integer> {
+  private static final int MAX_LOAD = 100;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ResourceOptions resources;
+  @Mixin private WorkerOptions workers;
+
+  @Parameters(paramLabel = "SCENARIO_DIR", description = "The scenario directory.")
+  private Path scenarioDirectory;
+
+  @Option(names = "--out", required = true, paramLabel = "DIR", description = "Output directory.")
+  private Path outputDirectory;
+
+  @Option(
+      names = "--design",
+      paramLabel = "baseline|zoned",
+      defaultValue = "zoned",
+      description = "Routing design (default: ${DEFAULT-VALUE}). baseline sends no receipts.")
+  private Design design;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Seed of all randomness (default: ${DEFAULT-VALUE}).")
+  private long seed;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Override a network setting, such as min_zone_population=500. Repeatable.")
+  private Map<String, Double> namedOverrides = new LinkedHashMap<>();
+
+  @Option(
+      names = "--load",
+      paramLabel = "F",
+      defaultValue = "1",
+      description = "Offer F times the messages. The derived scenario goes to DIR/scenario.")
+  private double load;
+
+  @Option(
+      names = "--restart-hours",
+      paramLabel = "N",
+      defaultValue = "" + RunSettings.DEFAULT_PERIOD_HOURS,
+      converter = ResourceOptions.CountConverter.class,
+      description =
+          "Simulated hours between the restarts of all nodes, at which workers take checkpoints"
+              + " (default: ${DEFAULT-VALUE}).")
+  private int periodHours;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkOptions();
+    Map<Setting, Double> overrides = parseOverrides();
+    Scenario scenario = Scenario.load(scenarioDirectory);
+    Files.createDirectories(outputDirectory);
+    if (load != 1) {
+      scenario = LoadScaler.scale(scenario, load, seed, outputDirectory.resolve("scenario"));
+    }
+    RunSettings settings =
+        RunSettings.create(scenario, ScenarioNetwork.create(scenario, design, overrides), seed)
+            .withPeriodHours(periodHours);
+    Map<String, Object> fields = createReportFields(overrides);
+    ReplayResult result = runReplay(scenario, settings, fields);
+    String summary = ReportWriter.write(scenario, result, fields, outputDirectory);
+    spec.commandLine().getOut().println(summary.stripTrailing());
+    return result.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private ReplayResult runReplay(
+      Scenario scenario, RunSettings settings, Map<String, Object> reportFields)
+      throws IOException, InterruptedException {
+    try (ProgressDisplay progress =
+            new ProgressDisplay(
+                spec.commandLine().getErr(), scenario.getSettings().durationSeconds());
+        LocalWorkers localWorkers = new LocalWorkers()) {
+      if (!workers.isDistributed()) {
+        return new LocalReplay(
+                resources.threadCount, resources.memoryBytes, outputDirectory, progress)
+            .run(scenario, settings, EncounterHook.NONE);
+      }
+      Coordinator.Options options =
+          workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
+      Coordinator.Outcome outcome = Coordinator.run(scenario, settings, options, progress);
+      reportFields.put("distribution", outcome.figures());
+      return outcome.result();
+    }
+  }
+
+  private void checkOptions() {
+    if (!(load > 0 && load <= MAX_LOAD)) {
+      throw new ParameterException(
+          spec.commandLine(), "--load must be above 0 and at most " + MAX_LOAD + ", not " + load);
+    }
+    if (workers.workersFile != null && workers.localWorkerCount > 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--workers and --local-workers exclude each other");
+    }
+  }
+
+  private Map<Setting, Double> parseOverrides() {
+    Map<Setting, Double> overrides = new EnumMap<>(Setting.class);
+    try {
+      namedOverrides.forEach((name, value) -> overrides.put(Setting.parse(name), value));
+      overrides.forEach(Setting::checkValue);
+    } catch (RefusedException e) {
+      throw new ParameterException(spec.commandLine(), "--set: " + e.getMessage(), e);
+    }
+    return overrides;
+  }
+
+  private Map<String, Object> createReportFields(Map<Setting, Double> overrides) {
+    Map<String, Double> settingsByName = new TreeMap<>();
+    overrides.forEach((setting, value) -> settingsByName.put(setting.getName(), value));
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("design", design.name().toLowerCase(Locale.ROOT));
+    fields.put("seed", seed);
+    fields.put("load", load);
+    fields.put("settings", settingsByName);
+    return fields;
+  }
+}

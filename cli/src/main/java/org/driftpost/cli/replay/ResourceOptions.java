@@ -1,0 +1,54 @@
+package org.driftpost.cli.replay;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.replay.engine.LocalReplay;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** How much of a machine a replay or a worker uses. */
+final class ResourceOptions {
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      converter = CountConverter.class,
+      description = "Threads that run nodes (default: one per core). Does not change the result.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description =
+          "Memory for the simulated disks, such as 500M or 8G; the rest spills to a file"
+              + " (default: half of the machine's memory). The Java heap is additional.")
+  long memoryBytes = LocalReplay.getDefaultMemoryBytes();
+
+  /** Accepts a whole number from 1 to 99999. */
+  static final class CountConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      if (!text.matches("[1-9]\\d{0,4}")) {
+        throw new TypeConversionException("'" + text + "' is not a whole number from 1 to 99999");
+      }
+      return Integer.valueOf(text);
+    }
+  }
+
+  /** Accepts bytes, or a number with a binary suffix. */
+  static final class SizeConverter implements ITypeConverter<Long> {
+    private static final Pattern FORMAT = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([KMGT]?)I?B?");
+
+    @Override
+    public Long convert(String text) {
+      Matcher size = FORMAT.matcher(text.toUpperCase(Locale.ROOT));
+      if (!size.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a size such as 500M or 8G");
+      }
+      int power = size.group(2).isEmpty() ? 0 : "KMGT".indexOf(size.group(2)) + 1;
+      return (long) (Double.parseDouble(size.group(1)) * Math.pow(1024, power));
+    }
+  }
+}

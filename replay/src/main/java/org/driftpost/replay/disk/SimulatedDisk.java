@@ -1,0 +1,185 @@
+package org.driftpost.replay.disk;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.platform.Storage;
+
+/**
+ * A node's disk in a replay. A power loss drops every append, creation and deletion that was not
+ * synced. Not thread-safe.
+ */
+public final class SimulatedDisk implements Storage {
+  private final ChunkPool pool;
+  private Map<String, ChunkFile> files = new HashMap<>();
+  private Map<String, ChunkFile> durableFiles = new HashMap<>();
+  private long usedBytes;
+  private long peakBytes;
+
+  public SimulatedDisk(ChunkPool pool) {
+    this.pool = pool;
+  }
+
+  /** Returns the largest sum of the file sizes since the last call. */
+  public long takePeakBytes() {
+    long result = peakBytes;
+    peakBytes = usedBytes;
+    return result;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    List<String> names = new ArrayList<>(files.keySet());
+    names.sort(null);
+    return names;
+  }
+
+  @Override
+  public long getSize(String name) throws IOException {
+    return getFile(name).getSize();
+  }
+
+  @Override
+  public void append(String name, byte[] source, int offset, int length) {
+    ChunkFile file = files.get(name);
+    if (file == null) {
+      file = new ChunkFile(pool);
+      files.put(name, file);
+    }
+    file.append(source, offset, length);
+    usedBytes += length;
+    peakBytes = Math.max(peakBytes, usedBytes);
+  }
+
+  @Override
+  public void read(String name, long position, byte[] target, int offset, int length)
+      throws IOException {
+    ChunkFile file = getFile(name);
+    if (position < 0 || position + length > file.getSize()) {
+      throw new EOFException(
+          "%s has %d bytes; cannot read %d at %d"
+              .formatted(name, file.getSize(), length, position));
+    }
+    file.read(position, target, offset, length);
+  }
+
+  @Override
+  public void truncate(String name, long size) throws IOException {
+    ChunkFile file = getFile(name);
+    usedBytes -= Math.max(0, file.getSize() - size);
+    file.truncate(size);
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    getFile(name).sync();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    ChunkFile file = getFile(name);
+    files.remove(name);
+    usedBytes -= file.getSize();
+    if (!file.equals(durableFiles.get(name))) {
+      file.truncate(0);
+    }
+  }
+
+  @Override
+  public void syncDirectory() {
+    releaseFilesMissingFrom(durableFiles, files);
+    durableFiles = new HashMap<>(files);
+  }
+
+  /** Drops everything that is not durable. */
+  public void losePower() {
+    releaseFilesMissingFrom(files, durableFiles);
+    files = new HashMap<>(durableFiles);
+    usedBytes = 0;
+    for (ChunkFile file : files.values()) {
+      file.truncate(file.getSyncedSize());
+      usedBytes += file.getSize();
+    }
+  }
+
+  /** Makes everything durable, as an orderly shutdown of the operating system does. */
+  public void syncAll() {
+    files.values().forEach(ChunkFile::sync);
+    syncDirectory();
+  }
+
+  /** Deletes every file. */
+  public void erase() {
+    syncDirectory();
+    files.clear();
+    syncDirectory();
+    usedBytes = 0;
+  }
+
+  /** Returns the number of bytes that {@link #writeImage} writes. */
+  public int getImageBytes() {
+    long total = Integer.BYTES + usedBytes;
+    for (String name : files.keySet()) {
+      total += 2L * Integer.BYTES + name.getBytes(StandardCharsets.UTF_8).length;
+    }
+    return Math.toIntExact(total);
+  }
+
+  /** Writes the name and the content of each file to {@code image}, a heap buffer. */
+  public void writeImage(ByteBuffer image) {
+    image.putInt(files.size());
+    files.forEach(
+        (name, file) -> {
+          byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+          int size = (int) file.getSize();
+          image.putInt(nameBytes.length).put(nameBytes).putInt(size);
+          file.read(0, getArray(image), image.position(), size);
+          image.position(image.position() + size);
+        });
+  }
+
+  /** Adds the files of an image, all durable. */
+  public void readImage(ByteBuffer image) {
+    for (int fileCount = image.getInt(); fileCount > 0; fileCount--) {
+      byte[] nameBytes = new byte[image.getInt()];
+      int size = image.get(nameBytes).getInt();
+      append(
+          new String(nameBytes, StandardCharsets.UTF_8), getArray(image), image.position(), size);
+      image.position(image.position() + size);
+    }
+    syncAll();
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Images are whole arrays.
+  private static byte[] getArray(ByteBuffer image) {
+    return image.array();
+  }
+
+  private static void releaseFilesMissingFrom(
+      Map<String, ChunkFile> candidates, Map<String, ChunkFile> retained) {
+    candidates.forEach(
+        (name, file) -> {
+          if (!file.equals(retained.get(name))) {
+            file.truncate(0);
+          }
+        });
+  }
+
+  private ChunkFile getFile(String name) throws NoSuchFileException {
+    ChunkFile file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+}

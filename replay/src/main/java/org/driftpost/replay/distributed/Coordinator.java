@@ -1,0 +1,171 @@
+package org.driftpost.replay.distributed;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.NodeSpec;
+import org.driftpost.replay.engine.ProgressListener;
+import org.driftpost.replay.engine.ResultCollector;
+import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.replay.report.ReplayResult;
+import org.driftpost.replay.scenario.Scenario;
+
+/**
+ * Runs one replay on workers. After any failure it starts a new attempt, on the workers that
+ * answer, from the newest checkpoint that they hold. It stores nothing itself: a restarted
+ * coordinator finds the checkpoint in the same way.
+ */
+public final class Coordinator {
+  private static final int MAX_EVENT_LOOPS = 4;
+
+  /**
+   * How to use the workers.
+   *
+   * @param timeoutMillis how long a worker may be silent before it counts as failed
+   */
+  public record Options(
+      List<WorkerAddress> workers, String token, int timeoutMillis, boolean checkpoints) {}
+
+  /** The result, and figures about the run for report.json. */
+  public record Outcome(ReplayResult result, Map<String, Number> figures) {}
+
+  private final Scenario scenario;
+  private final RunSettings settings;
+  private final Options options;
+  private final ProgressListener progress;
+  private final long startNanos = System.nanoTime();
+  private final List<NodeSpec> nodes;
+  private final long buildChecksum;
+  private final long runId;
+  private final Placement placement;
+  private long cpuNanos;
+
+  private Coordinator(
+      Scenario scenario, RunSettings settings, Options options, ProgressListener progress)
+      throws IOException {
+    this.scenario = scenario;
+    this.settings = settings;
+    this.options = options;
+    this.progress = progress;
+    nodes = NodeSpec.listAll(scenario, settings);
+    buildChecksum = Checksums.computeBuildChecksum();
+    runId =
+        Checksums.computeRunId(buildChecksum, Messages.encode(settings), scenario.getDirectory());
+    placement = new Placement(scenario);
+  }
+
+  public static Outcome run(
+      Scenario scenario, RunSettings settings, Options options, ProgressListener progress)
+      throws IOException, InterruptedException {
+    if (options.workers().size() > scenario.getNodeCount()) {
+      throw new RefusedException(
+          options.workers().size() + " workers are more than the scenario has nodes");
+    }
+    int loopCount = Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors());
+    try (Transport transport = new Transport(options.token(), loopCount)) {
+      return new Coordinator(scenario, settings, options, progress)
+          .runAttempts(
+              new WorkerPool(options.workers(), transport, options.timeoutMillis(), progress));
+    }
+  }
+
+  private Outcome runAttempts(WorkerPool pool) throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      List<WorkerPool.Member> members = pool.connectAll(runId);
+      try (Attempt attempt = new Attempt(runId, members, progress)) {
+        long attemptStartNanos = System.nanoTime();
+        try {
+          List<NodeLog> logs = runAttempt(attempt, members);
+          return createOutcome(attempt, logs, attemptCount, attemptStartNanos);
+        } catch (Attempt.FailedException e) {
+          progress.onNotice(String.valueOf(e.getMessage()));
+          cpuNanos += sumStatuses(attempt, Messages.Status::cpuNanos);
+          pool.recordFailure(e.suspects);
+        }
+      }
+    }
+  }
+
+  private List<NodeLog> runAttempt(Attempt attempt, List<WorkerPool.Member> members)
+      throws Attempt.FailedException, InterruptedException {
+    for (WorkerPool.Member member : members) {
+      if (member.inventory().buildChecksum() != buildChecksum) {
+        throw new RefusedException(
+            "worker " + member.address() + " runs another build; give every machine the same jar");
+      }
+    }
+    int[] workerByNode = placement.assignNodes(members.size());
+    Checkpoint checkpoint =
+        Checkpoint.findNewest(
+            members.stream().map(WorkerPool.Member::inventory).toList(), workerByNode);
+    progress.onNotice(
+        "running on "
+            + members.size()
+            + " workers from "
+            + (checkpoint.period() == 0 ? "the start" : "checkpoint " + checkpoint.period()));
+    EventFeeder feeder =
+        new EventFeeder(
+            scenario,
+            checkpoint.period() * settings.periodSeconds(),
+            workerByNode,
+            members.stream().map(WorkerPool.Member::connection).toList());
+    return attempt.run(createAssignments(members, workerByNode, checkpoint), feeder);
+  }
+
+  private IntFunction<Messages.Assignment> createAssignments(
+      List<WorkerPool.Member> members, int[] workerByNode, Checkpoint checkpoint) {
+    List<WorkerAddress> addresses = members.stream().map(WorkerPool.Member::address).toList();
+    List<List<NodeSpec>> shares = new ArrayList<>();
+    members.forEach(member -> shares.add(new ArrayList<>()));
+    nodes.forEach(node -> shares.get(workerByNode[node.index()]).add(node));
+    long attemptId = new SecureRandom().nextLong();
+    return worker ->
+        new Messages.Assignment(
+            runId,
+            attemptId,
+            settings,
+            addresses,
+            worker,
+            shares.get(worker),
+            checkpoint.period(),
+            shares.get(worker).stream()
+                .mapToInt(node -> checkpoint.sourceByNode()[node.index()])
+                .toArray(),
+            options.checkpoints(),
+            options.timeoutMillis());
+  }
+
+  private Outcome createOutcome(
+      Attempt attempt, List<NodeLog> logs, int attemptCount, long attemptStartNanos) {
+    Map<String, Number> figures = new LinkedHashMap<>();
+    figures.put("workers", attempt.getStatuses().size());
+    figures.put("attempts", attemptCount);
+    figures.put("last_attempt_s", (System.nanoTime() - attemptStartNanos) / 1e9);
+    figures.put(
+        "remote_encounter_share",
+        (double) sumStatuses(attempt, Messages.Status::remoteMeetingCount)
+            / Math.max(1, sumStatuses(attempt, Messages.Status::meetingCount)));
+    figures.put(
+        "busiest_worker_cpu_s",
+        attempt.getStatuses().stream().mapToLong(Messages.Status::cpuNanos).max().orElse(0) / 1e9);
+    ReplayResult result = ResultCollector.collect(settings, logs);
+    result.recordTiming(
+        0,
+        TimeUnit.NANOSECONDS.toMillis(cpuNanos + sumStatuses(attempt, Messages.Status::cpuNanos)),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    attempt.pruneSnapshots(Integer.MAX_VALUE).join();
+    return new Outcome(result, figures);
+  }
+
+  private static long sumStatuses(Attempt attempt, ToLongFunction<Messages.Status> field) {
+    return attempt.getStatuses().stream().mapToLong(field).sum();
+  }
+}

@@ -1,0 +1,30 @@
+package org.driftpost.replay.distributed;
+
+/** The messages between the processes of a replay. The ordinal is the code on the wire. */
+enum MessageType {
+  RESPONSE(false),
+  ERROR(false),
+  PING(false),
+  /** Coordinator: stop the current attempt, and list the snapshots of a run. */
+  LIST_SNAPSHOTS(true),
+  /** Coordinator: host these nodes. */
+  START_ATTEMPT(true),
+  /** Coordinator, without response: the next events; an empty batch ends the trace. */
+  EVENTS(false),
+  GET_STATUS(false),
+  /** Coordinator: delete the snapshots that a newer complete checkpoint has replaced. */
+  PRUNE_SNAPSHOTS(true),
+  /** Coordinator: return the next page of node logs; an empty page is the last. */
+  GET_LOGS(true),
+  /** Peer, without response: turns of encounters. */
+  TURNS(false),
+  PUT_SNAPSHOT(true),
+  GET_SNAPSHOT(true);
+
+  /** Whether the handler may block, and so must not run on the event loop. */
+  final boolean blocking;
+
+  MessageType(boolean blocking) {
+    this.blocking = blocking;
+  }
+}

@@ -1,0 +1,79 @@
+package org.driftpost.replay.distributed;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.driftpost.replay.engine.NodeSpec;
+import org.driftpost.replay.engine.RunSettings;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON payloads of the control messages. Events, turns and snapshots are binary. */
+final class Messages {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private Messages() {}
+
+  /** The snapshots of run {@code runId} whose period is below {@code period}. */
+  record SnapshotRange(long runId, int period) {}
+
+  /** The nodes whose snapshot of {@code period} a worker holds. */
+  record SnapshotSet(int period, int[] nodes) {}
+
+  record Inventory(long buildChecksum, List<SnapshotSet> snapshots) {}
+
+  /**
+   * One worker's part in an attempt.
+   *
+   * @param period the period to start from
+   * @param snapshotSources for each of {@code nodes}, a worker that holds its snapshot
+   */
+  record Assignment(
+      long runId,
+      long attemptId,
+      RunSettings settings,
+      List<WorkerAddress> workers,
+      int workerIndex,
+      List<NodeSpec> nodes,
+      int period,
+      int[] snapshotSources,
+      boolean checkpoints,
+      int timeoutMillis) {}
+
+  /**
+   * Why an attempt stopped on a worker.
+   *
+   * @param peer the worker that could not be reached, or -1
+   */
+  record Failure(String message, int peer) {}
+
+  /**
+   * A worker's progress in the current attempt.
+   *
+   * @param checkpointPeriod the newest period whose snapshots are all stored and replicated
+   */
+  record Status(
+      int progressSeconds,
+      long meetingCount,
+      long remoteMeetingCount,
+      int checkpointPeriod,
+      long cpuNanos,
+      boolean finished,
+      @Nullable Failure failure) {}
+
+  static byte[] encode(Object message) {
+    try {
+      return MAPPER.writeValueAsBytes(message);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static <T> T decode(byte[] payload, Class<T> type) {
+    try {
+      return MAPPER.readValue(payload, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

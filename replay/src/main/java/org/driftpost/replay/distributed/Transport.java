@@ -1,0 +1,166 @@
+package org.driftpost.replay.distributed;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Opens and accepts the {@link Connection}s of one process. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures surface through Connection.getCloseCause.
+final class Transport implements AutoCloseable {
+  private static final int MAX_MESSAGE_BYTES = 1 << 30;
+  private static final int AUTHENTICATION_TIMEOUT_MILLIS = 60_000;
+  private static final int PINGS_PER_TIMEOUT = 4;
+
+  private final String token;
+  private final EventLoopGroup eventLoops;
+  private final ExecutorService blockingExecutor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("replay-requests", true));
+
+  Transport(String token, int threadCount) {
+    this.token = token;
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("replay-io", true), NioIoHandler.newFactory());
+  }
+
+  /** Waits for {@code future}, and reports its failure as an {@link IOException}. */
+  static <T> T getResult(Future<T> future) throws IOException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw cause instanceof IOException ioCause ? ioCause : new IOException(cause);
+    }
+  }
+
+  /** Starts to serve {@code address}, and returns it with the port that was bound. */
+  InetSocketAddress listen(InetSocketAddress address, Connection.Handler handler)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                createInitializer(
+                    channel -> addHandlers(channel, false, handler, AUTHENTICATION_TIMEOUT_MILLIS)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException("cannot listen on " + address + ": " + binding.cause());
+    }
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /** Connects to a worker. The connection closes if the worker is silent for the timeout. */
+  CompletableFuture<Connection> connect(
+      WorkerAddress address, int connectTimeoutMillis, int timeoutMillis) {
+    CompletableFuture<Connection> result = new CompletableFuture<>();
+    Connection.Handler refusingHandler =
+        (connection, type, payload) -> {
+          throw new IOException("unexpected request " + type);
+        };
+    Consumer<Channel> initializer =
+        channel -> {
+          channel.pipeline().addLast(new ReadTimeoutHandler(timeoutMillis, TimeUnit.MILLISECONDS));
+          addHandlers(channel, true, refusingHandler, connectTimeoutMillis)
+              .whenComplete(
+                  (connection, failure) -> {
+                    if (failure != null) {
+                      result.completeExceptionally(failure);
+                    } else {
+                      startPings(channel, connection, timeoutMillis / PINGS_PER_TIMEOUT);
+                      result.complete(connection);
+                    }
+                  });
+        };
+    new Bootstrap()
+        .group(eventLoops)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
+        .handler(createInitializer(initializer))
+        .connect(address.host(), address.port())
+        .addListener(
+            connecting -> {
+              if (!connecting.isSuccess()) {
+                result.completeExceptionally(connecting.cause());
+              }
+            });
+    return result;
+  }
+
+  private CompletableFuture<Connection> addHandlers(
+      Channel channel, boolean client, Connection.Handler handler, int timeoutMillis) {
+    CompletableFuture<Void> authentication = new CompletableFuture<>();
+    Connection connection = new Connection(channel, handler, blockingExecutor);
+    channel
+        .pipeline()
+        .addLast(
+            new Authenticator(token, client, authentication),
+            new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            connection);
+    channel
+        .eventLoop()
+        .schedule(
+            () ->
+                authentication.completeExceptionally(
+                    new IOException("no answer within " + timeoutMillis + " ms")),
+            timeoutMillis,
+            TimeUnit.MILLISECONDS);
+    return authentication
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                channel.close();
+              }
+            })
+        .thenApply(unused -> connection);
+  }
+
+  private static void startPings(Channel channel, Connection connection, int intervalMillis) {
+    Future<?> pings =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> connection.call(MessageType.PING, Connection.EMPTY),
+                intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
+    connection.getCloseCause().thenRun(() -> pings.cancel(false));
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    blockingExecutor.shutdownNow();
+  }
+}

@@ -1,0 +1,119 @@
+package org.driftpost.replay.distributed;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.driftpost.replay.disk.ChunkPool;
+import org.driftpost.replay.engine.NativeCrypto;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hosts a share of a replay's nodes for whoever holds the token. It receives data only: no code, no
+ * command and no path. It runs one attempt at a time, and a new coordinator replaces the old one.
+ */
+public final class Worker implements AutoCloseable {
+  private static final int THREADS_PER_EVENT_LOOP = 8;
+
+  private final Transport transport;
+  private final SnapshotStore snapshots;
+  private final ChunkPool pool;
+  private final int threadCount;
+  private final long buildChecksum;
+  private volatile @Nullable Session session;
+
+  private record Session(Connection coordinator, WorkerAttempt attempt) {}
+
+  /** Keeps snapshots, and simulated disks above {@code memoryBytes}, in {@code directory}. */
+  public Worker(String token, Path directory, long memoryBytes, int threadCount)
+      throws IOException {
+    this.threadCount = threadCount;
+    buildChecksum = Checksums.computeBuildChecksum();
+    NativeCrypto.install();
+    snapshots = new SnapshotStore(directory);
+    pool = new ChunkPool(memoryBytes, directory);
+    transport = new Transport(token, 1 + (threadCount - 1) / THREADS_PER_EVENT_LOOP);
+  }
+
+  /** Starts to serve, and returns the address with the port that was bound. */
+  public WorkerAddress listen(WorkerAddress address) throws IOException {
+    InetSocketAddress bound =
+        transport.listen(new InetSocketAddress(address.host(), address.port()), this::serve);
+    return new WorkerAddress(address.host(), bound.getPort());
+  }
+
+  private byte[] serve(Connection connection, MessageType type, byte[] payload) throws IOException {
+    switch (type) {
+      case LIST_SNAPSHOTS -> {
+        stopAttempt(session);
+        long runId = Messages.decode(payload, Long.class);
+        return Messages.encode(
+            new Messages.Inventory(buildChecksum, snapshots.listSnapshots(runId)));
+      }
+      case GET_STATUS -> {
+        return Messages.encode(getAttempt(connection).getStatus());
+      }
+      case GET_LOGS -> {
+        return getAttempt(connection).takeLogPage();
+      }
+      case GET_SNAPSHOT -> {
+        return snapshots.read(SnapshotStore.Key.read(ByteBuffer.wrap(payload)));
+      }
+      case START_ATTEMPT ->
+          startAttempt(connection, Messages.decode(payload, Messages.Assignment.class));
+      case EVENTS -> getAttempt(connection).addEvents(payload);
+      case PUT_SNAPSHOT -> snapshots.write(payload);
+      case PRUNE_SNAPSHOTS ->
+          snapshots.deleteSnapshots(Messages.decode(payload, Messages.SnapshotRange.class));
+      case TURNS -> {
+        Session current = session;
+        if (current != null) {
+          current.attempt().deliverTurns(payload);
+        }
+      }
+      default -> throw new IOException("unexpected request " + type);
+    }
+    return Connection.EMPTY;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on when the attempt stops.
+  private synchronized void startAttempt(Connection coordinator, Messages.Assignment assignment)
+      throws IOException {
+    // A request that waited in a socket while this process was paused must not stop a newer one.
+    CompletableFuture<IOException> closeCause = coordinator.getCloseCause();
+    if (closeCause.isDone()) {
+      throw closeCause.join();
+    }
+    stopAttempt(session);
+    Session started =
+        new Session(
+            coordinator, new WorkerAttempt(assignment, transport, snapshots, pool, threadCount));
+    session = started;
+    started.attempt().start();
+    closeCause.thenRunAsync(() -> stopAttempt(started));
+  }
+
+  private synchronized void stopAttempt(@Nullable Session expected) {
+    if (expected != null && expected.equals(session)) {
+      session = null;
+      expected.attempt().close();
+      pool.reset();
+    }
+  }
+
+  private WorkerAttempt getAttempt(Connection coordinator) throws IOException {
+    Session current = session;
+    if (current == null || !current.coordinator().equals(coordinator)) {
+      throw new IOException("another coordinator has taken over this worker");
+    }
+    return current.attempt();
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAttempt(session);
+    transport.close();
+    pool.close();
+  }
+}

@@ -1,0 +1,262 @@
+package org.driftpost.replay.engine;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.driftpost.core.Node;
+import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.replay.disk.ChunkPool;
+import org.driftpost.replay.disk.SimulatedDisk;
+import org.driftpost.replay.engine.NodeLog.Table;
+import org.jspecify.annotations.Nullable;
+
+/** A real {@link Node} with its simulated disk, clock and owner. Not thread-safe. */
+final class Device {
+  private static final int CHANNEL_SECRET_BYTES = 32;
+  private static final int REPORTED_STACK_FRAMES = 5;
+
+  private final NodeSpec spec;
+  private final RunSettings settings;
+  private final SimulatedDisk disk;
+  private final VirtualClock clock = new VirtualClock();
+  private NodeLog log;
+  private NodeObserver observer;
+  private @Nullable Node node;
+  private int bootCount;
+  private boolean destroyed;
+
+  Device(NodeSpec spec, RunSettings settings, ChunkPool pool) {
+    this.spec = spec;
+    this.settings = settings;
+    disk = new SimulatedDisk(pool);
+    log = new NodeLog(spec.index());
+    log.get(Table.COUNTERS).resize(Counter.values().length);
+    observer = new NodeObserver(log, clock, settings);
+  }
+
+  int getIndex() {
+    return spec.index();
+  }
+
+  Role getRole() {
+    return spec.row().role();
+  }
+
+  NodeLog getLog() {
+    return log;
+  }
+
+  VirtualClock getClock() {
+    return clock;
+  }
+
+  NodeObserver getObserver() {
+    return observer;
+  }
+
+  /** Creates the node at its home, with its channels. A contact's name is its node number. */
+  void create() {
+    NetworkFile network = NetworkFile.decode(settings.network());
+    Node created = Node.create(createPlatform(), getRole(), spec.row().storageBytes(), network);
+    setHomePosition(created);
+    for (int index = 0; index < spec.contacts().length; index++) {
+      int peer = spec.contacts()[index];
+      int lower = Math.min(getIndex(), peer);
+      byte[] secret =
+          Seeds.createRandom(
+                  settings.seed(), Seeds.Purpose.CHANNEL, lower, Math.max(getIndex(), peer))
+              .nextBytes(CHANNEL_SECRET_BYTES);
+      created
+          .getMessenger()
+          .importChannel(
+              Integer.toString(peer), secret, lower == getIndex(), spec.contactZones()[index]);
+    }
+    node = created;
+  }
+
+  void send(Event.Send send) {
+    clock.advanceTo(send.timeSeconds() * 1000L);
+    int sentCount = log.get(Table.SENT).size();
+    callNode(running -> offerMessage(running, send));
+    if (log.get(Table.SENT).size() == sentCount) {
+      log.get(Table.REFUSED).add(send.message());
+    }
+  }
+
+  private void offerMessage(Node running, Event.Send send) {
+    byte[] text =
+        Seeds.createRandom(settings.seed(), Seeds.Purpose.TEXT, send.message(), 0)
+            .nextBytes(send.sizeBytes());
+    // A send during an encounter runs after it, but expires when the scenario says.
+    int ttlSeconds =
+        settings.scenario().messageTtlSeconds() - (clock.getElapsedSeconds() - send.timeSeconds());
+    long id;
+    try {
+      id = running.getMessenger().send(Integer.toString(send.recipient()), text, ttlSeconds, null);
+    } catch (RefusedException expected) {
+      return;
+    }
+    observer.logFirstEnvelope(send, id);
+    log.get(Table.SENT)
+        .add(
+            id,
+            NodeLog.pack(send.message(), send.recipient()),
+            NodeLog.pack(Arrays.hashCode(text), send.timeSeconds()));
+  }
+
+  /** Takes what has been delivered, as the owner's app would. */
+  void receiveMessages() {
+    if (!observer.takeDeliveryFlag()) {
+      return;
+    }
+    callNode(
+        running -> {
+          for (ReceivedMessage message : running.getMessenger().receive(Integer.MAX_VALUE)) {
+            log.get(Table.RECEIVED)
+                .add(
+                    message.id(),
+                    NodeLog.pack(Integer.parseInt(message.from()), Arrays.hashCode(message.text())),
+                    clock.getElapsedSeconds());
+          }
+        });
+  }
+
+  void applyFault(Event.Fault fault) {
+    clock.advanceTo(fault.timeSeconds() * 1000L);
+    destroyed |= fault.destroyed();
+    crash();
+  }
+
+  /** Cuts the power, and restarts the node unless the device is destroyed. */
+  void crash() {
+    dropNode();
+    if (destroyed) {
+      disk.erase();
+    }
+    disk.losePower();
+    boot();
+  }
+
+  void sampleStorage() {
+    log.get(Table.STORAGE).add(disk.getUsedBytes());
+  }
+
+  /** Closes the node in an orderly way, after which {@link #createSnapshot} captures everything. */
+  void shutDown(int timeSeconds) {
+    clock.advanceTo(timeSeconds * 1000L);
+    callNode(Node::close);
+    dropNode();
+    disk.syncAll();
+    long peakBytes = disk.takePeakBytes();
+    if (peakBytes > spec.row().storageBytes()) {
+      log.addViolation(
+          "its files took " + peakBytes + " bytes, above its cap of " + spec.row().storageBytes());
+    }
+  }
+
+  void boot() {
+    if (destroyed) {
+      return;
+    }
+    try {
+      Node opened = Node.open(createPlatform());
+      if (getRole() == Role.RELAY) {
+        setHomePosition(opened);
+      }
+      node = opened;
+    } catch (RuntimeException e) {
+      logException(e);
+    }
+  }
+
+  void finish() {
+    shutDown(settings.durationSeconds());
+    disk.erase();
+  }
+
+  byte[] createSnapshot() {
+    byte[] encodedLog = log.encode();
+    byte[] snapshot =
+        new byte[Long.BYTES + Integer.BYTES + 1 + encodedLog.length + disk.getImageBytes()];
+    ByteBuffer target = ByteBuffer.wrap(snapshot);
+    target.putLong(clock.getMonotonicMillis()).putInt(bootCount).put((byte) (destroyed ? 1 : 0));
+    disk.writeImage(target.put(encodedLog));
+    return snapshot;
+  }
+
+  void restore(byte[] snapshot) {
+    ByteBuffer source = ByteBuffer.wrap(snapshot);
+    clock.advanceTo(source.getLong());
+    bootCount = source.getInt();
+    destroyed = source.get() != 0;
+    log = NodeLog.read(source);
+    observer = new NodeObserver(log, clock, settings);
+    disk.readImage(source);
+    boot();
+  }
+
+  /** Runs {@code action} unless the node is down. */
+  void callNode(Consumer<Node> action) {
+    try {
+      if (node != null) {
+        action.accept(node);
+      }
+    } catch (RuntimeException e) {
+      handleException(e);
+    }
+  }
+
+  /** Treats a bug in the node as a violation and a crash, so that a long run still ends. */
+  void handleException(RuntimeException exception) {
+    logException(exception);
+    crash();
+  }
+
+  private void logException(RuntimeException exception) {
+    if (exception instanceof UncheckedIOException) {
+      // The core does no I/O of its own, so the machine that runs the replay has failed.
+      throw exception;
+    }
+    log.addViolation(
+        Arrays.stream(exception.getStackTrace())
+            .limit(REPORTED_STACK_FRAMES)
+            .map(frame -> " at " + frame.getFileName() + ":" + frame.getLineNumber())
+            .collect(
+                Collectors.joining("", exception + " (" + clock.getElapsedSeconds() + " s)", "")));
+  }
+
+  private void dropNode() {
+    if (node != null) {
+      LongArrayList totals = log.get(Table.COUNTERS);
+      for (Counter counter : Counter.values()) {
+        totals.buffer[counter.ordinal()] += node.getCounters().get(counter);
+      }
+      node = null;
+    }
+  }
+
+  private void setHomePosition(Node running) {
+    Position home = spec.row().position();
+    if (home != null) {
+      running.setPosition(home);
+    }
+  }
+
+  /** Each boot has its own random stream, so a snapshot needs no generator state. */
+  private Platform createPlatform() {
+    return new Platform(
+        disk,
+        clock,
+        Seeds.createRandom(settings.seed(), Seeds.Purpose.NODE, getIndex(), bootCount++),
+        observer);
+  }
+}

@@ -1,0 +1,15 @@
+package org.driftpost.replay.engine;
+
+import org.conscrypt.Conscrypt;
+import org.driftpost.core.crypto.X25519;
+
+/** Selects the fastest cryptography that loads. Results are the same with every provider. */
+public final class NativeCrypto {
+  private NativeCrypto() {}
+
+  public static void install() {
+    if (Conscrypt.isAvailable()) {
+      X25519.useProvider(Conscrypt.newProvider());
+    }
+  }
+}

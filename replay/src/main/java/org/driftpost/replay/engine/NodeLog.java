@@ -1,0 +1,122 @@
+package org.driftpost.replay.engine;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What happened at one node. It is part of the node's snapshot, so a coordinator keeps no result of
+ * its own and loses none. Not thread-safe.
+ */
+public final class NodeLog {
+  private static final int MAX_VIOLATION_TEXTS = 3;
+
+  /** A list of fixed-length entries. "a:b" is a pair of ints in one long. */
+  enum Table {
+    /** Message ID, row:recipient, text hash:offered time. */
+    SENT,
+    /** Row. */
+    REFUSED,
+    /** Message ID, sender:text hash, time. */
+    RECEIVED,
+    /** Address, row:time. Like the next two, only for the traced sample of envelopes. */
+    ENVELOPE_CREATED,
+    /** Address. */
+    ENVELOPE_STORED,
+    /** Address, reason:time. */
+    ENVELOPE_REMOVED,
+    /** Bytes on disk, for each hour. */
+    STORAGE,
+    /** The total of each counter, by ordinal. */
+    COUNTERS
+  }
+
+  private final int node;
+  private final LongArrayList[] tables = new LongArrayList[Table.values().length];
+  private final List<String> violationTexts = new ArrayList<>();
+  private int violationCount;
+  private int initiatedMeetingCount;
+
+  NodeLog(int node) {
+    this.node = node;
+    Arrays.setAll(tables, table -> new LongArrayList());
+  }
+
+  static long pack(int high, int low) {
+    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+  }
+
+  static int getHigh(long pair) {
+    return (int) (pair >> Integer.SIZE);
+  }
+
+  int getNode() {
+    return node;
+  }
+
+  LongArrayList get(Table table) {
+    return tables[table.ordinal()];
+  }
+
+  void addViolation(String description) {
+    if (violationCount++ < MAX_VIOLATION_TEXTS) {
+      violationTexts.add("node " + node + ": " + description);
+    }
+  }
+
+  /** Returns one text per violation. Past the first few, the last text repeats. */
+  List<String> listViolations() {
+    List<String> texts = new ArrayList<>(violationTexts);
+    while (texts.size() < violationCount) {
+      texts.add(violationTexts.get(MAX_VIOLATION_TEXTS - 1));
+    }
+    return texts;
+  }
+
+  void countInitiatedMeeting() {
+    initiatedMeetingCount++;
+  }
+
+  int getInitiatedMeetingCount() {
+    return initiatedMeetingCount;
+  }
+
+  /** Serializes the log, for {@link #read} of the same build. */
+  public byte[] encode() {
+    List<byte[]> texts =
+        violationTexts.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
+    int length = 3 * Integer.BYTES;
+    length += texts.stream().mapToInt(text -> Integer.BYTES + text.length).sum();
+    length +=
+        Arrays.stream(tables).mapToInt(list -> Integer.BYTES + list.size() * Long.BYTES).sum();
+    byte[] encoded = new byte[length];
+    ByteBuffer target = ByteBuffer.wrap(encoded);
+    target.putInt(node).putInt(initiatedMeetingCount).putInt(violationCount);
+    texts.forEach(text -> target.putInt(text.length).put(text));
+    for (LongArrayList table : tables) {
+      target.putInt(table.size()).asLongBuffer().put(table.buffer, 0, table.size());
+      target.position(target.position() + table.size() * Long.BYTES);
+    }
+    return encoded;
+  }
+
+  public static NodeLog read(ByteBuffer source) {
+    NodeLog log = new NodeLog(source.getInt());
+    log.initiatedMeetingCount = source.getInt();
+    log.violationCount = source.getInt();
+    while (log.violationTexts.size() < Math.min(log.violationCount, MAX_VIOLATION_TEXTS)) {
+      byte[] text = new byte[source.getInt()];
+      source.get(text);
+      log.violationTexts.add(new String(text, StandardCharsets.UTF_8));
+    }
+    for (LongArrayList table : log.tables) {
+      table.resize(source.getInt());
+      source.asLongBuffer().get(table.buffer, 0, table.size());
+      source.position(source.position() + table.size() * Long.BYTES);
+    }
+    return log;
+  }
+}

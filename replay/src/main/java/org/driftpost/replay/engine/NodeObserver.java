@@ -1,0 +1,90 @@
+package org.driftpost.replay.engine;
+
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.report.EnvelopeTrace;
+import org.driftpost.replay.scenario.ScenarioSettings;
+import org.jspecify.annotations.Nullable;
+
+/** Listens to one node, and logs the fate of the envelopes that the report traces. */
+final class NodeObserver implements NodeListener {
+  private final NodeLog log;
+  private final VirtualClock clock;
+  private final ScenarioSettings scenario;
+  private final long sampleMask;
+  private long createdMessageId;
+  private long createdAddress;
+  private @Nullable Participant participant;
+  private boolean hasDeliveries;
+
+  NodeObserver(NodeLog log, VirtualClock clock, RunSettings settings) {
+    this.log = log;
+    this.clock = clock;
+    scenario = settings.scenario();
+    sampleMask = EnvelopeTrace.getSampleMask(settings.nodeCount());
+  }
+
+  void setParticipant(@Nullable Participant participant) {
+    this.participant = participant;
+  }
+
+  /** Returns whether a message has been delivered since the last call. */
+  boolean takeDeliveryFlag() {
+    boolean result = hasDeliveries;
+    hasDeliveries = false;
+    return result;
+  }
+
+  /** Logs the envelope that the node has just created for {@code send}. */
+  void logFirstEnvelope(Event.Send send, long messageId) {
+    if (messageId == createdMessageId
+        && scenario.isMeasured(send.timeSeconds())
+        && isTraced(createdAddress)) {
+      log.get(Table.ENVELOPE_CREATED)
+          .add(createdAddress, NodeLog.pack(send.message(), send.timeSeconds()));
+    }
+  }
+
+  @Override
+  public void onMessageDelivered(long messageId) {
+    hasDeliveries = true;
+  }
+
+  @Override
+  public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
+    createdMessageId = messageId;
+    createdAddress = address;
+  }
+
+  @Override
+  public void onEnvelopeStored(long address, int destinationZone) {
+    if (isTraced(address)) {
+      log.get(Table.ENVELOPE_STORED).add(address);
+    }
+  }
+
+  @Override
+  public void onEnvelopeRemoved(long address, RemovalReason reason) {
+    if (isTraced(address)) {
+      log.get(Table.ENVELOPE_REMOVED)
+          .add(address, NodeLog.pack(reason.ordinal(), clock.getElapsedSeconds()));
+    }
+  }
+
+  @Override
+  public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
+    if (participant != null) {
+      participant.handleRecord(handshakeHash, sent, buffer, offset, length);
+    }
+  }
+
+  private boolean isTraced(long address) {
+    if ((address & sampleMask) != 0) {
+      return false;
+    }
+    int seconds = clock.getElapsedSeconds();
+    return seconds >= scenario.measureFromSeconds()
+        && seconds < scenario.measureToSeconds() + scenario.messageTtlSeconds();
+  }
+}

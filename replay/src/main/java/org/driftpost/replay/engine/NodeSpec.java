@@ -1,0 +1,33 @@
+package org.driftpost.replay.engine;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.replay.scenario.NodeRow;
+import org.driftpost.replay.scenario.Scenario;
+import org.jspecify.annotations.Nullable;
+
+/** What it takes to create one node. {@code contactZones} are the homes of {@code contacts}. */
+public record NodeSpec(int index, NodeRow row, int[] contacts, int[] contactZones) {
+  /** Returns the specification of every node of {@code scenario}, by index. */
+  public static List<NodeSpec> listAll(Scenario scenario, RunSettings settings) {
+    ZoneMap zoneMap = NetworkFile.decode(settings.network()).getZoneMap();
+    int[] zones = new int[scenario.getNodeCount()];
+    Arrays.setAll(zones, node -> findZone(zoneMap, scenario.getNode(node).position()));
+    return IntStream.range(0, zones.length)
+        .mapToObj(
+            node -> {
+              int[] contacts = scenario.getContacts(node);
+              int[] contactZones = Arrays.stream(contacts).map(peer -> zones[peer]).toArray();
+              return new NodeSpec(node, scenario.getNode(node), contacts, contactZones);
+            })
+        .toList();
+  }
+
+  private static int findZone(ZoneMap zoneMap, @Nullable Position home) {
+    return home == null ? 0 : zoneMap.findZone(home);
+  }
+}

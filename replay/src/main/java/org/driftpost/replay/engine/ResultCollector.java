@@ -1,0 +1,142 @@
+package org.driftpost.replay.engine;
+
+import static org.driftpost.replay.engine.NodeLog.getHigh;
+
+import com.carrotsearch.hppc.BitMixer;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.report.EnvelopeTrace;
+import org.driftpost.replay.report.ReplayResult;
+
+/**
+ * Turns the logs of all nodes into a result, and checks each delivery against the send that caused
+ * it: the right sender and recipient, the same bytes, once, and before expiry.
+ */
+public final class ResultCollector {
+  private static final int MESSAGE_ENTRY_LENGTH = 3;
+  private static final RemovalReason[] REMOVAL_REASONS = RemovalReason.values();
+
+  private final List<NodeLog> logs;
+  private final int ttlSeconds;
+  private final ReplayResult result;
+  private final BitSet deliveredRows = new BitSet();
+
+  /** From a message's key to its offset in the sender's {@link Table#SENT}. */
+  private final LongIntHashMap sendOffsets;
+
+  private ResultCollector(RunSettings settings, List<NodeLog> logs) {
+    this.logs = logs.stream().sorted(Comparator.comparingInt(NodeLog::getNode)).toList();
+    ttlSeconds = settings.scenario().messageTtlSeconds();
+    result = new ReplayResult(settings.nodeCount());
+    sendOffsets =
+        new LongIntHashMap(
+            logs.stream().mapToInt(log -> log.get(Table.SENT).size() / MESSAGE_ENTRY_LENGTH).sum());
+  }
+
+  /** {@code logs} has one log per node, in any order. The caller adds the timing. */
+  public static ReplayResult collect(RunSettings settings, List<NodeLog> logs) {
+    if (logs.size() != settings.nodeCount()) {
+      throw new IllegalArgumentException(
+          "expected " + settings.nodeCount() + " node logs, got " + logs.size());
+    }
+    ResultCollector collector = new ResultCollector(settings, logs);
+    collector.logs.forEach(collector::indexSends);
+    for (NodeLog log : collector.logs) {
+      collector.checkDeliveries(log);
+      collector.addEnvelopeEvents(log);
+      collector.addTotals(log);
+    }
+    return collector.result;
+  }
+
+  private static long getMessageKey(long messageId, int sender, int recipient) {
+    return messageId ^ BitMixer.mix64(NodeLog.pack(sender, recipient));
+  }
+
+  private void indexSends(NodeLog log) {
+    LongArrayList sent = log.get(Table.SENT);
+    for (int offset = 0; offset < sent.size(); offset += MESSAGE_ENTRY_LENGTH) {
+      long key = getMessageKey(sent.get(offset), log.getNode(), (int) sent.get(offset + 1));
+      sendOffsets.put(key, offset);
+    }
+  }
+
+  private void checkDeliveries(NodeLog log) {
+    LongArrayList received = log.get(Table.RECEIVED);
+    for (int offset = 0; offset < received.size(); offset += MESSAGE_ENTRY_LENGTH) {
+      long senderAndHash = received.get(offset + 1);
+      checkDelivery(
+          received.get(offset),
+          getHigh(senderAndHash),
+          log.getNode(),
+          (int) senderAndHash,
+          (int) received.get(offset + 2));
+    }
+  }
+
+  private void checkDelivery(long id, int sender, int recipient, int textHash, int timeSeconds) {
+    int offset = sendOffsets.getOrDefault(getMessageKey(id, sender, recipient), -1);
+    if (offset < 0) {
+      result.recordViolation(
+          "node " + recipient + " received a message that node " + sender + " did not send to it");
+      return;
+    }
+    LongArrayList sent = logs.get(sender).get(Table.SENT);
+    int row = getHigh(sent.get(offset + 1));
+    int expirySeconds = (int) sent.get(offset + 2) + ttlSeconds;
+    if (getHigh(sent.get(offset + 2)) != textHash) {
+      result.recordViolation("message " + row + " arrived with other bytes");
+    } else if (deliveredRows.get(row)) {
+      result.recordViolation("message " + row + " arrived again at " + timeSeconds + " s");
+    } else if (timeSeconds > expirySeconds) {
+      result.recordViolation(
+          "message " + row + " arrived " + (timeSeconds - expirySeconds) + " s after its expiry");
+    } else {
+      deliveredRows.set(row);
+      result.recordDelivered(row, timeSeconds);
+    }
+  }
+
+  private void addEnvelopeEvents(NodeLog log) {
+    EnvelopeTrace trace = result.getEnvelopeTrace();
+    LongArrayList created = log.get(Table.ENVELOPE_CREATED);
+    for (int offset = 0; offset < created.size(); offset += 2) {
+      long rowAndTime = created.get(offset + 1);
+      trace.recordCreated(getHigh(rowAndTime), created.get(offset), (int) rowAndTime);
+    }
+    for (long address : log.get(Table.ENVELOPE_STORED).toArray()) {
+      trace.recordStored(log.getNode(), address);
+    }
+    LongArrayList removed = log.get(Table.ENVELOPE_REMOVED);
+    for (int offset = 0; offset < removed.size(); offset += 2) {
+      long reasonAndTime = removed.get(offset + 1);
+      trace.recordRemoved(
+          removed.get(offset), REMOVAL_REASONS[getHigh(reasonAndTime)], (int) reasonAndTime);
+    }
+  }
+
+  private void addTotals(NodeLog log) {
+    for (long row : log.get(Table.REFUSED).toArray()) {
+      result.recordRefused((int) row);
+    }
+    LongArrayList storage = log.get(Table.STORAGE);
+    for (int hour = 0; hour < storage.size(); hour++) {
+      result.recordRelayStorage(log.getNode(), hour * Shard.SAMPLE_SECONDS, storage.get(hour));
+    }
+    Counters counters = new Counters();
+    LongArrayList totals = log.get(Table.COUNTERS);
+    for (int ordinal = 0; ordinal < totals.size(); ordinal++) {
+      counters.add(Counter.values()[ordinal], totals.get(ordinal));
+    }
+    result.addCounters(log.getNode(), counters);
+    log.listViolations().forEach(result::recordViolation);
+    result.recordTiming(log.getInitiatedMeetingCount(), 0, 0);
+  }
+}
