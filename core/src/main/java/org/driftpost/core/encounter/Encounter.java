@@ -1,5 +1,7 @@
 package org.driftpost.core.encounter;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One meeting with one peer. After any call on the node or one of its encounters, the host calls
  * {@link #pollTransmit} whenever the link can take a frame, until it returns 0.
@@ -21,6 +23,14 @@ public interface Encounter {
 
   /** Returns whether the encounter has ended: by timeout, protocol error or {@link #close}. */
   boolean isClosed();
+
+  /**
+   * Returns a secret that only the two sides know, or null until the link is established. With it a
+   * host on a channel without addresses recognizes a peer that it is already linked with.
+   */
+  default byte @Nullable [] deriveSessionKey() {
+    return null;
+  }
 
   /** Releases the encounter's reservations. The host calls it when the link is gone. */
   void close();

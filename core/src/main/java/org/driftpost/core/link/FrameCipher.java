@@ -71,6 +71,15 @@ final class FrameCipher {
     return plaintext;
   }
 
+  /** Returns a secret that both sides share, and that reveals neither transport key. */
+  byte[] deriveSessionKey() {
+    byte[] combined = sendKey.clone();
+    for (int i = 0; i < combined.length; i++) {
+      combined[i] ^= receiveKey[i];
+    }
+    return Kdf.derive(combined, "driftpost/1/link/session");
+  }
+
   long getNextSendNumber() {
     return nextSendNumber;
   }

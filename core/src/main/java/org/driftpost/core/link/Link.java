@@ -153,6 +153,12 @@ public final class Link {
     }
   }
 
+  /** Returns a secret that only the two sides know, or null until the link is established. */
+  public byte @Nullable [] deriveSessionKey() {
+    FrameCipher cipher = handshake.getCipher();
+    return transport == null || cipher == null ? null : cipher.deriveSessionKey();
+  }
+
   /** Returns whether the link is established, and all that it took to send is acknowledged. */
   public boolean isIdle() {
     return transport != null && transport.isIdle();
