@@ -25,4 +25,12 @@ public interface Storage {
   void delete(String name) throws IOException;
 
   void syncDirectory() throws IOException;
+
+  /**
+   * Returns whether the disk can fill up before the store reaches its capacity. The store then
+   * keeps a reserve file, within its capacity, so that it can still remove records.
+   */
+  default boolean canRunOutOfSpace() {
+    return false;
+  }
 }

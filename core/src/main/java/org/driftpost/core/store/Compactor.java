@@ -14,15 +14,22 @@ final class Compactor {
   private final SegmentTable segments;
   private final RecordIndex index;
   private final LogWriter writer;
+  private final ReserveFile reserve;
 
   /** Keeps a possible rollback on record while compaction deletes the evidence of it. */
   private boolean rollbackPending;
 
-  Compactor(SpaceBudget budget, SegmentTable segments, RecordIndex index, LogWriter writer) {
+  Compactor(
+      SpaceBudget budget,
+      SegmentTable segments,
+      RecordIndex index,
+      LogWriter writer,
+      ReserveFile reserve) {
     this.budget = budget;
     this.segments = segments;
     this.index = index;
     this.writer = writer;
+    this.reserve = reserve;
   }
 
   void setRollbackPending(boolean rollbackPending) {
@@ -36,8 +43,27 @@ final class Compactor {
       if (remainingAttempts-- == 0) {
         throw new IOException("Compaction found no room for " + commitBytes + " bytes");
       }
-      compactSegment(selectSegment());
+      if (reserve.getSizeBytes() > 0) {
+        reserve.delete();
+      } else {
+        compactSegment(selectSegment());
+      }
     }
+  }
+
+  /**
+   * Brings the reserve file to its full size, unless the log needs that room under the cap. Returns
+   * false if the disk is too full for it even after compaction.
+   */
+  boolean restoreReserve() throws IOException {
+    int targetBytes = 2 * budget.getSegmentBytes(index.getChargedBytes());
+    if (reserve.getSizeBytes() >= targetBytes
+        || !hasRoom(targetBytes + budget.commitReserveBytes, 0)
+        || reserve.growTo(targetBytes)) {
+      return true;
+    }
+    compactToward(index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2);
+    return reserve.growTo(targetBytes);
   }
 
   /** Compacts damaged segments, and keeps the log near 1.5 times its live size. */
@@ -47,7 +73,10 @@ final class Compactor {
         compactSegment(segments.getAll().get(i--));
       }
     }
-    long targetBytes = index.getChargedBytes() * 7 / 5 + budget.minSegmentBytes;
+    compactToward(index.getChargedBytes() * 7 / 5 + budget.minSegmentBytes);
+  }
+
+  private void compactToward(long targetBytes) throws IOException {
     for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
       compactSegment(selectSegment());
     }
@@ -76,7 +105,11 @@ final class Compactor {
     for (int i = 0; i < all.size(); i++) {
       copyBytes = Math.max(copyBytes, all.get(i).liveBytes);
     }
-    return segments.getDiskBytes() + commitBytes + copyBytes + budget.markerReserveBytes
+    return segments.getDiskBytes()
+            + reserve.getSizeBytes()
+            + commitBytes
+            + copyBytes
+            + budget.markerReserveBytes
         <= budget.capacityBytes;
   }
 

@@ -36,6 +36,7 @@ public final class RecordStore {
   private final RecordIndex index;
   private final RecordReader reader;
   private final LogWriter writer;
+  private final ReserveFile reserve;
   private final Compactor compactor;
   private final BitSet liveIds = new BitSet();
   private int damagedRegionCount;
@@ -49,7 +50,8 @@ public final class RecordStore {
       NodeListener listener,
       SpaceBudget budget,
       SegmentTable segments,
-      RecordIndex index) {
+      RecordIndex index)
+      throws IOException {
     this.storage = storage;
     this.listener = listener;
     this.budget = budget;
@@ -57,7 +59,8 @@ public final class RecordStore {
     this.index = index;
     reader = new RecordReader(storage, segments, index);
     writer = new LogWriter(storage, budget, segments, index);
-    compactor = new Compactor(budget, segments, index, writer);
+    reserve = new ReserveFile(storage);
+    compactor = new Compactor(budget, segments, index, writer, reserve);
     for (int id = 0; id < index.getIdLimit(); id++) {
       if (index.contains(id)) {
         liveIds.set(id);
@@ -86,15 +89,15 @@ public final class RecordStore {
         storage.delete(segment.name);
         storage.syncDirectory();
       }
+      SegmentTable segments = new SegmentTable(storage);
+      segments.add(Segment.create(capacityBytes, salt, 0));
+      RecordStore store =
+          new RecordStore(storage, listener, budget, segments, new RecordIndex(budget, segments));
+      store.staged = new StagedChanges();
+      return store;
     } catch (IOException e) {
       throw new StorageException("Cannot create the store: " + e.getMessage(), e);
     }
-    SegmentTable segments = new SegmentTable(storage);
-    segments.add(Segment.create(capacityBytes, salt, 0));
-    RecordStore store =
-        new RecordStore(storage, listener, budget, segments, new RecordIndex(budget, segments));
-    store.staged = new StagedChanges();
-    return store;
   }
 
   /** Opens a store, or throws {@link StorageException} if {@code storage} holds none. */
@@ -172,7 +175,8 @@ public final class RecordStore {
 
   /**
    * Returns the new record's ID. Throws {@link RefusedException} above the live limit, or if the
-   * staged bodies and the committed records would not fit on disk together.
+   * staged bodies and the committed records would not fit on disk together. An envelope or an
+   * outbox record is also refused without {@link #hasDiskSpace}.
    */
   public int insert(RecordType type, byte[] body, int offset, int length, long state) {
     checkNotFailed();
@@ -181,11 +185,24 @@ public final class RecordStore {
       throw new RefusedException("The store is full: it holds " + id + " records");
     }
     checkRoom(type.code, length, 0, 0);
+    if ((type == RecordType.ENVELOPE || type == RecordType.OUTBOX) && !hasDiskSpace()) {
+      throw new RefusedException("The disk is full");
+    }
     Change change = stageChange(id, type.code);
     change.state = state;
     stageBody(change, Arrays.copyOfRange(body, offset, offset + length));
     liveIds.set(id);
     return id;
+  }
+
+  /** Returns false if the disk is so full that what is left must be kept for removals. */
+  public boolean hasDiskSpace() {
+    checkNotFailed();
+    try {
+      return !storage.canRunOutOfSpace() || compactor.restoreReserve();
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
   }
 
   /** Replaces the body and keeps the state. Refuses in the same cases as {@link #insert}. */
@@ -291,7 +308,7 @@ public final class RecordStore {
   }
 
   public long getDiskBytes() {
-    return segments.getDiskBytes();
+    return segments.getDiskBytes() + reserve.getSizeBytes();
   }
 
   public long getCapacityBytes() {
@@ -401,6 +418,7 @@ public final class RecordStore {
     failure = new StorageException("Storage failed: " + cause.getMessage(), cause);
     try {
       writer.rollBack();
+      reserve.delete();
     } catch (IOException e) {
       failure.addSuppressed(e);
     }

@@ -38,6 +38,9 @@ class RecordStorePropertyTest {
       @ForAll boolean largeBodies) {
     random = new Random(seed);
     storage = new MemoryStorage();
+    if (random.nextBoolean()) {
+      storage.setLimitBytes(2L * capacityBytes);
+    }
     store = RecordStore.create(storage, capacityBytes, (int) seed, NodeListener.NONE);
     store.commit();
     expected = new TreeMap<>();

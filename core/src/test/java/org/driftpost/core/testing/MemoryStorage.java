@@ -22,6 +22,7 @@ public final class MemoryStorage implements Storage {
   private Map<String, File> syncedFiles = new TreeMap<>();
   private long limitBytes = Long.MAX_VALUE;
   private long remainingOperationCount = Long.MAX_VALUE;
+  private boolean nextSyncFails;
   private long peakBytes;
   private long writtenBytes;
   private long syncCount;
@@ -51,6 +52,11 @@ public final class MemoryStorage implements Storage {
   /** Lets {@code operationCount} more modifying calls succeed, and fails all later ones. */
   public void failAfter(long operationCount) {
     remainingOperationCount = operationCount;
+  }
+
+  /** Makes the next {@link #sync} fail, and no other call. */
+  public void failNextSync() {
+    nextSyncFails = true;
   }
 
   /** Makes an append beyond {@code limitBytes} in total write a prefix and fail. */
@@ -141,6 +147,10 @@ public final class MemoryStorage implements Storage {
   public void sync(String name) throws IOException {
     countOperation();
     File file = getFile(name);
+    if (nextSyncFails) {
+      nextSyncFails = false;
+      throw new IOException("Injected sync failure");
+    }
     file.syncedSize = file.size;
     syncCount++;
   }
@@ -157,6 +167,11 @@ public final class MemoryStorage implements Storage {
     countOperation();
     syncDirectoryEntries();
     syncCount++;
+  }
+
+  @Override
+  public boolean canRunOutOfSpace() {
+    return limitBytes != Long.MAX_VALUE;
   }
 
   private void syncDirectoryEntries() {

@@ -1,0 +1,177 @@
+package org.driftpost.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Random;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SeededRandom;
+import org.junit.jupiter.api.Test;
+
+class RecordStoreTest {
+  private static final byte[] ENVELOPE = new SeededRandom(1).nextBytes(288);
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private RecordStore store = RecordStore.create(storage, 8_000_000, 7, NodeListener.NONE);
+
+  @Test
+  void fullStoreHoldsEnoughEnvelopesAndTurnsOverUnderItsCap() {
+    int envelopeCount = fillWithEnvelopes();
+    assertThat(envelopeCount).isGreaterThan(23_500);
+    Random random = new Random(1);
+    for (int i = 1; i <= 20_000; i++) {
+      store.remove(random.nextInt(envelopeCount));
+      insert(RecordType.ENVELOPE, ENVELOPE);
+      if (i % 100 == 0) {
+        store.commit();
+      }
+    }
+    assertThat(storage.getPeakBytes()).isLessThanOrEqualTo(8_000_000);
+  }
+
+  @Test
+  void everyRecordOfFullStoreChangesInOneCommit() {
+    int envelopeCount = fillWithEnvelopes();
+    for (int id = 0; id < envelopeCount; id++) {
+      store.setState(id, id + 1);
+    }
+    store.commit();
+    reopen();
+    assertThat(store.getState(envelopeCount - 1)).isEqualTo(envelopeCount);
+    for (int id = 0; id < envelopeCount; id++) {
+      store.remove(id);
+    }
+    store.commit();
+    reopen();
+    assertThat(store.getLiveBytes()).isZero();
+    assertThat(storage.getPeakBytes()).isLessThanOrEqualTo(8_000_000);
+  }
+
+  @Test
+  void diskUseAndWritesFollowTheLiveSize() {
+    Random random = new Random(1);
+    Deque<Integer> ids = new ArrayDeque<>();
+    for (int commit = 0; commit < 5000; commit++) {
+      for (int i = 0; i < 4; i++) {
+        ids.add(insert(RecordType.ENVELOPE, ENVELOPE));
+        store.setState(ids.getFirst(), random.nextLong());
+      }
+      while (ids.size() > 2500) {
+        store.remove(ids.removeFirst());
+      }
+      store.commit();
+    }
+    assertThat(store.getDiskBytes()).isLessThan(store.getLiveBytes() * 3 / 2);
+    assertThat(storage.getWrittenBytes()).isLessThan(20_000L * ENVELOPE.length * 5 / 4);
+    assertThat(storage.getSyncCount()).isLessThan(5500);
+  }
+
+  @Test
+  void largestBodyIsStoredAndLargerIsRefused() {
+    byte[] body = new SeededRandom(2).nextBytes(256 * 1024);
+    int id = insert(RecordType.NETWORK, body);
+    fillWithEnvelopes();
+    reopen();
+    byte[] actual = new byte[body.length];
+    store.read(id, actual, 0);
+    assertThat(actual).isEqualTo(body);
+    assertThatThrownBy(() -> store.replace(id, new byte[body.length + 1]))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("262145");
+  }
+
+  @Test
+  void eraseRemovesDeadSecretsWithoutRewritingOtherSegments() {
+    byte[] oldKey = new SeededRandom(3).nextBytes(32);
+    byte[] newKey = new SeededRandom(4).nextBytes(32);
+    int id = insert(RecordType.CHANNEL, oldKey);
+    fillWithEnvelopes();
+    store.replace(id, newKey);
+    store.commit();
+    reopen();
+    long writtenBytes = storage.getWrittenBytes();
+    store.eraseDeadRecords();
+    storage.losePower();
+    assertThat(storage.containsBytes(oldKey)).isFalse();
+    assertThat(storage.containsBytes(newKey)).isTrue();
+    assertThat(storage.getWrittenBytes() - writtenBytes).isLessThan(130_000);
+  }
+
+  @Test
+  void fullDiskRefusesEnvelopesAndRecoversSpaceAfterRemovals() {
+    storage.setLimitBytes(1_000_000);
+    int envelopeCount = fillWithEnvelopesUntilFailure();
+    reopen();
+    assertThatThrownBy(() -> insert(RecordType.ENVELOPE, ENVELOPE))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("The disk is full");
+    for (int id = 0; id < envelopeCount; id += 2) {
+      store.remove(id);
+    }
+    store.commit();
+    assertThat(fillWithEnvelopesUntilFailure()).isGreaterThan(envelopeCount / 4);
+  }
+
+  @Test
+  void failedSyncLeavesNoTraceAndPoisonsTheStore() {
+    insert(RecordType.ENVELOPE, ENVELOPE);
+    store.commit();
+    int id = insert(RecordType.OUTBOX, ENVELOPE);
+    storage.failNextSync();
+    assertThatThrownBy(store::commit).isInstanceOf(StorageException.class);
+    assertThatThrownBy(store::commit).isInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> store.getState(id)).isInstanceOf(StorageException.class);
+    reopen();
+    assertThat(store.getLiveBytes()).isEqualTo(RecordStore.getRecordBytes(ENVELOPE.length));
+  }
+
+  @Test
+  void openRefusesEmptyStorageAndCreateRefusesExistingStore() {
+    assertThatThrownBy(this::reopen).hasMessageContaining("no store");
+    store.commit();
+    assertThatThrownBy(() -> RecordStore.create(storage, 100_000, NodeListener.NONE))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void openRefusesNewerFormat() throws IOException {
+    store.commit();
+    storage.append("v2-anything.log", ENVELOPE, 0, 1);
+    assertThatThrownBy(this::reopen).hasMessageContaining("version 1");
+  }
+
+  private int insert(RecordType type, byte[] body) {
+    return store.insert(type, body, 0, body.length, 0);
+  }
+
+  private void reopen() {
+    store = RecordStore.open(storage, NodeListener.NONE);
+  }
+
+  private int fillWithEnvelopes() {
+    int envelopeCount = 0;
+    int recordBytes = RecordStore.getRecordBytes(ENVELOPE.length);
+    for (; store.getLiveBytes() + recordBytes <= store.getLiveLimitBytes(); envelopeCount++) {
+      insert(RecordType.ENVELOPE, ENVELOPE);
+    }
+    store.commit();
+    return envelopeCount;
+  }
+
+  private int fillWithEnvelopesUntilFailure() {
+    for (int envelopeCount = 0; ; envelopeCount++) {
+      try {
+        insert(RecordType.ENVELOPE, ENVELOPE);
+        store.commit();
+      } catch (StorageException | RefusedException e) {
+        return envelopeCount;
+      }
+    }
+  }
+}

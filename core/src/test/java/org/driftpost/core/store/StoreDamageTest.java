@@ -1,0 +1,116 @@
+package org.driftpost.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SeededRandom;
+import org.junit.jupiter.api.Test;
+
+class StoreDamageTest {
+  private static final int ENVELOPE_COUNT = 20;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final SeededRandom random = new SeededRandom(1);
+
+  @Test
+  void anyDamagedByteCostsAtMostOneRecordAndIsReported() throws IOException {
+    createStore(32_000);
+    List<String> names = storage.listFiles();
+    assertThat(names).hasSizeGreaterThan(1);
+    for (String name : names) {
+      // The seal at the end of the log holds no data, and its loss equals a torn tail.
+      boolean isHead = name.equals(names.get(names.size() - 1));
+      long sizeBytes = storage.getSize(name) - (isHead ? EntryFormat.MARKER_BYTES : 0);
+      for (int position = 0; position < sizeBytes; position++) {
+        MemoryStorage damaged = storage.copy();
+        damaged.corruptByte(name, position);
+        RecordStore store = RecordStore.open(damaged, NodeListener.NONE);
+        assertThat(store.getDamagedRegionCount()).isEqualTo(1);
+        assertThat(listStates(store, RecordType.IDENTITY)).hasSize(1);
+        int envelopeCount = listStates(store, RecordType.ENVELOPE).size();
+        assertThat(envelopeCount).isBetween(ENVELOPE_COUNT - 1, ENVELOPE_COUNT);
+        if (!listStates(store, RecordType.INBOX).equals(List.of(1L))) {
+          assertThat(store.isRollbackPossible()).isTrue();
+        } else if (envelopeCount < ENVELOPE_COUNT) {
+          assertThat(store.isRollbackPossible()).isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void identitySurvivesTheLossOfAnyBlock() throws IOException {
+    createStore(1_000_000);
+    String name = storage.listFiles().get(0);
+    for (int start = 0; start + 4096 < storage.getSize(name); start += 512) {
+      MemoryStorage damaged = storage.copy();
+      for (int position = start; position < start + 4096; position++) {
+        damaged.corruptByte(name, position);
+      }
+      RecordStore store = RecordStore.open(damaged, NodeListener.NONE);
+      assertThat(listStates(store, RecordType.IDENTITY)).hasSize(1);
+    }
+  }
+
+  @Test
+  void missingSegmentIsReportedUntilTheNextCommit() throws IOException {
+    createStore(32_000);
+    storage.delete(storage.listFiles().get(0));
+    assertThat(RecordStore.open(storage, NodeListener.NONE).isRollbackPossible()).isTrue();
+    RecordStore.open(storage, NodeListener.NONE).eraseDeadRecords();
+    RecordStore store = RecordStore.open(storage, NodeListener.NONE);
+    assertThat(store.isRollbackPossible()).isTrue();
+    insert(store, RecordType.CHANNEL);
+    store.commit();
+    assertThat(RecordStore.open(storage, NodeListener.NONE).getDamagedRegionCount()).isZero();
+  }
+
+  @Test
+  void rollbackReportOutlivesCompactionOfTheDamagedSegment() throws IOException {
+    createStore(32_000);
+    storage.corruptByte(storage.listFiles().get(0), 20);
+    RecordStore.open(storage, NodeListener.NONE).eraseDeadRecords();
+    assertThat(RecordStore.open(storage, NodeListener.NONE).isRollbackPossible()).isTrue();
+  }
+
+  @Test
+  void damageAfterOpenFailsTheReadAndTheMirrorServesTheNext() throws IOException {
+    RecordStore store = createStore(32_000);
+    byte[] expected = new byte[100];
+    store.read(0, expected, 0);
+    storage.corruptByte(storage.listFiles().get(0), 20);
+    byte[] actual = new byte[100];
+    assertThatThrownBy(() -> store.read(0, actual, 0)).isInstanceOf(StorageException.class);
+    RecordStore.open(storage, NodeListener.NONE).read(0, actual, 0);
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  private RecordStore createStore(long capacityBytes) {
+    RecordStore store = RecordStore.create(storage, capacityBytes, 7, NodeListener.NONE);
+    insert(store, RecordType.IDENTITY);
+    int inboxId = insert(store, RecordType.INBOX);
+    for (int i = 0; i < ENVELOPE_COUNT; i++) {
+      store.commit();
+      insert(store, RecordType.ENVELOPE);
+    }
+    store.setState(inboxId, 1);
+    store.commit();
+    return store;
+  }
+
+  private int insert(RecordStore store, RecordType type) {
+    return store.insert(type, random.nextBytes(100), 0, 100, 0);
+  }
+
+  private static List<Long> listStates(RecordStore store, RecordType type) {
+    List<Long> states = new ArrayList<>();
+    store.forEach(type, (id, buffer, offset, length) -> states.add(store.getState(id)));
+    return states;
+  }
+}

@@ -1,0 +1,135 @@
+package org.driftpost.core.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
+import org.junit.jupiter.api.Test;
+
+class NodeClockTest {
+  private static final long HOUR_SECONDS = 3600;
+  private static final long DAY_SECONDS = 24 * HOUR_SECONDS;
+  private static final long START_SECONDS = SettableClock.START_MILLIS / 1000;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private SettableClock host = new SettableClock();
+  private RecordStore store = RecordStore.create(storage, 100_000, NodeListener.NONE);
+  private NodeClock clock = new NodeClock(host, store);
+
+  @Test
+  void jumpOfOneYearConfirmsNothingAndItsCorrectionIsAccepted() {
+    setWallSeconds(START_SECONDS + 365 * DAY_SECONDS);
+    runForHours(20 * 24);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(START_SECONDS + 20 * DAY_SECONDS);
+    setWallSeconds(START_SECONDS + 20 * DAY_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+    assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS + 20 * DAY_SECONDS);
+  }
+
+  @Test
+  void bootAfterTwoDaysOffIsTrustedAtOnceAndConfirmedAfterProbation() {
+    reboot(START_SECONDS + 2 * DAY_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+    assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS + 2 * DAY_SECONDS);
+    runForHours(71);
+    assertThat(clock.getNowSeconds() - clock.getConfirmedSeconds()).isEqualTo(2 * DAY_SECONDS);
+    runForHours(1);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(clock.getNowSeconds());
+  }
+
+  @Test
+  void lagStaysBoundedOnDeviceThatIsOffEveryNight() {
+    for (int day = 1; day <= 60; day++) {
+      runForHours(12);
+      reboot(START_SECONDS + day * DAY_SECONDS);
+      assertThat(clock.getNowSeconds() - clock.getConfirmedSeconds())
+          .isBetween(0L, 7 * DAY_SECONDS);
+    }
+  }
+
+  @Test
+  void bootAtTheEpochIsUntrustedAndCountsPersistedUptime() {
+    runForHours(5);
+    reboot(0);
+    runForHours(2);
+    assertThat(clock.isTrusted()).isFalse();
+    assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS + 7 * HOUR_SECONDS);
+    assertThatThrownBy(clock::confirmWallClock).isInstanceOf(RefusedException.class);
+    setWallSeconds(START_SECONDS + 8 * HOUR_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+  }
+
+  @Test
+  void clockBehindTheConfirmedTimeNeedsTheOwnersConfirmation() {
+    setWallSeconds(START_SECONDS - DAY_SECONDS);
+    assertThat(clock.isTrusted()).isFalse();
+    clock.confirmWallClock();
+    reboot(START_SECONDS - DAY_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+    assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS - DAY_SECONDS);
+  }
+
+  @Test
+  void driftOfTenPercentEitherWayStaysTrustedAndConfirmedTimeNeverDecreases() {
+    for (int driftSeconds : new int[] {-360, 360}) {
+      for (int hour = 0; hour < 48; hour++) {
+        long confirmedSeconds = clock.getConfirmedSeconds();
+        host.advanceSeconds(HOUR_SECONDS);
+        setWallSeconds(host.getWallMillis() / 1000 + driftSeconds);
+        assertThat(clock.isTrusted()).isTrue();
+        assertThat(clock.getConfirmedSeconds()).isGreaterThan(confirmedSeconds);
+      }
+    }
+    setWallSeconds(host.getWallMillis() / 1000 - 48 * 360);
+    assertThat(clock.isTrusted()).isTrue();
+  }
+
+  @Test
+  void processRestartCountsTheIntervalAsUptime() {
+    store.commit();
+    host.advanceSeconds(DAY_SECONDS);
+    reopen();
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
+  }
+
+  @Test
+  void recordIsWrittenHourlyOrWithAProtectedChange() {
+    store.commit();
+    long syncCount = storage.getSyncCount();
+    host.advanceSeconds(HOUR_SECONDS - 1);
+    clock.update();
+    store.commit();
+    assertThat(storage.getSyncCount()).isEqualTo(syncCount);
+    store.insert(RecordType.CHANNEL, new byte[1], 0, 1, 0);
+    reboot(0);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(START_SECONDS + HOUR_SECONDS - 1);
+  }
+
+  private void setWallSeconds(long wallSeconds) {
+    host.setWallMillis(wallSeconds * 1000);
+    clock.update();
+  }
+
+  private void runForHours(int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      host.advanceSeconds(HOUR_SECONDS);
+      clock.update();
+    }
+  }
+
+  private void reboot(long wallSeconds) {
+    store.commit();
+    host = new SettableClock(wallSeconds * 1000);
+    reopen();
+  }
+
+  private void reopen() {
+    store = RecordStore.open(storage, NodeListener.NONE);
+    clock = new NodeClock(host, store);
+  }
+}
