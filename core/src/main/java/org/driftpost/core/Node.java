@@ -8,6 +8,8 @@ import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeContext;
+import org.driftpost.core.extension.NetworkTransfer;
+import org.driftpost.core.extension.RelayBeacon;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
@@ -16,6 +18,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -42,6 +45,7 @@ public final class Node implements AutoCloseable {
   private final Counters counters = new Counters();
   private final List<Encounter> encounters = new ArrayList<>();
   private NodeContext context;
+  private RelayBeacon relayBeacon;
 
   /** Set when the stored network file is newer than the one in {@link #context}. */
   private boolean networkUpdated;
@@ -81,7 +85,20 @@ public final class Node implements AutoCloseable {
     }
     Role role = nodeBody[1] == 1 ? Role.RELAY : Role.PHONE;
     NetworkFile network = NetworkFile.decode(readBody(records, RecordType.NETWORK));
-    return new NodeContext(platform, records, role, network, counters, create);
+    NodeContext node = new NodeContext(platform, records, role, network, counters, create);
+    relayBeacon = new RelayBeacon(network, role, records, node.router, platform.clock());
+    node.extensions.add(relayBeacon);
+    node.extensions.add(
+        new NetworkTransfer(
+            network,
+            platform.random(),
+            update -> {
+              // With a reload pending, this call would close the encounter that is making it.
+              if (!networkUpdated) {
+                updateNetwork(update);
+              }
+            }));
+    return node;
   }
 
   private static int findRecordId(RecordStore records, RecordType type) {
@@ -124,6 +141,14 @@ public final class Node implements AutoCloseable {
   public void setPosition(Position position) {
     NodeContext node = getContext();
     node.router.setCurrentZone(node.network.getZoneMap().findZone(position));
+    relayBeacon.handlePositionFix();
+  }
+
+  /** Gives a relay box the credential with which it signs beacons, and with it its position. */
+  public void setRelayCredential(RelayCredential credential) {
+    NodeContext node = getContext();
+    relayBeacon.storeCredential(credential);
+    node.records.commit();
   }
 
   /** States that the owner travels to {@code zone}, and receives there until the given time. */

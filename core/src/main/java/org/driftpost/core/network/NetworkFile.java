@@ -102,6 +102,10 @@ public final class NetworkFile {
     return encoded.array().clone();
   }
 
+  public int getEncodedLength() {
+    return encoded.capacity();
+  }
+
   public boolean isAdHoc() {
     return Arrays.equals(signerKey, AdHoc.SIGNER_KEY);
   }

@@ -6,22 +6,22 @@ import java.util.Random;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.Position;
 
-/** Keys and sites for this package's tests. */
-final class NetworkFixtures {
-  static final byte[] SIGNING_KEY = createKey(1);
-  static final byte[] NETWORK_KEY = createKey(2);
+/** Keys and sites for tests. */
+public final class NetworkFixtures {
+  public static final byte[] SIGNING_KEY = createKey(1);
+  public static final byte[] NETWORK_KEY = createKey(2);
 
   private NetworkFixtures() {}
 
-  static byte[] createKey(int seed) {
+  public static byte[] createKey(int seed) {
     return Sha256.hash(new byte[] {(byte) seed});
   }
 
-  static RelaySite createSite(int xMetres, int yMetres, int workerCount) {
+  public static RelaySite createSite(int xMetres, int yMetres, int workerCount) {
     return new RelaySite(xMetres + "/" + yMetres, new Position(xMetres, yMetres), workerCount);
   }
 
-  static List<RelaySite> createRandomSites(int siteCount, int extentMetres, long seed) {
+  public static List<RelaySite> createRandomSites(int siteCount, int extentMetres, long seed) {
     Random random = new Random(seed);
     List<RelaySite> sites = new ArrayList<>();
     for (int i = 0; i < siteCount; i++) {
@@ -32,7 +32,7 @@ final class NetworkFixtures {
     return sites;
   }
 
-  static NetworkBuilder createBuilder(List<RelaySite> sites) {
+  public static NetworkBuilder createBuilder(List<RelaySite> sites) {
     NetworkBuilder builder = new NetworkBuilder(SIGNING_KEY, NETWORK_KEY);
     sites.forEach(builder::addRelay);
     return builder;

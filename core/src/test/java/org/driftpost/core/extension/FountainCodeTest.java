@@ -1,8 +1,9 @@
-package org.driftpost.core.network;
+package org.driftpost.core.extension;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import org.driftpost.core.network.NetworkFile;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

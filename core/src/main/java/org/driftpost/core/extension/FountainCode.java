@@ -1,4 +1,6 @@
-package org.driftpost.core.network;
+package org.driftpost.core.extension;
+
+import static org.bouncycastle.util.Arrays.concatenate;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -31,11 +33,12 @@ final class FountainCode {
   }
 
   private static BitSet selectBlocks(int seed, int blockCount) {
-    FieldWriter bits = new FieldWriter();
+    byte[] bits = new byte[0];
     for (int counter = 0; counter * Sha256.HASH_BYTES * Byte.SIZE < blockCount; counter++) {
-      bits.writeBytes(Sha256.hash(ByteBuffer.allocate(8).putInt(seed).putInt(counter).array()));
+      byte[] input = ByteBuffer.allocate(2 * Integer.BYTES).putInt(seed).putInt(counter).array();
+      bits = concatenate(bits, Sha256.hash(input));
     }
-    return BitSet.valueOf(bits.toByteArray()).get(0, blockCount);
+    return BitSet.valueOf(bits).get(0, blockCount);
   }
 
   private static void xorBlock(byte[] target, byte[] source, int offset) {
