@@ -28,6 +28,9 @@ public interface NodeListener {
   default void onHandoffStep(
       long handoffId, long address, HandoffStep step, int givenCount, int countChange) {}
 
+  /** The store was loaded. The changes since the last commit are either all there or all lost. */
+  default void onStoreOpened() {}
+
   /** Every staged change so far is durable. */
   default void onCommitted() {}
 

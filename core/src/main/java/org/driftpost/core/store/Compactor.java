@@ -62,7 +62,8 @@ final class Compactor {
         || reserve.growTo(targetBytes)) {
       return true;
     }
-    compactToward(index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2);
+    compactToward(
+        index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2, segments.getAll().size());
     return reserve.growTo(targetBytes);
   }
 
@@ -73,11 +74,12 @@ final class Compactor {
         compactSegment(segments.getAll().get(i--));
       }
     }
-    compactToward(index.getChargedBytes() * 7 / 5 + budget.minSegmentBytes);
+    compactToward(
+        index.getChargedBytes() * 7 / 5 + budget.minSegmentBytes, MAX_SEGMENTS_PER_COMMIT);
   }
 
-  private void compactToward(long targetBytes) throws IOException {
-    for (int i = 0; i < MAX_SEGMENTS_PER_COMMIT && segments.getDiskBytes() > targetBytes; i++) {
+  private void compactToward(long targetBytes, int maxSegmentCount) throws IOException {
+    for (int i = 0; i < maxSegmentCount && segments.getDiskBytes() > targetBytes; i++) {
       compactSegment(selectSegment());
     }
   }

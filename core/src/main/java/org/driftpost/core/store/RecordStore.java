@@ -107,6 +107,7 @@ public final class RecordStore {
       if (store == null) {
         throw new StorageException("The storage holds no store", null);
       }
+      listener.onStoreOpened();
       return store;
     } catch (IOException e) {
       throw new StorageException("Cannot open the store: " + e.getMessage(), e);

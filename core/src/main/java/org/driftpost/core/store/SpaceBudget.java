@@ -10,6 +10,7 @@ final class SpaceBudget {
   static final long MIN_CAPACITY_BYTES = 32_000;
   static final long MAX_CAPACITY_BYTES = 64L << 30;
 
+  private static final int SECTOR_BYTES = 512;
   private static final int BLOCK_BYTES = 4096;
   private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
@@ -49,7 +50,7 @@ final class SpaceBudget {
     markerReserveBytes = COMPACTION_OVERHEAD_BYTES * (2 * capacityBytes / minSegmentBytes + 2);
     commitReserveBytes = Math.max(maxSegmentBytes, capacityBytes / 64);
     liveLimitBytes = capacityBytes - maxSegmentBytes - commitReserveBytes - 2 * markerReserveBytes;
-    mirrorGapBytes = capacityBytes >= 1_000_000 ? BLOCK_BYTES : EntryFormat.PADDING_OVERHEAD_BYTES;
+    mirrorGapBytes = capacityBytes >= 1_000_000 ? BLOCK_BYTES : SECTOR_BYTES;
   }
 
   /** Returns the size at which a segment is closed. It follows the live size, not the cap. */
