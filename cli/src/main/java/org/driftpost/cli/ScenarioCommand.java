@@ -3,18 +3,22 @@ package org.driftpost.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.generate.Profile;
+import org.driftpost.replay.scenario.generate.TraceFormat;
+import org.driftpost.replay.scenario.generate.TraceImporter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code driftpost scenario}. */
 @Command(
     name = "scenario",
     description = "Create scenarios for the replay.",
-    subcommands = {ScenarioCommand.Generate.class})
+    subcommands = {ScenarioCommand.Generate.class, ScenarioCommand.Import.class})
 final class ScenarioCommand {
   private ScenarioCommand() {}
 
@@ -56,6 +60,71 @@ final class ScenarioCommand {
       }
       profile.generate(outputDirectory, scale, seed);
       spec.commandLine().getOut().println("Wrote " + profile + " to " + outputDirectory);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = "Convert a recorded contact trace to a scenario, and add seeded traffic.",
+      showDefaultValues = true)
+  static final class Import implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "The trace, which may be gzipped or unsorted.")
+    Path file;
+
+    @Option(
+        names = "--format",
+        required = true,
+        paramLabel = "FORMAT",
+        description =
+            "one (time CONN a b up|down), sociopatterns (t i j) or intervals (a b start end).")
+    TraceFormat format;
+
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "DIR",
+        description = "The scenario directory to write.")
+    Path outputDirectory;
+
+    @Option(
+        names = "--link",
+        paramLabel = "TYPE",
+        description = "radio or wifi, for every contact.")
+    LinkType link = LinkType.RADIO;
+
+    @Option(
+        names = "--instant-seconds",
+        paramLabel = "N",
+        description = "The length given to a zero-length contact.")
+    int instantSeconds = 1;
+
+    @Option(
+        names = "--daily-messages",
+        paramLabel = "F",
+        description = "The mean number of messages that a phone sends in a day.")
+    double dailyMessages = 10;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The seed of the traffic.")
+    long seed = 1;
+
+    @Override
+    public Integer call() throws IOException {
+      if (instantSeconds < 1 || instantSeconds > 3600) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--instant-seconds must be from 1 to 3600, but is " + instantSeconds);
+      }
+      if (!(dailyMessages > 0)) {
+        throw new ParameterException(
+            spec.commandLine(), "--daily-messages must be above 0, but is " + dailyMessages);
+      }
+      String summary =
+          new TraceImporter(format, link, instantSeconds, dailyMessages, seed)
+              .importTrace(file, outputDirectory);
+      spec.commandLine().getOut().println("Wrote " + summary + " to " + outputDirectory);
       return 0;
     }
   }

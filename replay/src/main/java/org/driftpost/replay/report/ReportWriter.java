@@ -65,6 +65,7 @@ public final class ReportWriter {
     MAPPER
         .writerWithDefaultPrettyPrinter()
         .writeValue(outputDirectory.resolve("report.json").toFile(), report);
+    Files.writeString(outputDirectory.resolve("report.html"), HtmlReport.render(report));
     return TextSummary.format(report);
   }
 

@@ -76,7 +76,8 @@ public final class TableReader implements AutoCloseable {
     return openText(Files.newInputStream(file));
   }
 
-  static BufferedReader openText(InputStream stream) throws IOException {
+  /** Reads UTF-8 text after its byte order mark, if it has one. */
+  public static BufferedReader openText(InputStream stream) throws IOException {
     BufferedReader reader =
         new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8), 1 << 16);
     reader.mark(1);
@@ -121,7 +122,7 @@ public final class TableReader implements AutoCloseable {
   }
 
   /** Returns {@code name} in lower case, without anything but letters and digits. */
-  static String toKey(String name) {
+  public static String toKey(String name) {
     return NOT_NAME.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 

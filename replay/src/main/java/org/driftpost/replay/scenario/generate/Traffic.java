@@ -22,12 +22,18 @@ final class Traffic {
   };
 
   private final Sampler random;
+  private final double[] hourlyLoad;
   private final Set<Long> pairs = new HashSet<>();
   private final List<int[]> channels = new ArrayList<>();
   private final DoubleArrayList weights = new DoubleArrayList();
 
   Traffic(Sampler random) {
+    this(random, HOURLY_LOAD);
+  }
+
+  Traffic(Sampler random, double[] hourlyLoad) {
     this.random = random;
+    this.hourlyLoad = hourlyLoad;
   }
 
   /**
@@ -52,7 +58,7 @@ final class Traffic {
     Sampler.accumulate(channelWeights);
     for (int dayStart = 0; dayStart < endSeconds; dayStart += DAY_SECONDS) {
       int length = Math.min(DAY_SECONDS, endSeconds - dayStart);
-      double[] hourWeights = Arrays.copyOf(HOURLY_LOAD, (length - 1) / HOUR_SECONDS + 1);
+      double[] hourWeights = Arrays.copyOf(hourlyLoad, (length - 1) / HOUR_SECONDS + 1);
       Sampler.accumulate(hourWeights);
       double count = dailyCount * random.sampleLogNormal(0.15) * length / DAY_SECONDS;
       List<MessageRow> rows = new ArrayList<>();

@@ -1,0 +1,202 @@
+package org.driftpost.replay.scenario.generate;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.TableReader;
+
+/**
+ * The contacts of a recorded trace, whatever the order of its rows: nodes numbered densely, times
+ * from 0, and each pair's overlapping contacts merged.
+ */
+final class RecordedTrace {
+  private static final int SOCIOPATTERNS_INTERVAL_SECONDS = 20;
+  private static final int MAX_DAYS = 1_000;
+  private static final Pattern INTEGER = Pattern.compile("0*(\\d+)(?:[.,]0{1,2})?");
+
+  /** Orders integers by value. */
+  private static final Comparator<String> ID_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+  private record Pair(String first, String second) {}
+
+  private record Interval(double start, double end) {}
+
+  /** The ONE events of a pair at one time, as bits. */
+  private static final int UP = 1;
+
+  private static final int DOWN = 2;
+
+  private final TraceRowReader reader;
+  private final Map<Pair, List<Interval>> intervals = new HashMap<>();
+  private final Map<Pair, TreeMap<Double, Integer>> events = new HashMap<>();
+  private double firstSeconds = Double.POSITIVE_INFINITY;
+  private double lastSeconds = Double.NEGATIVE_INFINITY;
+
+  RecordedTrace(Path file, TraceFormat format) throws IOException {
+    reader = new TraceRowReader(file, format);
+    reader.forEachRow(
+        switch (format) {
+          case ONE -> this::addEvent;
+          case SOCIOPATTERNS ->
+              () ->
+                  addInterval(
+                      1,
+                      reader.getSeconds(0) - SOCIOPATTERNS_INTERVAL_SECONDS,
+                      reader.getSeconds(0));
+          case INTERVALS -> () -> addInterval(0, reader.getSeconds(2), reader.getSeconds(3));
+        });
+    events.forEach(this::convertEvents);
+    intervals.keySet().removeIf(pair -> pair.first.equals(pair.second));
+    if (intervals.isEmpty()) {
+      throw new MalformedDataException(
+          file
+              + ": no contact between two devices in format "
+              + format
+              + " ("
+              + format.layout
+              + ")");
+    }
+  }
+
+  /** Returns the trace's ID of each node. */
+  List<String> listIds() {
+    return intervals.keySet().stream()
+        .flatMap(pair -> Stream.of(pair.first, pair.second))
+        .distinct()
+        .sorted(ID_ORDER)
+        .toList();
+  }
+
+  /**
+   * Returns the encounters in time order. A contact that rounds to no time lasts {@code
+   * instantSeconds}.
+   */
+  List<EncounterRow> listEncounters(LinkType link, int instantSeconds) {
+    Map<String, Integer> nodes = new HashMap<>();
+    listIds().forEach(id -> nodes.put(id, nodes.size()));
+    List<EncounterRow> rows = new ArrayList<>();
+    intervals.forEach(
+        (pair, list) -> {
+          int nodeA = Objects.requireNonNull(nodes.get(pair.first));
+          int nodeB = Objects.requireNonNull(nodes.get(pair.second));
+          list.sort(Comparator.comparingDouble(Interval::start));
+          for (int i = 0; i < list.size(); ) {
+            int start = toScenarioTime(list.get(i).start);
+            int end = start;
+            for (; i < list.size() && toScenarioTime(list.get(i).start) <= end; i++) {
+              int nextStart = toScenarioTime(list.get(i).start);
+              int nextEnd = toScenarioTime(list.get(i).end);
+              end = Math.max(end, nextEnd > nextStart ? nextEnd : nextStart + instantSeconds);
+            }
+            rows.add(new EncounterRow(start, end, nodeA, nodeB, link, null));
+          }
+        });
+    rows.sort(
+        Comparator.comparingInt(EncounterRow::startSeconds)
+            .thenComparingInt(EncounterRow::nodeA)
+            .thenComparingInt(EncounterRow::nodeB));
+    return rows;
+  }
+
+  private int toScenarioTime(double seconds) {
+    return (int) Math.round(seconds - firstSeconds);
+  }
+
+  private void addInterval(int firstColumn, double start, double end) {
+    if (end < start) {
+      throw reader.createError(
+          "the end "
+              + TableReader.quote(reader.getText(3))
+              + " precedes the start "
+              + TableReader.quote(reader.getText(2)));
+    }
+    includeTime(start);
+    includeTime(end);
+    intervals
+        .computeIfAbsent(readPair(firstColumn), unused -> new ArrayList<>())
+        .add(new Interval(start, end));
+  }
+
+  /** The simulator's other events, such as message creation, are skipped. */
+  private void addEvent() {
+    double seconds = reader.getSeconds(0);
+    if (!reader.getText(1).equalsIgnoreCase("CONN")) {
+      if (!reader.getText(1).matches("(?i)C|S|DE|A|DR|R")) {
+        throw reader.createError("unknown event " + TableReader.quote(reader.getText(1)));
+      }
+      return;
+    }
+    String state = reader.getText(4).toLowerCase(Locale.ROOT);
+    if (!state.equals("up") && !state.equals("down")) {
+      throw reader.createError("the state must be up or down, but is " + TableReader.quote(state));
+    }
+    includeTime(seconds);
+    events
+        .computeIfAbsent(readPair(2), unused -> new TreeMap<>())
+        .merge(seconds, state.equals("up") ? UP : DOWN, (a, b) -> a | b);
+  }
+
+  /**
+   * A repeated state is ignored, and a connection that never goes down lasts until the trace ends.
+   */
+  private void convertEvents(Pair pair, TreeMap<Double, Integer> pairEvents) {
+    List<Interval> list = new ArrayList<>();
+    double start = Double.NaN;
+    for (Map.Entry<Double, Integer> event : pairEvents.entrySet()) {
+      if (Double.isNaN(start) && (event.getValue() & UP) != 0) {
+        start = event.getKey();
+      }
+      // With both states at one time, the connection stays up only if a later event takes it down.
+      Map.Entry<Double, Integer> next = pairEvents.higherEntry(event.getKey());
+      boolean staysUp =
+          event.getValue() == UP
+              || (event.getValue() != DOWN && next != null && next.getValue() == DOWN);
+      if (!Double.isNaN(start) && (!staysUp || next == null)) {
+        list.add(new Interval(start, staysUp ? lastSeconds : event.getKey()));
+        start = Double.NaN;
+      }
+    }
+    if (!list.isEmpty()) {
+      intervals.put(pair, list);
+    }
+  }
+
+  private void includeTime(double seconds) {
+    firstSeconds = Math.min(firstSeconds, seconds);
+    lastSeconds = Math.max(lastSeconds, seconds);
+    if (lastSeconds - firstSeconds > (double) MAX_DAYS * Profile.DAY_SECONDS) {
+      throw reader.createError(
+          "time "
+              + (long) seconds
+              + " makes the trace longer than "
+              + MAX_DAYS
+              + " days; times must be in seconds");
+    }
+  }
+
+  private Pair readPair(int firstColumn) {
+    String a = normalizeId(reader.getText(firstColumn));
+    String b = normalizeId(reader.getText(firstColumn + 1));
+    return ID_ORDER.compare(a, b) <= 0 ? new Pair(a, b) : new Pair(b, a);
+  }
+
+  /** Spreadsheets write 7 as 007 or 7.0, and a MAC address comes in either case. */
+  private static String normalizeId(String id) {
+    Matcher integer = INTEGER.matcher(id);
+    return integer.matches() ? integer.group(1) : id.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,53 @@
+package org.driftpost.replay.scenario.generate;
+
+import java.util.Locale;
+
+/** The formats of recorded contact traces. Each column is a pattern for its name in a header. */
+public enum TraceFormat {
+  /** Events of the ONE simulator. */
+  ONE(
+      "time CONN a b up|down",
+      Names.TIME,
+      "event|type|action|conn",
+      Names.FIRST,
+      Names.SECOND,
+      "state|status|updown"),
+  /** A contact that was active during [t - 20 s, t]. */
+  SOCIOPATTERNS("t i j", Names.TIME, Names.FIRST, Names.SECOND),
+  INTERVALS("a b start end", Names.FIRST, Names.SECOND, Names.START, Names.END);
+
+  final String layout;
+  private final String[] columnPatterns;
+
+  TraceFormat(String layout, String... columnPatterns) {
+    this.layout = layout;
+    this.columnPatterns = columnPatterns;
+  }
+
+  int getColumnCount() {
+    return columnPatterns.length;
+  }
+
+  /**
+   * Returns whether {@code key}, a header field in lower case without punctuation, names {@code
+   * column}.
+   */
+  boolean isColumnName(int column, String key) {
+    return key.matches(columnPatterns[column]);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  private static final class Names {
+    static final String UNIT = "(s|sec|secs|seconds)?";
+    static final String DEVICE = "(node|id|host|device|user|person)?";
+    static final String TIME = "(t|time|timestamp|datetime)" + UNIT;
+    static final String FIRST = DEVICE + "(a|i|1)(id)?|src|source|u";
+    static final String SECOND = DEVICE + "(b|j|2)(id)?|dst|target|v";
+    static final String START = "(t|time|contact)?(start|begin|up)(time)?" + UNIT;
+    static final String END = "(t|time|contact)?(end|stop|down)(time)?" + UNIT;
+  }
+}

@@ -1,0 +1,96 @@
+package org.driftpost.replay.scenario.generate;
+
+import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
+import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.ScenarioSettings;
+
+/**
+ * Converts a recorded contact trace to a scenario of phones without positions, and adds seeded
+ * traffic.
+ *
+ * @param instantSeconds the length given to a zero-length contact
+ * @param dailyMessages the mean number of messages that a phone sends in a day
+ */
+public record TraceImporter(
+    TraceFormat format, LinkType link, int instantSeconds, double dailyMessages, long seed) {
+  private static final int MAX_MESSAGE_COUNT = 100_000_000;
+
+  /** Writes the scenario, unless the trace is malformed, and returns a summary. */
+  public String importTrace(Path file, Path outputDirectory) throws IOException {
+    RecordedTrace trace = new RecordedTrace(file, format);
+    int nodeCount = trace.listIds().size();
+    List<EncounterRow> rows = trace.listEncounters(link, instantSeconds);
+    int durationSeconds = rows.stream().mapToInt(EncounterRow::endSeconds).max().orElseThrow();
+    // A short trace still gets a message for each phone.
+    double dailyCount = nodeCount * Math.max(dailyMessages, (double) DAY_SECONDS / durationSeconds);
+    if (dailyCount * durationSeconds / DAY_SECONDS > MAX_MESSAGE_COUNT) {
+      throw new RefusedException(
+          dailyMessages
+              + " messages a day for "
+              + nodeCount
+              + " phones exceed the limit of "
+              + MAX_MESSAGE_COUNT
+              + " in all");
+    }
+    // People write at the hours at which the trace shows them to be active.
+    double[] hourlyLoad = new double[DAY_SECONDS / HOUR_SECONDS];
+    Arrays.fill(hourlyLoad, rows.size() / 200.0);
+    rows.forEach(row -> hourlyLoad[row.startSeconds() % DAY_SECONDS / HOUR_SECONDS]++);
+
+    try (ScenarioWriter out = new ScenarioWriter(outputDirectory)) {
+      for (int node = 0; node < nodeCount; node++) {
+        out.writeNode(Role.PHONE, 0, null);
+      }
+      out.writeEncounters(rows);
+      createTraffic(rows, nodeCount, hourlyLoad).write(out, dailyCount, durationSeconds, 80);
+      int measureToSeconds =
+          Math.max(durationSeconds - Envelope.MAX_TTL_SECONDS, (durationSeconds + 1) / 2);
+      out.finish(
+          new ScenarioSettings(
+              String.valueOf(file.getFileName()),
+              durationSeconds,
+              Envelope.MAX_TTL_SECONDS,
+              0,
+              measureToSeconds,
+              ScenarioWriter.createLinks(ScenarioWriter.RADIO_BYTES_PER_SECOND)));
+    }
+    return String.format(
+        Locale.ROOT,
+        "%d phones and %d encounters over %.1f days",
+        nodeCount,
+        rows.size(),
+        (double) durationSeconds / DAY_SECONDS);
+  }
+
+  /** Half of a phone's channels go to people that it meets, by how often, and half to anyone. */
+  private Traffic createTraffic(List<EncounterRow> rows, int nodeCount, double[] hourlyLoad) {
+    List<List<Integer>> peers =
+        Stream.<List<Integer>>generate(ArrayList::new).limit(nodeCount).toList();
+    for (EncounterRow row : rows) {
+      peers.get(row.nodeA()).add(row.nodeB());
+      peers.get(row.nodeB()).add(row.nodeA());
+    }
+    Sampler random = new Sampler(seed);
+    Traffic traffic = new Traffic(random, hourlyLoad);
+    for (int node = 0; node < nodeCount; node++) {
+      for (int count = (int) (1 + 2 * random.sampleLogNormal(0.8)); count > 0; count--) {
+        traffic.addChannel(node, random.pickFrom(peers.get(node)), 1);
+        traffic.addChannel(node, random.nextInt(nodeCount), 1);
+      }
+    }
+    return traffic;
+  }
+}

@@ -1,0 +1,221 @@
+package org.driftpost.replay.scenario.generate;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.replay.scenario.TableReader;
+
+/**
+ * Splits a recorded trace into the columns of its format. The file may be gzipped, and may have
+ * comments, a title and a header, whose names then give the column order.
+ */
+final class TraceRowReader {
+  private static final int MAX_TITLE_LINES = 20;
+  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+  private static final Pattern DIGIT = Pattern.compile("\\d");
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d+[.,]?\\d*|[.,]\\d+)([eE][+-]?\\d{1,2})?");
+  private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2},\\d{3}");
+
+  /** As Unix seconds this is the year 5138, so a larger time is in milliseconds. */
+  private static final double MIN_EPOCH_MILLIS = 1e11;
+
+  private final Path file;
+  private final TraceFormat format;
+  private final int[] fieldIndexes;
+  private List<String> fields = List.of();
+  private int lineNumber;
+
+  TraceRowReader(Path file, TraceFormat format) {
+    this.file = file;
+    this.format = format;
+    fieldIndexes = IntStream.range(0, format.getColumnCount()).toArray();
+  }
+
+  /** Calls {@code rowHandler} with this reader at each data row. */
+  void forEachRow(Runnable rowHandler) throws IOException {
+    try (BufferedReader reader = openTrace()) {
+      List<String> head = new ArrayList<>();
+      for (String line; head.size() < MAX_TITLE_LINES && (line = reader.readLine()) != null; ) {
+        head.add(line);
+      }
+      lineNumber = countPreambleLines(head);
+      head.subList(lineNumber, head.size()).forEach(line -> handleLine(line, rowHandler));
+      for (String line; (line = reader.readLine()) != null; ) {
+        handleLine(line, rowHandler);
+      }
+    } catch (ZipException | EOFException e) {
+      throw new MalformedDataException(
+          file + ": the gzip data is damaged or truncated after line " + lineNumber);
+    }
+  }
+
+  String getText(int column) {
+    int index = fieldIndexes[column];
+    if (index >= fields.size() || fields.get(index).isEmpty()) {
+      throw createError(
+          "field " + (index + 1) + " is missing in " + TableReader.quote(String.join(" ", fields)));
+    }
+    return fields.get(index);
+  }
+
+  /**
+   * Parses seconds, Unix milliseconds, or an ISO 8601 time, which is UTC unless it has an offset.
+   */
+  double getSeconds(int column) {
+    String text = getText(column);
+    if (THOUSANDS.matcher(text).matches()) {
+      throw createError(
+          "the comma in time "
+              + TableReader.quote(text)
+              + " may be a decimal or a thousands separator; use a decimal point");
+    }
+    if (NUMBER.matcher(text).matches()) {
+      double value = Double.parseDouble(text.replace(',', '.'));
+      return value >= MIN_EPOCH_MILLIS ? value / 1000 : value;
+    }
+    try {
+      String iso = text.replace(' ', 'T');
+      return Instant.parse(iso.matches(".*T[\\d:.]+") ? iso + "Z" : iso).toEpochMilli() / 1000.0;
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw createError(
+          TableReader.quote(text) + " is not a time such as 120.5 or 2024-05-31T08:00:00");
+    }
+  }
+
+  MalformedDataException createError(String problem) {
+    return new MalformedDataException(
+        file
+            + " line "
+            + lineNumber
+            + ": "
+            + problem
+            + " (format "
+            + format
+            + ": "
+            + format.layout
+            + ")");
+  }
+
+  private BufferedReader openTrace() throws IOException {
+    InputStream stream = new BufferedInputStream(Files.newInputStream(file));
+    stream.mark(2);
+    boolean gzipped = (stream.read() | (stream.read() << 8)) == GZIPInputStream.GZIP_MAGIC;
+    stream.reset();
+    return TableReader.openText(gzipped ? new GZIPInputStream(stream) : stream);
+  }
+
+  private void handleLine(String line, Runnable rowHandler) {
+    lineNumber++;
+    fields = splitLine(line);
+    if (!isComment(line) && !fields.stream().allMatch(String::isEmpty)) {
+      rowHandler.run();
+    }
+  }
+
+  private static boolean isComment(String line) {
+    String text = line.stripLeading();
+    return text.startsWith("#") || text.startsWith("%") || text.startsWith("//");
+  }
+
+  /**
+   * Returns the lines up to the header, or else those before the first that has mostly numbers
+   * where the format has them.
+   */
+  private int countPreambleLines(List<String> head) {
+    int count = 0;
+    while (count < head.size()
+        && (isComment(head.get(count)) || isTitle(splitLine(head.get(count))))) {
+      count++;
+    }
+    for (int line = head.size() - 1; line >= 0; line--) {
+      if ((line < count || !isComment(head.get(line)))
+          && applyHeader(
+              splitLine(head.get(line).replaceFirst("^[#%\\s]+", "")), isComment(head.get(line)))) {
+        return Math.max(count, line + 1);
+      }
+    }
+    return count;
+  }
+
+  private boolean isTitle(List<String> line) {
+    if (format == TraceFormat.INTERVALS) {
+      return line.stream().noneMatch(TraceRowReader::isTime)
+          || (!isTime(line.get(0))
+              && line.stream().skip(2).limit(2).noneMatch(TraceRowReader::isTime));
+    }
+    return !isTime(line.get(0)) && line.stream().filter(TraceRowReader::isTime).count() < 2;
+  }
+
+  private static boolean isTime(String field) {
+    return DIGIT.matcher(field).lookingAt() || NUMBER.matcher(field).matches();
+  }
+
+  /**
+   * Columns that the header does not name take its other fields, in order. A comment must name them
+   * all.
+   */
+  private boolean applyHeader(List<String> names, boolean comment) {
+    if (names.size() < fieldIndexes.length || names.stream().anyMatch(TraceRowReader::isTime)) {
+      return false;
+    }
+    List<Integer> unclaimed = new ArrayList<>(IntStream.range(0, names.size()).boxed().toList());
+    int[] indexes = new int[fieldIndexes.length];
+    Arrays.setAll(
+        indexes,
+        column ->
+            unclaimed.stream()
+                .filter(index -> format.isColumnName(column, TableReader.toKey(names.get(index))))
+                .findFirst()
+                .orElse(-1));
+    unclaimed.removeAll(Arrays.stream(indexes).boxed().toList());
+    if (comment
+        ? names.size() > indexes.length || !unclaimed.isEmpty()
+        : unclaimed.size() == names.size()) {
+      return false;
+    }
+    Arrays.setAll(
+        fieldIndexes, column -> indexes[column] >= 0 ? indexes[column] : unclaimed.remove(0));
+    if (format == TraceFormat.INTERVALS
+        && TableReader.toKey(names.get(fieldIndexes[3])).matches("duration.*|length.*")) {
+      throw new MalformedDataException(
+          file
+              + ": the header has "
+              + TableReader.quote(names.get(fieldIndexes[3]))
+              + ", but the format needs an end time");
+    }
+    return true;
+  }
+
+  private List<String> splitLine(String line) {
+    for (char separator : new char[] {'\t', ';', '|', ','}) {
+      if (line.indexOf(separator) >= 0) {
+        List<String> parts =
+            line.indexOf('"') < 0
+                ? Arrays.asList(line.split(separator == '|' ? "\\|" : "" + separator, -1))
+                : CsvReader.builder().fieldSeparator(separator).ofSingleCsvRecord(line).getFields();
+        // Some traces separate their first columns by spaces and the others by tabs.
+        boolean mixed = separator == '\t' && parts.get(0).strip().matches("[\\d.]+ .*");
+        if (parts.size() >= fieldIndexes.length && !mixed) {
+          return parts.stream().map(String::strip).toList();
+        }
+      }
+    }
+    return Arrays.asList(WHITESPACE.split(line.replace('"', ' ').strip(), -1));
+  }
+}

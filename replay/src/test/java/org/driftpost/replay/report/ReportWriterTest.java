@@ -1,0 +1,93 @@
+package org.driftpost.replay.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportWriterTest {
+  @TempDir Path directory;
+
+  @Test
+  void mergedSharesGiveEveryFigure() throws IOException {
+    Scenario scenario =
+        ScenarioFiles.create(
+            directory,
+            "messages.csv",
+            """
+        time_s,sender,recipient,size_bytes
+        0,0,1,10
+        100,0,1,10
+        200,0,2,10
+        300,0,2,10
+        400,0,3,10
+        400,0,3,10
+        400,0,3,10
+        400,0,3,10
+        1000,0,3,10
+        """,
+            "encounters.csv",
+            "start_s,end_s,node_a,node_b,link\n50,250,1,2,radio\n150,210,0,1,radio\n");
+    ReplayResult result = new ReplayResult(scenario.getNodeCount());
+    result.recordDelivered(1, 160);
+    result.recordRelayStorage(4, 3_700, 900);
+    ReplayResult share = new ReplayResult(scenario.getNodeCount());
+    share.recordDelivered(2, 100_000);
+    share.recordRefused(3);
+    share.recordViolation("<late>");
+    for (int message = 4; message < 8; message++) {
+      result.getEnvelopeTrace().recordCreated(message, message, 400);
+      result.getEnvelopeTrace().recordStored(0, message);
+    }
+    share.getEnvelopeTrace().recordStored(5, 5);
+    share.getEnvelopeTrace().recordStored(6, 6);
+    share.getEnvelopeTrace().recordStored(5, 7);
+    result.getEnvelopeTrace().recordRemoved(7, RemovalReason.HANDED_OVER, 500);
+    share.getEnvelopeTrace().recordRemoved(7, RemovalReason.EVICTED, 600);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    share.writeTo(new DataOutputStream(bytes));
+    result.mergeFrom(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+
+    Path output = directory.resolve("report");
+    assertThat(ReportWriter.write(scenario, result, Map.of("seed", 3), output))
+        .contains("Promise violations: 1");
+
+    assertThat(Files.readAllLines(output.resolve("deliveries.csv")))
+        .hasSize(10)
+        .startsWith(
+            "message,status,delivered_s",
+            "0,undelivered,",
+            "1,delivered,160",
+            "2,delivered,100000",
+            "3,refused,");
+    JsonNode report = new ObjectMapper().readTree(output.resolve("report.json").toFile());
+    assertThat(report.at("/delivery/all/within_ttl").asDouble()).isEqualTo(2 / 7.0);
+    assertThat(report.at("/delivery/all/within_24h").asDouble()).isEqualTo(1 / 7.0);
+    assertThat(report.at("/delivery/same_area/delay_s/p50").asInt()).isEqualTo(99_800);
+    assertThat(report.at("/delivery/same_area/delay_s/p75").isNull()).isTrue();
+    assertThat(report.at("/delivery/worst_area/area").asInt()).isEqualTo(1);
+    assertThat(report.at("/failures/share_of_offered").valueStream().map(JsonNode::asDouble))
+        .hasSize(5)
+        .containsOnly(1 / 7.0);
+    // Message 2 crosses two encounters that are open when it is created.
+    assertThat(report.at("/flooding_bound/same_area/delay_s/p50").asInt(-1)).isZero();
+    assertThat(report.at("/flooding_bound/all/delivered").asInt()).isEqualTo(2);
+    assertThat(report.at("/relay_storage/hourly_mean_bytes/2").asInt()).isEqualTo(300);
+    assertThat(Files.readString(output.resolve("report.html")))
+        .contains("28.57%", "&lt;b&gt;small", "&lt;late&gt;", "<svg")
+        .doesNotContain("<late>", "http");
+  }
+}

@@ -1,0 +1,90 @@
+package org.driftpost.replay.scenario.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TraceImporterTest {
+  private static final List<EncounterRow> EXPECTED =
+      List.of(
+          new EncounterRow(0, 40, 0, 1, LinkType.RADIO, null),
+          new EncounterRow(100, 120, 1, 2, LinkType.RADIO, null));
+
+  @TempDir Path directory;
+
+  private Scenario importTrace(TraceFormat format, String text) throws IOException {
+    Path file = directory.resolve("trace");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8));
+    }
+    new TraceImporter(format, LinkType.RADIO, 20, 10, 1)
+        .importTrace(file, directory.resolve("scenario"));
+    return Scenario.load(directory.resolve("scenario"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "INTERVALS!7 30 0 40~30 200 100 120",
+        "INTERVALS!Contacts of 2024~~Start time;End time;Node A;Node B~100,2;120;200;30~0;40;7;30~5;38;30;007",
+        "INTERVALS!a,b,start,end,rssi~7,30,1700000000,1700000040,-60~30,200,1700000100,1700000100,-70~7,7,1700000000,1700000001,0",
+        "INTERVALS!7\t30\t2024-05-31 08:00:00\t2024-05-31 08:00:40~30\t200\t2024-05-31T10:01:40+02:00\t2024-05-31T08:02:00Z",
+        "INTERVALS!7,30,1700000000000,1700000040000~30,200,1700000100000,1700000120000",
+        "SOCIOPATTERNS!t i j~140 200 30\tA\tB~40 7 30\tA\tA~60 30 7\tA\tA~60 7 30\tA\tA",
+        "ONE!120.0 CONN 200 30 down~# comment~0.1 CONN 7 30 up~1 CONN 30 7 UP~9 C M1 7 30 100~20 CONN 7 30 down~20 CONN 7 30 up~40 CONN 7 30 down~40 CONN 30 7 down~100 CONN 30 200 up"
+      })
+  void recordedVariantsGiveTheSameEncounters(TraceFormat format, String text) throws IOException {
+    Scenario scenario = importTrace(format, text);
+    assertThat(ScenarioFiles.readAll(scenario.openEncounters())).isEqualTo(EXPECTED);
+    assertThat(ScenarioFiles.readAll(scenario.openMessages())).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "INTERVALS!1 2 0 5~1 2 9 8!line 2: the end \"8\" precedes",
+        "INTERVALS!1 2 x 5~1 2 7 8!line 1: \"x\" is not a time",
+        "INTERVALS!1;2;0;1,500!decimal or a thousands separator",
+        "INTERVALS!a b start duration~1 2 3 40!needs an end time",
+        "INTERVALS!1 2 0 5~1 2 1700000000 1700000005!longer than 1000 days",
+        "SOCIOPATTERNS!20 1 2~40 1!line 2: field 3 is missing",
+        "ONE!20 1 2!unknown event",
+        "ONE!20 CONN 1 2 down!no contact"
+      })
+  void malformedTraceIsRefusedBeforeAnyOutput(TraceFormat format, String text, String expected) {
+    assertThatThrownBy(() -> importTrace(format, text))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining(expected);
+    assertThat(directory.resolve("scenario")).doesNotExist();
+  }
+
+  @Test
+  void workplaceTraceHasItsPublishedSize() throws IOException {
+    Path trace = Path.of("../../shared/scenarios/workplace_InVS15_tij.dat.gz");
+    assumeTrue(Files.exists(trace), "the recorded trace is absent: " + trace);
+    assertThat(
+            new TraceImporter(TraceFormat.SOCIOPATTERNS, LinkType.RADIO, 1, 10, 1)
+                .importTrace(trace, directory))
+        .startsWith("217 phones")
+        .endsWith("11.5 days");
+  }
+}
