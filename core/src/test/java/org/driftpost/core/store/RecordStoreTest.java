@@ -106,7 +106,7 @@ class RecordStoreTest {
   @Test
   void fullDiskRefusesEnvelopesAndRecoversSpaceAfterRemovals() {
     storage.setLimitBytes(1_000_000);
-    int envelopeCount = fillWithEnvelopesUntilFailure();
+    int envelopeCount = fillDiskWithEnvelopes();
     reopen();
     assertThatThrownBy(() -> insert(RecordType.ENVELOPE, ENVELOPE))
         .isInstanceOf(RefusedException.class)
@@ -115,7 +115,7 @@ class RecordStoreTest {
       store.remove(id);
     }
     store.commit();
-    assertThat(fillWithEnvelopesUntilFailure()).isGreaterThan(envelopeCount / 4);
+    assertThat(fillDiskWithEnvelopes()).isGreaterThan(envelopeCount / 3);
   }
 
   @Test
@@ -164,14 +164,21 @@ class RecordStoreTest {
     return envelopeCount;
   }
 
-  private int fillWithEnvelopesUntilFailure() {
-    for (int envelopeCount = 0; ; envelopeCount++) {
+  /** The store learns of a full disk from a failed write, so it is reopened until it refuses. */
+  private int fillDiskWithEnvelopes() {
+    int envelopeCount = 0;
+    for (int failureCount = 0; failureCount < 5; ) {
       try {
         insert(RecordType.ENVELOPE, ENVELOPE);
         store.commit();
-      } catch (StorageException | RefusedException e) {
+        envelopeCount++;
+      } catch (StorageException e) {
+        failureCount++;
+        reopen();
+      } catch (RefusedException e) {
         return envelopeCount;
       }
     }
+    throw new AssertionError("5 commits failed without a refusal");
   }
 }
