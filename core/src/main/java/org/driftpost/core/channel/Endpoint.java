@@ -11,6 +11,9 @@ import org.driftpost.core.time.NodeClock;
 
 /** The end-to-end layer, as the node and its encounters see it. Not thread-safe. */
 public final class Endpoint {
+  private final Parts parts;
+  private final Messenger messenger;
+
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
   public Endpoint(
       boolean create,
@@ -20,48 +23,67 @@ public final class Endpoint {
       RandomSource random,
       NodeListener listener,
       Counters counters,
-      Carrier carrier) {}
+      Carrier carrier) {
+    parts = new Parts(new Services(network, store, clock, random, listener, counters, carrier), create);
+    messenger = new StoredMessenger(parts);
+  }
 
   public Messenger getMessenger() {
-    throw new UnsupportedOperationException();
+    return messenger;
   }
 
   /** Appends the addresses to test against one announcement, the likeliest first. */
   public void collectExpectedAddresses(Role announcer, LongArrayList addresses) {
-    throw new UnsupportedOperationException();
+    if (parts.maintenance.finishRestore()) {
+      parts.addresses.collectExpected(announcer, addresses);
+    }
   }
 
   /** Appends the further addresses that are worth a test because {@code address} matched. */
   public void collectFollowingAddresses(long address, LongArrayList addresses) {
-    throw new UnsupportedOperationException();
+    parts.addresses.collectFollowing(address, addresses);
   }
 
   /** Stages the delivery of an envelope, and returns whether it was authentic and stored. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
-    throw new UnsupportedOperationException();
+    return parts.maintenance.finishRestore() && parts.receiver.acceptEnvelope(buffer, offset);
   }
 
   /** Stages that another device took or fetched this node's envelope at {@code address}. */
   public void handleEnvelopeSent(long address) {
-    throw new UnsupportedOperationException();
+    parts.outbox.markSent(address);
   }
 
   /** The salts are secret to the link and the round; the peer passes them swapped. */
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt) {
-    throw new UnsupportedOperationException();
+    return new DirectSession(parts, ownSalt, peerSalt);
   }
 
-  /** Stages what is due: receipts, re-sends, zone updates, expiry, key erasure. Cheap if none. */
+  /**
+   * Stages what is due: receipts, re-sends, zone updates and expiry. Cheap if nothing is. Once a day
+   * it erases old keys, which commits.
+   */
   public void runDueTasks() {
-    throw new UnsupportedOperationException();
+    if (parts.maintenance.finishRestore()) {
+      parts.maintenance.runDailyTasks();
+      parts.scheduler.runDueTasks();
+    }
   }
 
   /** Stages the recovery from an old or damaged disk. */
   public void handleRestore() {
-    throw new UnsupportedOperationException();
+    parts.maintenance.handleRestore();
   }
 
   public int getChannelCount() {
-    throw new UnsupportedOperationException();
+    return parts.channels.getAll().size();
+  }
+
+  /**
+   * Returns a number that changes when a handshake adds keys. An announcement that was tested
+   * before the change may hold further envelopes for this node.
+   */
+  public int getKeyVersion() {
+    return parts.channels.getKeyVersion();
   }
 }

@@ -15,11 +15,18 @@ public interface Messenger {
 
   void acceptInvitation(String name, String uri);
 
-  /** Adds a channel whose handshake took place elsewhere and gave both sides {@code secret}. */
+  /**
+   * Adds a channel whose handshake took place elsewhere and gave both sides {@code secret}. Both
+   * sides must call it on the same UTC day.
+   */
   void importChannel(String name, byte[] secret, boolean initiator, int peerZone);
+
+  /** Imports a channel on any later day; both sides pass the same {@code agreedSeconds}. */
+  void importChannel(String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds);
 
   List<Contact> listContacts();
 
+  /** Erases the contact's keys. Its messages stay in the inbox and the outbox. */
   void removeContact(String name);
 
   /** Invites a new device for {@code name}, whose pending messages follow. Returns the URI. */

@@ -18,6 +18,24 @@ public enum Setting {
   /** 1 to send receipts and re-sends; 0 to compare with published spray-and-wait. */
   RECEIPTS(1, 0, 1),
 
+  /** The mean delay of a stand-alone receipt, in privacy delays. Longer delays batch more. */
+  RECEIPT_DELAY_FACTOR(1, 0, 24),
+
+  /** A message is re-sent when its receipt takes this many of the channel's round trips. */
+  RESEND_TIMEOUT_FACTOR(1.5, 0.1, 100),
+
+  /** The most re-sends of one message for an overdue receipt. */
+  MAX_RESENDS(2, 0, 16),
+
+  /** What each channel adds to the budget of address tests per announcement. */
+  ADDRESS_TESTS_PER_CHANNEL(14, 1, 4096),
+
+  /** The largest budget of address tests against a phone's announcement. */
+  MAX_ADDRESS_TESTS_PHONE(2000, 64, 1e7),
+
+  /** The largest budget of address tests against a relay box's announcement. */
+  MAX_ADDRESS_TESTS_RELAY(5000, 64, 1e7),
+
   // Routing.
 
   /** The copies with which an envelope starts. */

@@ -1,0 +1,163 @@
+package org.driftpost.core.channel;
+
+import java.util.List;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+/** The state shared with one contact. {@link ChannelCodec} stores the first group of fields. */
+final class Channel {
+  /** More chains than crossed and repeated handshakes need; the oldest is dropped beyond it. */
+  private static final int MAX_RECEIVE_CHAINS = 8;
+
+  /** Random and local; inbox and outbox records refer to it. */
+  final long id;
+
+  final String name;
+
+  /** The name of the contact who introduced this one, or empty. */
+  String introducerName = "";
+
+  /** This node's static private key; null on an imported channel, which derives its own. */
+  byte @Nullable [] staticPrivateKey;
+
+  byte @Nullable [] peerStaticKey;
+
+  /** The secret of this node's invitation, until it is used. */
+  byte @Nullable [] invitationSecret;
+
+  /** The hash of the accepted invitation's secret, to refuse a second use. */
+  long acceptedInvitationHash;
+
+  /** Fixed by the first handshake, so that every backup of the channel holds it. */
+  byte @Nullable [] recoveryKey;
+
+  /** Whether this node began the first handshake, which selects its recovery direction. */
+  boolean firstInitiator;
+
+  @Nullable SendChain sendChain;
+
+  /** The handshake that keys {@link #sendChain}; bit 0 is set once the chain is final. */
+  long sendChainId;
+
+  final List<ReceiveChain> receiveChains = new ArrayList<>(2);
+  final List<PendingHandshake> handshakes = new ArrayList<>(0);
+
+  /** By the contact's clock: a message 1 sealed at or before this time is out of date. */
+  long handshakeFloorSeconds;
+
+  int peerZones = Zones.UNKNOWN;
+
+  /** When the contact sealed the packet that {@link #peerZones} came from. */
+  long peerZonesSeconds;
+
+  /** The zones of this node that the contact knows, or is being told. */
+  int announcedZones = Zones.UNKNOWN;
+
+  long zoneUpdateDueSeconds = Epochs.NEVER;
+  int zoneUpdateCount;
+  long receiptDueSeconds = Epochs.NEVER;
+
+  /** Whether the contact expects a packet even if no acknowledgment is pending. */
+  boolean replyOwed;
+
+  /** The moving average of the one-way delay of the contact's envelopes; 0 if unknown. */
+  int delaySeconds;
+
+  /** The moving average of the contact's envelopes per epoch. */
+  float envelopeRate = 1;
+
+  // Not stored in the channel record.
+
+  int recordId = -1;
+
+  /** Outbox entries that await a receipt, oldest first. Finished ones are removed lazily. */
+  final List<Outbox.Entry> pendingMessages = new ArrayList<>(0);
+
+  /** Inbox entries whose acknowledgment has not been sent. */
+  final List<Inbox.Entry> pendingReceipts = new ArrayList<>(0);
+
+  /** The acknowledgments last sent, newest first. They are repeated in spare padding. */
+  int[] recentReceipts = new int[0];
+
+  /** When {@link #pendingMessages} next needs a scan for re-sends. */
+  long resendDueSeconds;
+
+  /** The bytes of this contact's inbox records that cannot be dropped yet. */
+  long pinnedInboxBytes;
+
+  /** Whether the channel is in the list from which direct offers are drawn. */
+  boolean active;
+
+  Channel(long id, String name) {
+    this.id = id;
+    this.name = name;
+  }
+
+  Contact.State getState() {
+    if (recoveryKey == null) {
+      return Contact.State.INVITED;
+    }
+    return sendChain == null || (sendChainId & 1) == 0 ? Contact.State.CONNECTING : Contact.State.ESTABLISHED;
+  }
+
+  void setSendChain(KeyChain keys, long sessionId, boolean isFinal) {
+    sendChain = new SendChain(keys);
+    sendChainId = sessionId | (isFinal ? 1 : 0);
+    resendDueSeconds = 0;
+  }
+
+  /** Adds a chain, unless one of this kind and session exists. */
+  void addReceiveChain(ReceiveChain.Kind kind, long sessionId, KeyChain keys) {
+    for (ReceiveChain chain : receiveChains) {
+      if (chain.kind == kind && chain.sessionId == sessionId) {
+        return;
+      }
+    }
+    if (receiveChains.size() == MAX_RECEIVE_CHAINS) {
+      receiveChains.remove(receiveChains.get(0).kind == ReceiveChain.Kind.RECOVERY ? 1 : 0);
+    }
+    int index = kind == ReceiveChain.Kind.RECOVERY ? 0 : receiveChains.size();
+    receiveChains.add(index, new ReceiveChain(this, kind, sessionId, keys));
+  }
+
+  @Nullable PendingHandshake findHandshake(ReceiveChain.Kind kind) {
+    for (PendingHandshake handshake : handshakes) {
+      if (handshake.kind == kind) {
+        return handshake;
+      }
+    }
+    return null;
+  }
+
+  boolean owesReceipt() {
+    return replyOwed || !pendingReceipts.isEmpty();
+  }
+
+  /** Forgets the contact's device: its keys, its zones and every handshake with it. */
+  void clearKeys() {
+    peerStaticKey = null;
+    invitationSecret = null;
+    recoveryKey = null;
+    sendChain = null;
+    sendChainId = 0;
+    receiveChains.clear();
+    handshakes.clear();
+    handshakeFloorSeconds = 0;
+    peerZones = Zones.UNKNOWN;
+    peerZonesSeconds = 0;
+    zoneUpdateDueSeconds = Epochs.NEVER;
+    replyOwed = false;
+    introducerName = "";
+  }
+
+  /** Erases the keys of the epochs before {@code epoch}, and returns whether there were any. */
+  boolean eraseKeysBefore(int epoch) {
+    boolean erased = receiveChains.removeIf(chain -> chain.endsBefore(epoch));
+    for (ReceiveChain chain : receiveChains) {
+      erased |= chain.eraseBefore(epoch);
+    }
+    for (PendingHandshake handshake : handshakes) {
+      erased |= handshake.chain.eraseBefore(epoch);
+    }
+    return (sendChain != null && sendChain.eraseBefore(epoch)) || erased;
+  }
+}

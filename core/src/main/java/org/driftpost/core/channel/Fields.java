@@ -1,0 +1,79 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.crypto.Sha256;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** The big-endian fields that the channel layer's packets and records share. */
+final class Fields {
+  static final int KEY_BYTES = 32;
+
+  private Fields() {}
+
+  static int getUnsignedByte(ByteBuffer input) {
+    return input.get() & 0xff;
+  }
+
+  static int getUnsignedShort(ByteBuffer input) {
+    return input.getShort() & 0xffff;
+  }
+
+  static long getSeconds(ByteBuffer input) {
+    return input.getInt() & 0xffffffffL;
+  }
+
+  static byte[] getBytes(ByteBuffer input, int length) {
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
+  }
+
+  /** Writes at most 255 bytes after their length. */
+  static void putVariable(ByteBuffer output, byte[] bytes) {
+    output.put((byte) bytes.length).put(bytes);
+  }
+
+  static byte[] getVariable(ByteBuffer input) {
+    return getBytes(input, getUnsignedByte(input));
+  }
+
+  /** Writes null as an empty field. */
+  static void putOptional(ByteBuffer output, byte @Nullable [] bytes) {
+    putVariable(output, bytes == null ? new byte[0] : bytes);
+  }
+
+  static byte @Nullable [] getOptional(ByteBuffer input) {
+    byte[] bytes = getVariable(input);
+    return bytes.length == 0 ? null : bytes;
+  }
+
+  static void putString(ByteBuffer output, String text) {
+    putVariable(output, text.getBytes(UTF_8));
+  }
+
+  static String getString(ByteBuffer input) {
+    return new String(getVariable(input), UTF_8);
+  }
+
+  /** Returns the bytes written so far. */
+  static byte[] toArray(ByteBuffer output) {
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  static long hash64(byte[] bytes) {
+    return Sha256.hash64(bytes, 0, bytes.length);
+  }
+
+  /** Returns a record's body, positioned after its version byte. */
+  static ByteBuffer openRecord(byte[] buffer, int offset, int length, int expectedVersion) {
+    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
+    int version = getUnsignedByte(input);
+    if (version != expectedVersion) {
+      throw new StorageException(
+          "a channel record has version " + version + ", expected " + expectedVersion, null);
+    }
+    return input;
+  }
+}

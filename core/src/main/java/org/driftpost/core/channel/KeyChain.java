@@ -1,0 +1,78 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.AddressPrf;
+import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
+/** One key per epoch for one direction. A ratcheted chain can erase the keys of old epochs. */
+final class KeyChain {
+  static final int ENCODED_BYTES = Fields.KEY_BYTES + 2 + 1;
+
+  /** The index of an epoch's direct address, which no envelope uses. */
+  static final long DIRECT_INDEX = -1;
+
+  private final boolean ratcheted;
+  private byte[] key;
+  private int firstEpoch;
+
+  private KeyChain(byte[] key, int firstEpoch, boolean ratcheted) {
+    this.key = key;
+    this.firstEpoch = firstEpoch;
+    this.ratcheted = ratcheted;
+  }
+
+  /** Returns the chain whose key for {@code firstEpoch} derives from {@code secret}. */
+  static KeyChain createRatcheted(byte[] secret, String label, int firstEpoch) {
+    return new KeyChain(Kdf.derive(secret, label), firstEpoch, true);
+  }
+
+  /** Returns a chain that has every epoch, so that a backup of any age can use it. */
+  static KeyChain createPermanent(byte[] secret, String label) {
+    return new KeyChain(Kdf.derive(secret, label), 0, false);
+  }
+
+  int getFirstEpoch() {
+    return firstEpoch;
+  }
+
+  byte[] deriveEpochKey(int epoch) {
+    if (epoch < firstEpoch) {
+      throw new IllegalArgumentException("epoch " + epoch + " precedes firstEpoch " + firstEpoch);
+    }
+    if (!ratcheted) {
+      return Kdf.derive(key, "driftpost epoch", Pack.intToBigEndian(epoch));
+    }
+    byte[] epochKey = key;
+    for (int i = firstEpoch; i < epoch; i++) {
+      epochKey = Kdf.derive(epochKey, "driftpost ratchet");
+    }
+    return epochKey;
+  }
+
+  static AddressPrf createAddressPrf(byte[] epochKey) {
+    return new AddressPrf(Kdf.derive(epochKey, "driftpost address"));
+  }
+
+  static byte[] deriveEnvelopeKey(byte[] epochKey) {
+    return Kdf.derive(epochKey, "driftpost envelope");
+  }
+
+  /** Erases the keys before {@code epoch}, and returns whether there were any. */
+  boolean eraseBefore(int epoch) {
+    if (!ratcheted || epoch <= firstEpoch) {
+      return false;
+    }
+    key = deriveEpochKey(epoch);
+    firstEpoch = epoch;
+    return true;
+  }
+
+  void encode(ByteBuffer output) {
+    output.put(key).putShort((short) firstEpoch).put((byte) (ratcheted ? 1 : 0));
+  }
+
+  static KeyChain decode(ByteBuffer input) {
+    byte[] key = Fields.getBytes(input, Fields.KEY_BYTES);
+    return new KeyChain(key, Fields.getUnsignedShort(input), input.get() != 0);
+  }
+}

@@ -1,0 +1,305 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.store.RecordStore;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.Collections;
+import java.nio.ByteBuffer;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.IntObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Sent messages. One stays until it is acknowledged or expires, and then as history. */
+final class Outbox {
+  private static final int VERSION = 1;
+
+  /** The version, the identifiers, the times, and the fields of the latest envelope. */
+  private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4 + (8 + 8 + 4 + 4 + 2 + 4 + 1);
+
+  // The state word: a sequence number above these flags.
+  private static final int SENT = 1;
+  private static final int DELIVERED = 2;
+  private static final int INTRODUCTION = 4;
+  private static final int FLAG_BITS = 8;
+
+  /** The outbox's share of the store. The node's own envelopes take about as much again. */
+  private static final double STORE_SHARE = 0.25;
+
+  /** The in-memory part of one record. */
+  static final class Entry {
+    /** Null if the contact was removed before the store was opened. */
+    @Nullable Channel channel;
+
+    String to = "";
+    long messageId;
+    long idempotencyHash;
+    long expirySeconds;
+    long state;
+    int recordId;
+
+    // The latest envelope. The chain ID is 0 while there is none.
+    long chainId;
+    long address;
+    long sealedSeconds;
+    int zones;
+    int epoch;
+    int index;
+    int timeoutCount;
+
+    boolean isPending(long nowSeconds) {
+      return (state & DELIVERED) == 0 && expirySeconds > nowSeconds;
+    }
+  }
+
+  private final Services services;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+
+  // None of these maps is iterated.
+  private final IntObjectHashMap<Entry> byAcknowledgment = new IntObjectHashMap<>();
+  private final LongObjectHashMap<Entry> queuedByAddress = new LongObjectHashMap<>();
+  private final LongObjectHashMap<Entry> byIdempotencyHash = new LongObjectHashMap<>();
+
+  private long nextSequence;
+  private long usedBytes;
+
+  Outbox(Services services, Map<Long, Channel> channelsById) {
+    this.services = services;
+    List<Entry> loaded = new ArrayList<>();
+    services
+        .store()
+        .forEach(
+            RecordType.OUTBOX,
+            (recordId, buffer, offset, length) -> {
+              Entry entry = decode(Fields.openRecord(buffer, offset, length, VERSION), channelsById);
+              entry.recordId = recordId;
+              entry.state = services.store().getState(recordId);
+              loaded.add(entry);
+            });
+    loaded.sort(Comparator.comparingLong(entry -> entry.state));
+    loaded.forEach(this::index);
+  }
+
+  /** Returns the entry stored under {@code idempotencyKey}, or null. */
+  @Nullable Entry findByKey(@Nullable String idempotencyKey) {
+    return idempotencyKey == null ? null : byIdempotencyHash.get(hashKey(idempotencyKey));
+  }
+
+  /** Makes room for messages with {@code bodyLength} bytes in all, or refuses. */
+  void requireSpace(int messageCount, int bodyLength) {
+    int bytes =
+        messageCount * RecordStore.getRecordBytes(FIXED_BYTES + 2 + Channels.MAX_NAME_BYTES)
+            + bodyLength;
+    long quotaBytes = (long) (services.store().getLiveLimitBytes() * STORE_SHARE);
+    if (usedBytes + bytes > quotaBytes) {
+      removeFinished(quotaBytes - bytes - quotaBytes / 16);
+    }
+    if (usedBytes + bytes > quotaBytes) {
+      throw new RefusedException(
+          "the store is full: "
+              + entries.size()
+              + " messages await a receipt and fill the outbox's "
+              + quotaBytes
+              + " bytes");
+    }
+    services.requireSpace(bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+  }
+
+  /** Returns an entry that exists once it is saved. No other entry has its acknowledgment. */
+  Entry create(Channel channel, Packet.Kind kind, int ttlSeconds, @Nullable String idempotencyKey) {
+    Entry entry = new Entry();
+    do {
+      entry.messageId = services.random().nextLong();
+    } while (byAcknowledgment.containsKey((int) entry.messageId));
+    entry.channel = channel;
+    entry.to = channel.name;
+    entry.idempotencyHash = idempotencyKey == null ? 0 : hashKey(idempotencyKey);
+    entry.expirySeconds = services.getNowSeconds() + ttlSeconds;
+    entry.state = nextSequence << FLAG_BITS | (kind == Packet.Kind.INTRODUCTION ? INTRODUCTION : 0);
+    entry.recordId = -1;
+    return entry;
+  }
+
+  /** Stages a new entry, or its latest envelope. */
+  void save(Channel channel, Entry entry, Packet packet) {
+    ByteBuffer output =
+        ByteBuffer.allocate(FIXED_BYTES + 2 + Channels.MAX_NAME_BYTES + packet.body.length);
+    output.put((byte) VERSION).putLong(channel.id).putLong(entry.messageId);
+    output.putLong(entry.idempotencyHash).putInt((int) entry.expirySeconds);
+    output.putLong(entry.chainId).putLong(entry.address).putInt((int) entry.sealedSeconds);
+    output.putInt(entry.zones).putShort((short) entry.epoch).putInt(entry.index);
+    output.put((byte) entry.timeoutCount).putInt((int) packet.createdSeconds);
+    Fields.putString(output, entry.to);
+    Fields.putVariable(output, packet.body);
+    byte[] body = Fields.toArray(output);
+    if (entry.recordId < 0) {
+      entry.recordId = services.store().insert(RecordType.OUTBOX, body, 0, body.length, entry.state);
+      index(entry);
+    } else {
+      services.store().replace(entry.recordId, body);
+      indexAddress(entry);
+    }
+  }
+
+  /** Returns a packet with the message fields of {@code entry}. */
+  Packet readPacket(Entry entry) {
+    ByteBuffer input = services.readRecord(entry.recordId, VERSION);
+    Fields.getBytes(input, FIXED_BYTES - 1 - 4);
+    Packet packet = createPacket(entry, Fields.getSeconds(input));
+    Fields.getVariable(input);
+    packet.body = Fields.getVariable(input);
+    return packet;
+  }
+
+  static Packet createPacket(Entry entry, long createdSeconds) {
+    boolean introduction = (entry.state & INTRODUCTION) != 0;
+    Packet packet = new Packet(introduction ? Packet.Kind.INTRODUCTION : Packet.Kind.MESSAGE);
+    packet.messageId = entry.messageId;
+    packet.createdSeconds = createdSeconds;
+    packet.expirySeconds = entry.expirySeconds;
+    return packet;
+  }
+
+  /** Returns whether {@code entry} still has its record. */
+  static boolean isStored(Entry entry) {
+    return entry.recordId >= 0;
+  }
+
+  void markSent(long address) {
+    Entry entry = queuedByAddress.remove(address);
+    if (entry != null && isStored(entry)) {
+      setFlags(entry, SENT);
+    }
+  }
+
+  /** Stages an authenticated receipt from {@code channel}, also if the message has expired. */
+  void markDelivered(Channel channel, int acknowledgment) {
+    Entry entry = byAcknowledgment.get(acknowledgment);
+    if (entry != null && channel.equals(entry.channel)) {
+      queuedByAddress.remove(entry.address);
+      setFlags(entry, SENT | DELIVERED);
+    }
+  }
+
+  List<SentMessage> list(@Nullable String contactName, int maxCount) {
+    List<SentMessage> messages = new ArrayList<>();
+    for (Iterator<Entry> older = entries.descendingIterator();
+        older.hasNext() && messages.size() < maxCount; ) {
+      Entry entry = older.next();
+      if ((entry.state & INTRODUCTION) == 0
+          && (contactName == null || entry.to.equals(contactName))) {
+        Packet packet = readPacket(entry);
+        messages.add(
+            new SentMessage(
+                entry.messageId,
+                entry.to,
+                packet.body,
+                packet.createdSeconds,
+                entry.expirySeconds,
+                getState(entry)));
+      }
+    }
+    Collections.reverse(messages);
+    return messages;
+  }
+
+  /** Stages the removal of the records past their retention. */
+  void removeOld() {
+    long limitSeconds = services.clock().getConfirmedSeconds() - Epochs.RETENTION_SECONDS;
+    while (!entries.isEmpty() && entries.getFirst().expirySeconds <= limitSeconds) {
+      removeRecord(entries.remove());
+    }
+  }
+
+  /** Removes the oldest acknowledged or expired messages until {@code targetBytes} remain. */
+  private void removeFinished(long targetBytes) {
+    long confirmedSeconds = services.clock().getConfirmedSeconds();
+    for (int remaining = entries.size(); remaining > 0; remaining--) {
+      Entry entry = entries.remove();
+      if (usedBytes > targetBytes && !entry.isPending(confirmedSeconds)) {
+        removeRecord(entry);
+      } else {
+        entries.add(entry);
+      }
+    }
+  }
+
+  private void removeRecord(Entry entry) {
+    usedBytes -= getRecordBytes(entry);
+    services.store().remove(entry.recordId);
+    entry.recordId = -1;
+    byAcknowledgment.remove((int) entry.messageId);
+    queuedByAddress.remove(entry.address);
+    byIdempotencyHash.remove(entry.idempotencyHash);
+  }
+
+  private SentMessage.State getState(Entry entry) {
+    if ((entry.state & DELIVERED) != 0) {
+      return SentMessage.State.DELIVERED;
+    }
+    if (entry.expirySeconds <= services.getNowSeconds()) {
+      return SentMessage.State.UNCONFIRMED;
+    }
+    return (entry.state & SENT) != 0 ? SentMessage.State.SENT : SentMessage.State.QUEUED;
+  }
+
+  private void setFlags(Entry entry, int flags) {
+    if ((entry.state & flags) != flags) {
+      entry.state |= flags;
+      services.store().setState(entry.recordId, entry.state);
+      services.listener().onMessengerChanged();
+    }
+  }
+
+  private void index(Entry entry) {
+    nextSequence = (entry.state >>> FLAG_BITS) + 1;
+    usedBytes += getRecordBytes(entry);
+    entries.add(entry);
+    byAcknowledgment.put((int) entry.messageId, entry);
+    indexAddress(entry);
+    if (entry.idempotencyHash != 0) {
+      byIdempotencyHash.put(entry.idempotencyHash, entry);
+    }
+    if (entry.channel != null && (entry.state & DELIVERED) == 0) {
+      entry.channel.pendingMessages.add(entry);
+    }
+  }
+
+  private void indexAddress(Entry entry) {
+    if (entry.chainId != 0 && (entry.state & SENT) == 0) {
+      queuedByAddress.put(entry.address, entry);
+    }
+  }
+
+  private int getRecordBytes(Entry entry) {
+    return RecordStore.getRecordBytes(services.store().getLength(entry.recordId));
+  }
+
+  private static Entry decode(ByteBuffer input, Map<Long, Channel> channelsById) {
+    Entry entry = new Entry();
+    entry.channel = channelsById.get(input.getLong());
+    entry.messageId = input.getLong();
+    entry.idempotencyHash = input.getLong();
+    entry.expirySeconds = Fields.getSeconds(input);
+    entry.chainId = input.getLong();
+    entry.address = input.getLong();
+    entry.sealedSeconds = Fields.getSeconds(input);
+    entry.zones = input.getInt();
+    entry.epoch = Fields.getUnsignedShort(input);
+    entry.index = input.getInt();
+    entry.timeoutCount = input.get();
+    input.getInt();
+    entry.to = entry.channel != null ? entry.channel.name : Fields.getString(input);
+    return entry;
+  }
+
+  private static long hashKey(String idempotencyKey) {
+    return Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
+  }
+}

@@ -1,0 +1,118 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.crypto.AddressPrf;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+/** The retired and the outstanding addresses of one epoch of a {@link ReceiveChain}. */
+final class ReceiveWindow {
+  /** A gap further than this below the highest known index is given up; a re-send fills it. */
+  private static final int MAX_GAP_DISTANCE = 2000;
+
+  final ReceiveChain chain;
+  final int epoch;
+
+  /** The indexes in [{@code testedStart}, {@code testedEnd}) are part of every address test. */
+  int testedStart;
+
+  int testedEnd;
+
+  private @Nullable BitSet retired;
+  private @Nullable AddressPrf addressPrf;
+  private long directAddress;
+  private int knownCount;
+  private boolean complete;
+
+  ReceiveWindow(ReceiveChain chain, int epoch) {
+    this.chain = chain;
+    this.epoch = epoch;
+  }
+
+  /** Returns how many addresses the contact is known to have used. */
+  int getKnownCount() {
+    return knownCount;
+  }
+
+  /** Returns whether the contact has stated the final count of this epoch. */
+  boolean isComplete() {
+    return complete;
+  }
+
+  boolean isEmpty() {
+    return knownCount == 0 && !complete;
+  }
+
+  boolean isRetired(int index) {
+    return index < knownCount - MAX_GAP_DISTANCE || (retired != null && retired.get(index));
+  }
+
+  /** Returns the highest outstanding index below {@code index}, or -1. */
+  int findGapBelow(int index) {
+    int gap = retired == null ? index - 1 : retired.previousClearBit(index - 1);
+    return gap < knownCount - MAX_GAP_DISTANCE ? -1 : gap;
+  }
+
+  void retire(int index) {
+    if (retired == null) {
+      retired = new BitSet();
+    }
+    retired.set(index);
+    complete &= index < knownCount;
+    knownCount = Math.max(knownCount, index + 1);
+  }
+
+  void setFinalCount(int count) {
+    complete = count >= knownCount;
+    knownCount = Math.max(knownCount, count);
+  }
+
+  AddressPrf getAddressPrf() {
+    if (addressPrf == null) {
+      addressPrf = KeyChain.createAddressPrf(deriveEpochKey());
+      directAddress = addressPrf.apply(KeyChain.DIRECT_INDEX);
+    }
+    return addressPrf;
+  }
+
+  long getDirectAddress() {
+    getAddressPrf();
+    return directAddress;
+  }
+
+  byte[] deriveEpochKey() {
+    return chain.keys.deriveEpochKey(epoch);
+  }
+
+  /** Returns whether the keys of this window still exist. */
+  boolean isLive() {
+    return chain.isLive() && epoch >= chain.keys.getFirstEpoch();
+  }
+
+  int getMaxEncodedBytes() {
+    return 2 + 4 + 1 + Math.min(knownCount, MAX_GAP_DISTANCE) / Byte.SIZE + 1;
+  }
+
+  /** Writes the count, and a bitmap of the gaps in descending order from the count. */
+  void encode(ByteBuffer output) {
+    BitSet gaps = new BitSet();
+    for (int gap = findGapBelow(knownCount); gap >= 0; gap = findGapBelow(gap)) {
+      gaps.set(knownCount - 1 - gap);
+    }
+    output.putInt(knownCount << 1 | (complete ? 1 : 0));
+    Fields.putVariable(output, gaps.toByteArray());
+  }
+
+  void decode(ByteBuffer input) {
+    int word = input.getInt();
+    knownCount = word >>> 1;
+    complete = (word & 1) != 0;
+    BitSet gaps = BitSet.valueOf(Fields.getVariable(input));
+    if (knownCount > 0) {
+      retired = new BitSet();
+      retired.set(0, knownCount);
+      for (int bit = gaps.nextSetBit(0); bit >= 0; bit = gaps.nextSetBit(bit + 1)) {
+        retired.clear(knownCount - 1 - bit);
+      }
+    }
+  }
+}

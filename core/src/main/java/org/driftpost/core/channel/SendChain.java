@@ -1,0 +1,96 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.crypto.AddressPrf;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+/** The sending end of a {@link KeyChain}: it counts the addresses used in each epoch. */
+final class SendChain {
+  /** The addresses of one epoch. It bounds the recipient's bitmap. */
+  static final int MAX_INDEX_COUNT = 1 << 20;
+
+  /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
+  private static final int MAX_COUNTED_EPOCHS = 32;
+
+  final KeyChain keys;
+
+  /** Pairs of an epoch and its count, the most recently added last. */
+  private int[] counts = new int[0];
+
+  private int directEpoch = -1;
+  private long directAddress;
+
+  SendChain(KeyChain keys) {
+    this.keys = keys;
+  }
+
+  /** Returns the epoch to send in, which is late if the contact's clock started the chain. */
+  int getEpoch(long nowSeconds) {
+    return Math.max(Epochs.getEpoch(nowSeconds), keys.getFirstEpoch());
+  }
+
+  int getCount(int epoch) {
+    int offset = findEpoch(epoch);
+    return offset < 0 ? 0 : counts[offset + 1];
+  }
+
+  void setCount(int epoch, int count) {
+    int offset = findEpoch(epoch);
+    if (offset < 0) {
+      int start = counts.length < 2 * MAX_COUNTED_EPOCHS ? 0 : 2;
+      counts = Arrays.copyOfRange(counts, start, counts.length + 2);
+      offset = counts.length - 2;
+      counts[offset] = epoch;
+    }
+    counts[offset + 1] = count;
+  }
+
+  long getDirectAddress(int epoch) {
+    if (epoch != directEpoch) {
+      AddressPrf prf = KeyChain.createAddressPrf(keys.deriveEpochKey(epoch));
+      directAddress = prf.apply(KeyChain.DIRECT_INDEX);
+      directEpoch = epoch;
+    }
+    return directAddress;
+  }
+
+  /** Erases the keys and counts before {@code epoch}, and returns whether there were any keys. */
+  boolean eraseBefore(int epoch) {
+    int[] previous = counts;
+    counts = new int[0];
+    for (int offset = 0; offset < previous.length; offset += 2) {
+      if (previous[offset] >= epoch) {
+        setCount(previous[offset], previous[offset + 1]);
+      }
+    }
+    return keys.eraseBefore(epoch);
+  }
+
+  int getEncodedBytes() {
+    return KeyChain.ENCODED_BYTES + 1 + counts.length * 3;
+  }
+
+  void encode(ByteBuffer output) {
+    keys.encode(output);
+    output.put((byte) (counts.length / 2));
+    for (int offset = 0; offset < counts.length; offset += 2) {
+      output.putShort((short) counts[offset]).putInt(counts[offset + 1]);
+    }
+  }
+
+  static SendChain decode(ByteBuffer input) {
+    SendChain chain = new SendChain(KeyChain.decode(input));
+    for (int remaining = Fields.getUnsignedByte(input); remaining > 0; remaining--) {
+      chain.setCount(Fields.getUnsignedShort(input), input.getInt());
+    }
+    return chain;
+  }
+
+  private int findEpoch(int epoch) {
+    for (int offset = 0; offset < counts.length; offset += 2) {
+      if (counts[offset] == epoch) {
+        return offset;
+      }
+    }
+    return -1;
+  }
+}

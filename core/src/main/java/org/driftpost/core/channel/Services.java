@@ -1,0 +1,68 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Design;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+import java.nio.ByteBuffer;
+/** What every part of the channel layer takes from the node. */
+record Services(
+    NetworkFile network,
+    RecordStore store,
+    NodeClock clock,
+    RandomSource random,
+    NodeListener listener,
+    Counters counters,
+    Carrier carrier) {
+  /** The most by which one packet or timer can grow the stored state of a channel. */
+  private static final int CHANNEL_GROWTH_BYTES = 1536;
+
+  long getNowSeconds() {
+    return clock.getNowSeconds();
+  }
+
+  /** Returns this node's packed {@link Zones}. */
+  int getOwnZones() {
+    return Zones.pack(carrier.getHomeZone(), carrier.getTripZone());
+  }
+
+  boolean hasReceipts() {
+    return network.getInt(Setting.RECEIPTS) == 1;
+  }
+
+  /** Returns whether the zone of an envelope affects its route. */
+  boolean hasZones() {
+    return network.getDesign() == Design.ZONED;
+  }
+
+  /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
+  long drawDelayedSeconds(double minimum, double maximum) {
+    double factor = minimum + (maximum - minimum) * random.nextDouble();
+    return getNowSeconds() + (long) (factor * network.get(Setting.PRIVACY_DELAY_SECONDS));
+  }
+
+  /** Makes room for a record of {@code bodyLength} and for a change of one channel. */
+  boolean reserveSpace(int bodyLength) {
+    return carrier.reserveSpace(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
+  }
+
+  /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
+  void requireSpace(int bodyLength) {
+    if (!reserveSpace(bodyLength + CHANNEL_GROWTH_BYTES)) {
+      throw new RefusedException(
+          "the store is full: its capacity is " + store.getCapacityBytes() + " bytes");
+    }
+  }
+
+  /** Returns the body of a record, positioned after its version byte. */
+  ByteBuffer readRecord(int recordId, int version) {
+    byte[] body = new byte[store.getLength(recordId)];
+    store.read(recordId, body, 0);
+    return Fields.openRecord(body, 0, body.length, version);
+  }
+}

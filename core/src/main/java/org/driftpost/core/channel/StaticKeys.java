@@ -1,0 +1,69 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.crypto.Kdf;
+import java.util.Objects;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+/** The static Noise keys of a channel. An imported channel derives both from its recovery key. */
+final class StaticKeys {
+  private static final int SAFETY_GROUP_COUNT = 6;
+  private static final int SAFETY_GROUP_BYTES = 5;
+
+  private StaticKeys() {}
+
+  static byte[] getPrivateKey(Channel channel) {
+    return channel.staticPrivateKey != null
+        ? channel.staticPrivateKey
+        : deriveImportedKey(channel, channel.firstInitiator);
+  }
+
+  /** Returns the contact's public key, or null while an invitation is unanswered. */
+  static byte @Nullable [] getPeerKey(Channel channel) {
+    return channel.staticPrivateKey != null
+        ? channel.peerStaticKey
+        : X25519.generatePublicKey(deriveImportedKey(channel, !channel.firstInitiator));
+  }
+
+  /** Returns whether this node's handshake wins when two cross. */
+  static boolean hasLowerKey(Channel channel, byte[] peerKey) {
+    return isLower(X25519.generatePublicKey(getPrivateKey(channel)), peerKey);
+  }
+
+  /** Returns 30 digits that are equal on both sides, or null before the handshake. */
+  static @Nullable String formatSafetyNumber(Channel channel, Identity identity) {
+    String label = "driftpost safety number";
+    byte[] peerKey = channel.peerStaticKey;
+    byte[] digest;
+    if (peerKey != null) {
+      byte[] ownKey = identity.getPublicKey();
+      digest =
+          isLower(ownKey, peerKey)
+              ? Kdf.derive(ownKey, label, peerKey)
+              : Kdf.derive(peerKey, label, ownKey);
+    } else if (channel.recoveryKey != null) {
+      digest = Kdf.derive(channel.recoveryKey, label);
+    } else {
+      return null;
+    }
+    StringJoiner groups = new StringJoiner(" ");
+    for (int group = 0; group < SAFETY_GROUP_COUNT; group++) {
+      long value = 0;
+      for (int i = 0; i < SAFETY_GROUP_BYTES; i++) {
+        value = value << Byte.SIZE | (digest[group * SAFETY_GROUP_BYTES + i] & 0xff);
+      }
+      groups.add(Long.toString(100_000 + value % 100_000).substring(1));
+    }
+    return groups.toString();
+  }
+
+  private static boolean isLower(byte[] first, byte[] second) {
+    return org.bouncycastle.util.Arrays.compareUnsigned(first, second) < 0;
+  }
+
+  private static byte[] deriveImportedKey(Channel channel, boolean initiator) {
+    return Kdf.derive(
+        Objects.requireNonNull(channel.recoveryKey, "an imported channel has no recoveryKey"),
+        initiator ? "driftpost initiator static" : "driftpost responder static");
+  }
+}

@@ -1,0 +1,176 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+/** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
+final class Transmitter {
+  private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
+
+  private final Services services;
+  private final Channels channels;
+  private final Inbox inbox;
+  private final Outbox outbox;
+
+  Transmitter(Services services, Channels channels, Inbox inbox, Outbox outbox) {
+    this.services = services;
+    this.channels = channels;
+    this.inbox = inbox;
+    this.outbox = outbox;
+  }
+
+  /** Stores a message for which the outbox has room, and seals it if the channel has keys. */
+  long submit(
+      Channel channel, Packet.Kind kind, byte[] body, int ttlSeconds, @Nullable String key) {
+    long nowSeconds = services.getNowSeconds();
+    Outbox.Entry entry = outbox.create(channel, kind, ttlSeconds, key);
+    Packet packet = Outbox.createPacket(entry, nowSeconds);
+    packet.body = body;
+    long dueSeconds = nowSeconds + Epochs.HOUR_SECONDS;
+    if (!sendMessage(channel, entry, packet, Zones.UNKNOWN)) {
+      outbox.save(channel, entry, packet);
+    }
+    channel.resendDueSeconds = Math.min(channel.resendDueSeconds, dueSeconds);
+    channels.markActive(channel, channel.resendDueSeconds);
+    services.listener().onMessengerChanged();
+    return entry.messageId;
+  }
+
+  /**
+   * Seals a message for each of the contact's zones outside {@code coveredZones}, and saves the
+   * entry. Returns false, with nothing changed, if the channel cannot send now.
+   */
+  boolean sendMessage(Channel channel, Outbox.Entry entry, Packet packet, int coveredZones) {
+    SendChain chain = channel.sendChain;
+    if (chain == null || !canSend(chain, 2)) {
+      return false;
+    }
+    entry.chainId = channel.sendChainId;
+    entry.sealedSeconds = services.getNowSeconds();
+    entry.zones = channel.peerZones;
+    entry.epoch = chain.getEpoch(entry.sealedSeconds);
+    for (int zone : getDestinations(channel)) {
+      if (!Zones.covers(coveredZones, zone)) {
+        entry.index = chain.getCount(entry.epoch);
+        byte[] envelope = seal(channel, chain, packet, zone, true);
+        entry.address = Envelope.getAddress(envelope, 0);
+        boolean control = packet.kind != Packet.Kind.MESSAGE;
+        if (!control) {
+          services.listener().onEnvelopeCreated(entry.messageId, entry.address, zone);
+        }
+        services.carrier().addOwnEnvelope(envelope, control);
+      }
+    }
+    channels.saveSendCount(channel, entry.epoch, chain.getCount(entry.epoch));
+    outbox.save(channel, entry, packet);
+    return true;
+  }
+
+  /** Sends a packet without a message, and returns whether it could. The caller saves the channel. */
+  boolean sendReceipt(Channel channel, int... zones) {
+    SendChain chain = channel.sendChain;
+    if (chain == null || !canSend(chain, zones.length)) {
+      return false;
+    }
+    for (int zone : zones) {
+      Packet packet = new Packet(Packet.Kind.RECEIPT);
+      services.carrier().addOwnEnvelope(seal(channel, chain, packet, zone, true), true);
+      services.counters().add(Counter.RECEIPTS_SENT, 1);
+    }
+    return true;
+  }
+
+  /** Wraps a Noise message at a fresh address. The caller saves the channel. */
+  boolean sendHandshake(Channel channel, PendingHandshake handshake) {
+    if (!canSend(handshake.chain, 2)) {
+      return false;
+    }
+    for (int zone : getDestinations(channel)) {
+      Packet packet = new Packet(Packet.Kind.HANDSHAKE);
+      packet.body = handshake.message;
+      services.carrier().addOwnEnvelope(seal(channel, handshake.chain, packet, zone, false), true);
+    }
+    return true;
+  }
+
+  /** Returns the contact's trip zone, if there is one, and its home zone. */
+  int[] getDestinations(Channel channel) {
+    int home = Zones.getHome(channel.peerZones);
+    int trip = Zones.getTrip(channel.peerZones);
+    return trip == Zones.NONE || !services.hasZones() ? new int[] {home} : new int[] {trip, home};
+  }
+
+  /** Sets the fields that describe the sender at this moment. */
+  void stamp(Channel channel, Packet packet) {
+    packet.sealedSeconds = services.getNowSeconds();
+    packet.senderZones = services.getOwnZones();
+    packet.recipientZonesDigest = Zones.getDigest(channel.peerZones);
+    packet.replyRequested =
+        channel.zoneUpdateDueSeconds != Epochs.NEVER
+            || channel.findHandshake(ReceiveChain.Kind.REPLY) != null;
+  }
+
+  private boolean canSend(SendChain chain, int envelopeCount) {
+    int epoch = chain.getEpoch(services.getNowSeconds());
+    return chain.getCount(epoch) + envelopeCount <= SendChain.MAX_INDEX_COUNT
+        && services.reserveSpace(envelopeCount * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+  }
+
+  private byte[] seal(
+      Channel channel, SendChain chain, Packet packet, int zone, boolean withReceipts) {
+    stamp(channel, packet);
+    int epoch = chain.getEpoch(packet.sealedSeconds);
+    int index = chain.getCount(epoch);
+    chain.setCount(epoch, index + 1);
+    packet.previousEpochCount = Math.min(chain.getCount(epoch - 1), Packet.UNKNOWN_COUNT);
+    packet.acknowledgments = new int[0];
+    int sizeClass = selectSizeClass(channel, packet);
+    int plaintextBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
+    if (withReceipts && services.hasReceipts()) {
+      int spareCount = (plaintextBytes - packet.getEncodedBytes()) / Packet.ACKNOWLEDGMENT_BYTES;
+      packet.acknowledgments = inbox.takeReceipts(channel, spareCount);
+    }
+    if (withReceipts) {
+      channel.replyOwed = false;
+    }
+    ByteBuffer plaintext = ByteBuffer.allocate(plaintextBytes);
+    packet.encode(plaintext);
+
+    byte[] epochKey = chain.keys.deriveEpochKey(epoch);
+    long address = KeyChain.createAddressPrf(epochKey).apply(index);
+    byte[] envelope = Envelope.create(sizeClass, address, drawHeaderExpiry(packet), zone);
+    byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
+    byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
+    System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
+    return envelope;
+  }
+
+  /** Returns the smallest class that fits; a receipt grows to fit its acknowledgments. */
+  private static int selectSizeClass(Channel channel, Packet packet) {
+    int receiptCount = packet.kind == Packet.Kind.RECEIPT ? channel.pendingReceipts.size() : 0;
+    int bytes =
+        ENVELOPE_OVERHEAD_BYTES
+            + packet.getEncodedBytes()
+            + receiptCount * Packet.ACKNOWLEDGMENT_BYTES;
+    int sizeClass = 0;
+    while (sizeClass < Envelope.SIZE_CLASS_COUNT - 1
+        && Envelope.getSizeClassBytes(sizeClass) < bytes) {
+      sizeClass++;
+    }
+    return sizeClass;
+  }
+
+  /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */
+  private long drawHeaderExpiry(Packet packet) {
+    long exactSeconds =
+        packet.kind.hasMessageId()
+            ? packet.expirySeconds
+            : packet.sealedSeconds + Envelope.MAX_TTL_SECONDS;
+    return exactSeconds
+        + services.random().nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Epochs.HOUR_SECONDS);
+  }
+}
