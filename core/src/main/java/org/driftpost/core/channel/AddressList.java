@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import java.util.Arrays;
+
 /** Addresses with the window and index of each, in parallel arrays. */
 final class AddressList {
   long[] addresses;

@@ -1,9 +1,10 @@
 package org.driftpost.core.channel;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.PriorityQueue;
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+
 /**
  * Orders the outstanding addresses of all channels by the value of testing them.
  *
@@ -120,7 +121,8 @@ final class AddressRanking {
     }
     double oldestAge = (double) (nowSeconds - startSeconds);
     double youngestAge = oldestAge - Epochs.EPOCH_SECONDS;
-    double distance = Math.max(0, Math.max(typicalSeconds - oldestAge, youngestAge - typicalSeconds));
+    double distance =
+        Math.max(0, Math.max(typicalSeconds - oldestAge, youngestAge - typicalSeconds));
     double ratio = distance / (typicalSeconds / 2 + 12 * Epochs.HOUR_SECONDS);
     return 1 / (1 + ratio * ratio);
   }

@@ -1,10 +1,11 @@
 package org.driftpost.core.channel;
 
+import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
-import com.carrotsearch.hppc.LongArrayList;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The addresses that this node expects. The ranking is cached for hours; in between, a match adds
  * its neighbours and a delivery removes its address.
@@ -170,7 +171,8 @@ final class AddressTable {
     if (!services.hasZones()) {
       return 4 * AddressRanking.BASELINE_WINDOW * channelCount;
     }
-    long budget = MIN_BUDGET + (long) channelCount * network.getInt(Setting.ADDRESS_TESTS_PER_CHANNEL);
+    long budget =
+        MIN_BUDGET + (long) channelCount * network.getInt(Setting.ADDRESS_TESTS_PER_CHANNEL);
     return (int)
         (announcer == Role.RELAY
             ? Math.min(budget * 3 / 2, network.getInt(Setting.MAX_ADDRESS_TESTS_RELAY))

@@ -1,8 +1,9 @@
 package org.driftpost.core.channel;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The state shared with one contact. {@link ChannelCodec} stores the first group of fields. */
 final class Channel {
   /** More chains than crossed and repeated handshakes need; the oldest is dropped beyond it. */
@@ -96,7 +97,9 @@ final class Channel {
     if (recoveryKey == null) {
       return Contact.State.INVITED;
     }
-    return sendChain == null || (sendChainId & 1) == 0 ? Contact.State.CONNECTING : Contact.State.ESTABLISHED;
+    return sendChain == null || (sendChainId & 1) == 0
+        ? Contact.State.CONNECTING
+        : Contact.State.ESTABLISHED;
   }
 
   void setSendChain(KeyChain keys, long sessionId, boolean isFinal) {

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
+
 /** The body of a {@code CHANNEL} record. */
 final class ChannelCodec {
   private static final int VERSION = 1;

@@ -1,14 +1,16 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.RecordStore;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The node's channels and their records. A record's state word holds the latest epoch and count of
  * the send chain, so that a send does not rewrite the record.

@@ -1,18 +1,19 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.crypto.Siv;
-import org.driftpost.core.crypto.Kdf;
-import org.driftpost.core.crypto.AddressPrf;
-import org.driftpost.core.envelope.Envelope;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Objects;
-import java.nio.ByteBuffer;
 import com.carrotsearch.hppc.IntArrayList;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import javax.crypto.spec.SecretKeySpec;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.envelope.Envelope;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Direct delivery over one link; see docs/protocol/channels.md.
  *
@@ -169,7 +170,8 @@ final class DirectSession implements DirectExchange {
     offers.addAll(added);
     offerCount++;
     createEntryPrf(ownSalt).apply(entries, 0, entries.length, entries, 0);
-    ByteBuffer output = ByteBuffer.allocate(1 + OFFER_ENTRY_COUNT * Integer.BYTES).put((byte) OFFER);
+    ByteBuffer output =
+        ByteBuffer.allocate(1 + OFFER_ENTRY_COUNT * Integer.BYTES).put((byte) OFFER);
     for (long entry : entries) {
       output.putInt((int) entry);
     }
@@ -263,13 +265,15 @@ final class DirectSession implements DirectExchange {
       Outbox.Entry entry = offer.unsent.remove();
       if (Outbox.isStored(entry) && entry.isPending(services.getNowSeconds())) {
         boolean sameChain =
-            entry.chainId == offer.channel.sendChainId && offer.chain.equals(offer.channel.sendChain);
+            entry.chainId == offer.channel.sendChainId
+                && offer.chain.equals(offer.channel.sendChain);
         plaintext.putShort((short) entry.epoch).putInt(sameChain ? entry.index : NO_INDEX);
         appendPacket(offer, parts.outbox.readPacket(entry), plaintext);
       }
     }
     if (plaintext.position() == 0) {
-      Packet packet = new Packet(offer.handshake == null ? Packet.Kind.RECEIPT : Packet.Kind.HANDSHAKE);
+      Packet packet =
+          new Packet(offer.handshake == null ? Packet.Kind.RECEIPT : Packet.Kind.HANDSHAKE);
       if (offer.handshake != null) {
         packet.body = offer.handshake.message;
       }

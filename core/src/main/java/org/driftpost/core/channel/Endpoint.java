@@ -24,7 +24,8 @@ public final class Endpoint {
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-    parts = new Parts(new Services(network, store, clock, random, listener, counters, carrier), create);
+    parts =
+        new Parts(new Services(network, store, clock, random, listener, counters, carrier), create);
     messenger = new StoredMessenger(parts);
   }
 
@@ -60,8 +61,8 @@ public final class Endpoint {
   }
 
   /**
-   * Stages what is due: receipts, re-sends, zone updates and expiry. Cheap if nothing is. Once a day
-   * it erases old keys, which commits.
+   * Stages what is due: receipts, re-sends, zone updates and expiry. Cheap if nothing is. Once a
+   * day it erases old keys, which commits.
    */
   public void runDueTasks() {
     if (parts.maintenance.finishRestore()) {

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import org.driftpost.core.envelope.Envelope;
+
 /** Key epochs, which are UTC days, and the time constants of the channel layer. */
 final class Epochs {
   static final int HOUR_SECONDS = 3600;

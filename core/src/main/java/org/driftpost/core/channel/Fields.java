@@ -1,11 +1,13 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.StorageException;
-import org.driftpost.core.crypto.Sha256;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.model.StorageException;
+import org.jspecify.annotations.Nullable;
+
 /** The big-endian fields that the channel layer's packets and records share. */
 final class Fields {
   static final int KEY_BYTES = 32;

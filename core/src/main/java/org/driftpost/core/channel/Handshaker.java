@@ -1,15 +1,17 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.crypto.NoiseHandshake;
-import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.crypto.Kdf;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.ReceiveChain.Kind;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.crypto.NoiseHandshake.Pattern;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.driftpost.core.crypto.X25519;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keys channels with Noise IKpsk1: from an invitation, or from the recovery key after a restore.
  * See docs/protocol/channels.md. The caller reserves space and saves the channel.
@@ -98,7 +100,8 @@ final class Handshaker {
       channel.handshakeFloorSeconds = Math.max(channel.handshakeFloorSeconds, packet.sealedSeconds);
     }
     // The contact never returns to an earlier chain.
-    for (ReceiveChain earlier : channel.receiveChains.subList(0, channel.receiveChains.indexOf(chain))) {
+    for (ReceiveChain earlier :
+        channel.receiveChains.subList(0, channel.receiveChains.indexOf(chain))) {
       if (earlier.kind != Kind.RECOVERY) {
         earlier.endAfter(Epochs.getEpoch(packet.sealedSeconds));
       }
@@ -164,7 +167,7 @@ final class Handshaker {
     channels.markRekeyed();
 
     // The lost disk may have answered this message already, with another ephemeral key.
-    boolean precedesRestore = packet.sealedSeconds <= identity.restoreSeconds;
+    boolean precedesRestore = packet.sealedSeconds <= identity.getRestoreSeconds();
     PendingHandshake crossed = channel.findHandshake(chain.kind);
     if (crossed != null
         && (precedesRestore || StaticKeys.hasLowerKey(channel, noise.getRemoteStaticKey()))) {

@@ -1,13 +1,14 @@
 package org.driftpost.core.channel;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.store.RecordType;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** The node's static key and the channel layer's node-wide times, in one record. */
 final class Identity {
   private static final int VERSION = 1;
-  private static final int ENCODED_BYTES = 1 + Fields.KEY_BYTES + 4 + 4 + 2 + 1;
+  private static final int ENCODED_BYTES = 1 + Fields.KEY_BYTES + 4;
   private static final int RESTORE_PENDING = 1;
   private static final int ERASURE_PENDING = 2;
 
@@ -20,7 +21,7 @@ final class Identity {
   long deduplicationFloorSeconds;
 
   /** A message created at or before this time may have been delivered by a lost disk. */
-  long restoreSeconds;
+  private long restoreSeconds;
 
   /** The keys before this epoch are erased. */
   int erasedEpoch;
@@ -45,7 +46,8 @@ final class Identity {
       }
     }
     restorePending = !create;
-    save();
+    recordId =
+        services.store().insert(RecordType.IDENTITY, encodeBody(), 0, ENCODED_BYTES, encodeState());
   }
 
   byte[] getPrivateKey() {
@@ -66,28 +68,44 @@ final class Identity {
     }
   }
 
+  /** Stages the state word: the deduplication floor, the erased epoch and the flags. */
   void save() {
+    services.store().setState(recordId, encodeState());
+  }
+
+  long getRestoreSeconds() {
+    return restoreSeconds;
+  }
+
+  /** Stages the end of a restore, and the refusal of every message created so far. */
+  void finishRestore() {
+    restoreSeconds = Math.max(restoreSeconds, services.getNowSeconds());
+    restorePending = false;
+    services.store().replace(recordId, encodeBody());
+    save();
+  }
+
+  private byte[] encodeBody() {
     ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES).put((byte) VERSION).put(privateKey);
-    output.putInt((int) deduplicationFloorSeconds).putInt((int) restoreSeconds);
-    output.putShort((short) erasedEpoch);
-    output.put(
-        (byte) ((restorePending ? RESTORE_PENDING : 0) | (erasurePending ? ERASURE_PENDING : 0)));
-    if (recordId < 0) {
-      recordId = services.store().insert(RecordType.IDENTITY, output.array(), 0, ENCODED_BYTES, 0);
-    } else {
-      services.store().replace(recordId, output.array());
-    }
+    return output.putInt((int) restoreSeconds).array();
+  }
+
+  private long encodeState() {
+    return deduplicationFloorSeconds << 32
+        | (long) erasedEpoch << 16
+        | (restorePending ? RESTORE_PENDING : 0)
+        | (erasurePending ? ERASURE_PENDING : 0);
   }
 
   private void decode(int id, byte[] buffer, int offset, int length) {
     ByteBuffer input = Fields.openRecord(buffer, offset, length, VERSION);
     recordId = id;
     privateKey = Fields.getBytes(input, Fields.KEY_BYTES);
-    deduplicationFloorSeconds = Fields.getSeconds(input);
     restoreSeconds = Fields.getSeconds(input);
-    erasedEpoch = Fields.getUnsignedShort(input);
-    int flags = input.get();
-    restorePending = (flags & RESTORE_PENDING) != 0;
-    erasurePending = (flags & ERASURE_PENDING) != 0;
+    long state = services.store().getState(id);
+    deduplicationFloorSeconds = state >>> 32;
+    erasedEpoch = (int) (state >>> 16) & 0xffff;
+    restorePending = (state & RESTORE_PENDING) != 0;
+    erasurePending = (state & ERASURE_PENDING) != 0;
   }
 }

@@ -1,17 +1,18 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.RecordStore;
-import java.util.List;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.nio.ByteBuffer;
-import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Delivered messages. One record is both the message and its deduplication entry, so the two are
  * always committed together. Texts stay on disk.
@@ -108,7 +109,9 @@ final class Inbox {
     entry.expirySeconds = packet.expirySeconds;
     entry.state = nextSequence << FLAG_BITS | (visible ? 0 : READ | HIDDEN);
     entry.recordId =
-        services.store().insert(RecordType.INBOX, output.array(), 0, output.position(), entry.state);
+        services
+            .store()
+            .insert(RecordType.INBOX, output.array(), 0, output.position(), entry.state);
     index(entry);
     return entry;
   }

@@ -1,11 +1,12 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.RefusedException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.BufferUnderflowException;
+import org.driftpost.core.model.RefusedException;
+
 /**
  * Connects two contacts of one node. Each gets the other's static key and a shared invitation
  * secret, and they run their own handshake, so the introducer cannot read the new channel.

@@ -1,10 +1,11 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.crypto.Sha256;
-import java.util.Base64;
 import java.nio.ByteBuffer;
+import java.util.Base64;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.model.RefusedException;
+
 /** What an initiator needs to reach a responder: the content of a {@code driftpost:} URI. */
 final class Invitation {
   static final int ENCODED_BYTES = 1 + 2 * Fields.KEY_BYTES + 2 + 2;

@@ -1,9 +1,10 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.crypto.Kdf;
-import org.driftpost.core.crypto.AddressPrf;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.crypto.Kdf;
+
 /** One key per epoch for one direction. A ratcheted chain can erase the keys of old epochs. */
 final class KeyChain {
   static final int ENCODED_BYTES = Fields.KEY_BYTES + 2 + 1;

@@ -45,9 +45,7 @@ final class Maintenance {
     }
     inbox.markAllRead();
     long nowSeconds = services.getNowSeconds();
-    identity.restoreSeconds = Math.max(identity.restoreSeconds, nowSeconds);
-    identity.restorePending = false;
-    identity.save();
+    identity.finishRestore();
     for (Channel channel : channels.getAll()) {
       recoverChannel(channel);
       for (PendingHandshake handshake : channel.handshakes) {

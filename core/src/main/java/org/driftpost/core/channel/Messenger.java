@@ -22,7 +22,8 @@ public interface Messenger {
   void importChannel(String name, byte[] secret, boolean initiator, int peerZone);
 
   /** Imports a channel on any later day; both sides pass the same {@code agreedSeconds}. */
-  void importChannel(String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds);
+  void importChannel(
+      String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds);
 
   List<Contact> listContacts();
 

@@ -1,21 +1,23 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.RecordStore;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.Collections;
-import java.nio.ByteBuffer;
-import com.carrotsearch.hppc.LongObjectHashMap;
-import com.carrotsearch.hppc.IntObjectHashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Sent messages. One stays until it is acknowledged or expires, and then as history. */
 final class Outbox {
   private static final int VERSION = 1;
@@ -77,7 +79,8 @@ final class Outbox {
         .forEach(
             RecordType.OUTBOX,
             (recordId, buffer, offset, length) -> {
-              Entry entry = decode(Fields.openRecord(buffer, offset, length, VERSION), channelsById);
+              Entry entry =
+                  decode(Fields.openRecord(buffer, offset, length, VERSION), channelsById);
               entry.recordId = recordId;
               entry.state = services.store().getState(recordId);
               loaded.add(entry);
@@ -108,7 +111,8 @@ final class Outbox {
               + quotaBytes
               + " bytes");
     }
-    services.requireSpace(bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+    services.requireSpace(
+        bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
   /** Returns an entry that exists once it is saved. No other entry has its acknowledgment. */
@@ -139,7 +143,8 @@ final class Outbox {
     Fields.putVariable(output, packet.body);
     byte[] body = Fields.toArray(output);
     if (entry.recordId < 0) {
-      entry.recordId = services.store().insert(RecordType.OUTBOX, body, 0, body.length, entry.state);
+      entry.recordId =
+          services.store().insert(RecordType.OUTBOX, body, 0, body.length, entry.state);
       index(entry);
     } else {
       services.store().replace(entry.recordId, body);

@@ -1,9 +1,10 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.envelope.Envelope;
-import java.nio.ByteBuffer;
 import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
+
 /** The plaintext of an envelope or of a direct record; see docs/protocol/channels.md. */
 final class Packet {
   /** What the body holds. The ordinal is the wire code. */

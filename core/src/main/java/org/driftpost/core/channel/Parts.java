@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import java.util.Map;
+
 /** Loads the parts of the channel layer and connects them. */
 final class Parts {
   final Services services;

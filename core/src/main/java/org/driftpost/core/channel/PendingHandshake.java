@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
+
 /** A Noise message that this node repeats until the contact proves that it arrived. */
 final class PendingHandshake {
   /** The kind of the contact's chain that the message arrives on. */

@@ -1,9 +1,10 @@
 package org.driftpost.core.channel;
 
-import java.util.List;
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The receiving end of a {@link KeyChain}, with one {@link ReceiveWindow} per epoch. */
 final class ReceiveChain {
   /** What a chain carries. The ordinal is stored, so new kinds go last. */

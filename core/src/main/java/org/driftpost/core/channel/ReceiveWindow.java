@@ -1,9 +1,10 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.crypto.AddressPrf;
-import java.util.BitSet;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import org.driftpost.core.crypto.AddressPrf;
 import org.jspecify.annotations.Nullable;
+
 /** The retired and the outstanding addresses of one epoch of a {@link ReceiveChain}. */
 final class ReceiveWindow {
   /** A gap further than this below the highest known index is given up; a re-send fills it. */

@@ -1,10 +1,11 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.network.Setting;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import org.driftpost.core.network.Setting;
+
 /** Opens envelopes and applies authentic packets. Every method only stages. */
 final class Receiver {
   private final Services services;
@@ -134,7 +135,7 @@ final class Receiver {
     long nowSeconds = services.getNowSeconds();
     return packet.expirySeconds > nowSeconds
         && packet.expirySeconds > identity.deduplicationFloorSeconds
-        && packet.createdSeconds > identity.restoreSeconds
+        && packet.createdSeconds > identity.getRestoreSeconds()
         && packet.createdSeconds <= nowSeconds + 2 * Epochs.EPOCH_SECONDS;
   }
 

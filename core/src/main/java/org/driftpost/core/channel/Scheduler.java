@@ -1,9 +1,10 @@
 package org.driftpost.core.channel;
 
+import java.util.List;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
-import java.util.List;
+
 /** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
 final class Scheduler {
   /** The longest time between two scans of the channels. */
@@ -179,7 +180,8 @@ final class Scheduler {
       return Epochs.NEVER;
     }
     long dueSeconds = entry.sealedSeconds + (getTimeoutSeconds(channel) << entry.timeoutCount);
-    boolean inTime = Math.max(dueSeconds, nowSeconds) + getDelaySeconds(channel) < entry.expirySeconds;
+    boolean inTime =
+        Math.max(dueSeconds, nowSeconds) + getDelaySeconds(channel) < entry.expirySeconds;
     return inTime ? dueSeconds : Epochs.NEVER;
   }
 

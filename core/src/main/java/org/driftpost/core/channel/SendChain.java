@@ -1,8 +1,9 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.crypto.AddressPrf;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.driftpost.core.crypto.AddressPrf;
+
 /** The sending end of a {@link KeyChain}: it counts the addresses used in each epoch. */
 final class SendChain {
   /** The addresses of one epoch. It bounds the recipient's bitmap. */

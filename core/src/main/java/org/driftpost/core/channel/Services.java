@@ -1,15 +1,16 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.RefusedException;
+import java.nio.ByteBuffer;
 import org.driftpost.core.model.Counters;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
-import java.nio.ByteBuffer;
+
 /** What every part of the channel layer takes from the node. */
 record Services(
     NetworkFile network,

@@ -1,10 +1,11 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.crypto.Kdf;
 import java.util.Objects;
 import java.util.StringJoiner;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
+
 /** The static Noise keys of a channel. An imported channel derives both from its recovery key. */
 final class StaticKeys {
   private static final int SAFETY_GROUP_COUNT = 6;

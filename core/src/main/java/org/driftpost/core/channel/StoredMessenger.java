@@ -1,13 +1,14 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.envelope.Envelope;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
+
 /** Validates the owner's requests, applies them and commits. A refusal precedes every change. */
 final class StoredMessenger implements Messenger {
   private static final int MIN_SECRET_BYTES = 16;
@@ -142,7 +143,8 @@ final class StoredMessenger implements Messenger {
     prepareChange();
     Channel channel = channels.get(name);
     parts.outbox.requireSpace(1, text.length);
-    long id = parts.transmitter.submit(channel, Packet.Kind.MESSAGE, text, ttlSeconds, idempotencyKey);
+    long id =
+        parts.transmitter.submit(channel, Packet.Kind.MESSAGE, text, ttlSeconds, idempotencyKey);
     services.store().commit();
     return id;
   }

@@ -1,12 +1,13 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.model.Counter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Counter;
 import org.driftpost.core.store.RecordStore;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
 final class Transmitter {
   private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
@@ -70,7 +71,9 @@ final class Transmitter {
     return true;
   }
 
-  /** Sends a packet without a message, and returns whether it could. The caller saves the channel. */
+  /**
+   * Sends a packet without a message, and returns whether it could. The caller saves the channel.
+   */
   boolean sendReceipt(Channel channel, int... zones) {
     SendChain chain = channel.sendChain;
     if (chain == null || !canSend(chain, zones.length)) {
