@@ -1,4 +1,6 @@
 package org.driftpost.core.carry;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.network.NetworkFile;
 
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RemovalReason;
@@ -43,13 +45,13 @@ public final class EvictionPolicy {
       EnvelopeStore envelopes,
       NodeClock clock,
       Router router,
-      Design design,
+      NetworkFile network,
       Role role) {
     this.records = records;
     this.envelopes = envelopes;
     this.clock = clock;
     this.router = router;
-    oldestFirst = design == Design.BASELINE;
+    oldestFirst = network.getDesign() == Design.BASELINE || network.getInt(Setting.OLDEST_FIRST_EVICTION) == 1;
     ownerReserveBytes = records.getLiveLimitBytes() / (role == Role.PHONE ? 16 : 256);
   }
 

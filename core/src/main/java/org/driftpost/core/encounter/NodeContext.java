@@ -72,7 +72,7 @@ public final class NodeContext implements Carrier {
     envelopes = new EnvelopeStore(records, clock, platform, counters);
     index = envelopes.getIndex();
     ledger = new HandoffLedger(envelopes, platform, network);
-    eviction = new EvictionPolicy(records, envelopes, clock, router, network.getDesign(), role);
+    eviction = new EvictionPolicy(records, envelopes, clock, router, network, role);
     history = new PeerHistory(records, clock, network.getInt(Setting.PRIVACY_DELAY_SECONDS));
     endpoint =
         new Endpoint(create, network, records, clock, random, platform.listener(), counters, this);

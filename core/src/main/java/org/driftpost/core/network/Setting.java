@@ -76,6 +76,12 @@ public enum Setting {
   /** The most envelopes that a phone deposits with a box in one round. */
   MAX_DEPOSITS(96, 0, 100_000),
 
+  /**
+   * 1 to evict oldest first in the zoned design, as the baseline does. It admits every new envelope
+   * but loses last copies, so it is only for comparison (journal/eviction.md).
+   */
+  OLDEST_FIRST_EVICTION(0, 0, 1),
+
   /** Scales every privacy delay. 0 also lifts the request limits, as in an ad hoc network. */
   PRIVACY_DELAY_SECONDS(4 * 3600, 0, 24 * 3600);
 

@@ -1,0 +1,85 @@
+package org.driftpost.core.encounter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** What a phone shows to a relay box, and what still works for a phone that meets only boxes. */
+class RelayPrivacyTest {
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(3).build(), 1);
+  private final TestDevice alice = network.addPhone(0);
+
+  @Test
+  void boxSeesNoAnnouncementClaimOwnEnvelopeOrTransitEnvelope() {
+    network.connect(alice, "alice", network.addPhone(0), "bob");
+    alice.send("bob", "own");
+    List<byte[]> local = network.createEnvelopes(5, 0, network.getZone(0));
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(local, 1).offer(network.createEnvelopes(5, 0, network.getZone(2)), 8).visit(alice);
+    Map<Long, Integer> countsBefore = alice.getCounts();
+
+    ScriptedPeer box = new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).acceptBatches().visit(alice);
+    assertThat(box.pages).isEmpty();
+    assertThat(box.claims.get(0).routing()).isEmpty();
+    assertThat(box.offeredEnvelopes).containsExactlyInAnyOrderElementsOf(local);
+    assertThat(alice.getCounts()).isEqualTo(countsBefore);
+
+    assertThat(new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).visit(alice).offeredEnvelopes).isEmpty();
+  }
+
+  @Test
+  void phoneDoesNotAnnounceEnvelopesForOtherZones() {
+    List<byte[]> transit = network.createEnvelopes(200, 0, network.getZone(2));
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(transit, 1).visit(alice);
+    ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).visit(alice);
+    AddressPrf prf = new AddressPrf(peer.getNodeSalt());
+    int valueBits = peer.pages.get(0).valueBits();
+    assertThat(transit).noneMatch(envelope -> peer.announcedValues.contains(Page.getValue(prf.apply(Envelope.getAddress(envelope, 0)), valueBits)));
+  }
+
+  @Test
+  void phoneWithoutMatchesStillRequestsDecoys() {
+    ScriptedPeer box = new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).visit(alice);
+    assertThat(box.requests).hasSize(1);
+    assertThat(box.requests.get(0).entries().length).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void workersWhoMeetOnlyABoxExchangeMessages() {
+    TestDevice bob = network.addPhone(0);
+    TestDevice box = network.addRelay(0);
+    network.connect(alice, "alice", bob, "bob");
+    alice.send("bob", "through the box");
+    for (int visit = 0; visit < 3; visit++) {
+      network.meet(alice, box);
+      network.meet(bob, box);
+      network.clock.advanceSeconds(3 * 3600);
+    }
+    assertThat(bob.receiveTexts()).containsExactly("through the box");
+  }
+
+  @Test
+  void loneDriverCarriesBetweenTwoBoxes() {
+    TestDevice bob = network.addPhone(1);
+    TestDevice driver = network.addPhone(0);
+    TestDevice[] boxes = {network.addRelay(0), network.addRelay(1)};
+    network.connect(alice, "alice", bob, "bob");
+    alice.send("bob", "over the pass");
+    for (int leg = 0; leg < 12; leg++) {
+      network.meet(alice, boxes[0]);
+      driver.node.setPosition(TestNetwork.getPosition(leg % 2));
+      network.meet(driver, boxes[leg % 2]);
+      network.meet(bob, boxes[1]);
+      network.clock.advanceSeconds(3 * 3600);
+    }
+    assertThat(bob.receiveTexts()).containsExactly("over the pass");
+  }
+}

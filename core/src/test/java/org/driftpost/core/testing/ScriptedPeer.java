@@ -1,0 +1,187 @@
+package org.driftpost.core.testing;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.BatchAnswer;
+import org.driftpost.core.encounter.wire.Claim;
+import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.encounter.wire.Salt;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.filter.BinaryFuseFilter;
+import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Design;
+
+/** A peer that speaks the wire protocol as a test tells it to, and logs what it receives. */
+public final class ScriptedPeer implements Encounter, Link.Handler {
+  /** The values of the node's Golomb-Rice pages. */
+  public final Set<Integer> announcedValues = new HashSet<>();
+
+  public final List<Page> pages = new ArrayList<>();
+  public final List<Request> requests = new ArrayList<>();
+  public final List<Claim> claims = new ArrayList<>();
+
+  /** The envelopes that the node offered. */
+  public final List<byte[]> offeredEnvelopes = new ArrayList<>();
+
+  private final TestNetwork network;
+  private final Role role;
+  private final LinkProperties properties;
+  private final Link link;
+  private final ArrayDeque<byte[]> records = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> items = new ArrayDeque<>();
+  private boolean accepting;
+  private boolean batchOpen;
+  private int storedCount;
+  private byte[] nodeSalt = new byte[0];
+
+  public ScriptedPeer(TestNetwork network, Role role, LinkProperties properties) {
+    this.network = network;
+    this.role = role;
+    this.properties = properties;
+    byte[] key = network.file.getNetworkKeys(network.clock.getWallMillis() / 1000).get(0);
+    link = new Link(true, key, properties, network.clock, network.random, this);
+  }
+
+  /** Offers {@code givenCount} copies of each envelope; 0 deposits it. */
+  public ScriptedPeer offer(List<byte[]> envelopes, int givenCount) {
+    envelopes.forEach(envelope -> items.add(RecordKind.createRecord(givenCount, envelope)));
+    return this;
+  }
+
+  /** Acknowledges the node's batches, which are otherwise logged and declined. */
+  public ScriptedPeer acceptBatches() {
+    accepting = true;
+    return this;
+  }
+
+  /** Adds a record to send after the hello. */
+  public ScriptedPeer addRecord(byte[] record) {
+    records.add(record);
+    return this;
+  }
+
+  public ScriptedPeer visit(TestDevice device) {
+    new TestLink(network.clock, properties, this, device.node.startEncounter(properties)).runAndClose(Integer.MAX_VALUE);
+    return this;
+  }
+
+  /** Returns how many offered envelopes the node stored. */
+  public int getStoredCount() {
+    return storedCount;
+  }
+
+  /** Returns the salt of the node's announcement. */
+  public byte[] getNodeSalt() {
+    return nodeSalt;
+  }
+
+  @Override
+  public void handleEstablished(byte[] handshakeHash, boolean initiator) {
+    nodeSalt = Salt.deriveAnnouncementSalt(handshakeHash, !initiator, 0);
+    
+    records.addFirst(new Hello(role, 0, Hello.toCoarseTime(network.clock.getWallMillis() / 1000)).encode());
+  }
+
+  @Override
+  public void handleRecord(byte[] buffer, int offset, int length) {
+    ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
+    switch (buffer[offset]) {
+      case RecordKind.HELLO -> answerHello(Hello.decode(body));
+ case RecordKind.CLAIM -> claims.add(Claim.decode(body));
+      case RecordKind.PAGE -> addPage(Page.decode(body));
+      case RecordKind.REQUEST -> requests.add(Request.decode(body));
+      case RecordKind.BATCH -> {
+        Batch batch = Batch.decode(body);
+        for (int start : batch.offsets()) {
+          offeredEnvelopes.add(Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
+        }
+        records.add(new BatchAnswer(accepting ? (1 << batch.offsets().length) - 1 : 0).encode(RecordKind.ACKNOWLEDGMENT));
+      }
+      case RecordKind.ACKNOWLEDGMENT -> {
+        storedCount += Integer.bitCount(BatchAnswer.decode(body).itemBits());
+        records.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
+        batchOpen = false;
+      }
+      default -> {}
+    }
+  }
+
+  /** Claims nothing, and announces nothing that the node knows. */
+  private void answerHello(Hello hello) {
+    records.add(new Claim(0, new byte[0]).encode());
+    if (network.file.getDesign() == Design.BASELINE) {
+      records.add(new Page(true, 31, BinaryFuseFilter.build(new long[0], 0)).encode());
+    } else if (hello.role() == Role.PHONE) {
+      int[] values = {1, 2, 3, 4, 5, 6, 7, 8};
+      records.add(new Page(true, 31, RicePage.encode(values, 0, values.length, 31)).encode());
+    }
+  }
+
+  private void addPage(Page page) {
+    pages.add(page);
+    if (network.file.getDesign() == Design.ZONED) {
+      int[] values = new int[1024];
+      int count = RicePage.decode(page.content(), 0, page.content().length, page.valueBits(), values);
+      Arrays.stream(values, 0, count).forEach(announcedValues::add);
+    }
+  }
+
+  @Override
+  public byte[] pollRecord() {
+    if (records.isEmpty() && !items.isEmpty() && !batchOpen) {
+      List<byte[]> batch = new ArrayList<>();
+      while (batch.size() < Batch.MAX_ITEM_COUNT && !items.isEmpty()) {
+        batch.add(items.remove());
+      }
+      batchOpen = true;
+      return Batch.encode(batch);
+    }
+    return records.poll();
+  }
+
+  @Override
+  public void handleFrame(byte[] frame, int length) {
+    link.handleFrame(frame, length);
+  }
+
+  @Override
+  public int pollTransmit(byte[] frame) {
+    return link.pollTransmit(frame);
+  }
+
+  @Override
+  public long getDeadlineMillis() {
+    return link.getDeadlineMillis();
+  }
+
+  @Override
+  public void handleTimeout() {
+    link.handleTimeout();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return link.isIdle() || link.isClosed();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return link.isClosed();
+  }
+
+  @Override
+  public void close() {}
+}

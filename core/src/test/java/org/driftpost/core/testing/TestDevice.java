@@ -1,0 +1,55 @@
+package org.driftpost.core.testing;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.Node;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+
+/** A real node on memory storage, which can be restarted. */
+public final class TestDevice {
+  public final MemoryStorage storage;
+  public final SettableClock clock;
+  public Node node;
+  private final Platform platform;
+
+  public TestDevice(NetworkFile network, Role role, long storageBytes, SettableClock clock, long seed, NodeListener listener) {
+    storage = new MemoryStorage();
+    this.clock = clock;
+    platform = new Platform(storage, clock, new SeededRandom(seed), listener);
+    node = Node.create(platform, role, storageBytes, network);
+  }
+
+  /** Opens a copy of the disk of {@code original}, with the same random sequence for each seed. */
+  public TestDevice(TestDevice original, long seed) {
+    storage = original.storage.copy();
+    clock = original.clock;
+    platform = new Platform(storage, clock, new SeededRandom(seed), NodeListener.NONE);
+    node = Node.open(platform);
+  }
+
+  public void restartAfterPowerLoss() {
+    storage.losePower();
+    node = Node.open(platform);
+  }
+
+  public long send(String contactName, String text) {
+    return node.getMessenger().send(contactName, text.getBytes(StandardCharsets.UTF_8), Envelope.MAX_TTL_SECONDS, null);
+  }
+
+  public List<String> receiveTexts() {
+    return node.getMessenger().receive(Integer.MAX_VALUE).stream().map(message -> new String(message.text(), StandardCharsets.UTF_8)).toList();
+  }
+
+  /** Returns the count of each carried envelope, by address. */
+  public Map<Long, Integer> getCounts() {
+    Map<Long, Integer> counts = new HashMap<>();
+    node.forEachEnvelope((address, zone, count) -> counts.merge(address, count, Integer::sum));
+    return counts;
+  }
+}
