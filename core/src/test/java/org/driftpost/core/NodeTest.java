@@ -2,6 +2,7 @@ package org.driftpost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.Messenger;
@@ -27,7 +28,10 @@ class NodeTest {
 
   @Test
   void firstMessageAndItsReceiptCrossARelayThatLosesPower() {
-    alice.node.getMessenger().acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
+    alice
+        .node
+        .getMessenger()
+        .acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
     String text = "x".repeat(Messenger.MAX_MESSAGE_BYTES);
     alice.send("bob", text);
     assertThat(getOutboxState()).isEqualTo(SentMessage.State.QUEUED);
@@ -35,11 +39,14 @@ class NodeTest {
     new TestLink(alice, relay, TestLink.RADIO).runFor(30, false).close();
     assertThat(getOutboxState()).isEqualTo(SentMessage.State.SENT);
     relay.restartAfterPowerLoss();
-    new TestLink(bob, relay, TestLink.RADIO).withLoss(0.1, network.random).runFor(30, false).close();
+    new TestLink(bob, relay, TestLink.RADIO)
+        .withLoss(0.1, network.random)
+        .runFor(30, false)
+        .close();
     assertThat(bob.receiveTexts()).containsExactly(text);
 
     network.meet(bob, relay);
-    network.meet(alice, relay);
+    new TestLink(alice, relay, TestLink.RADIO).runFor(30, false).close();
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(getOutboxState()).isEqualTo(SentMessage.State.DELIVERED);
   }
@@ -56,7 +63,9 @@ class NodeTest {
 
   @Test
   void carriedEnvelopesAreRemovedAfterExpiry() {
-    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(network.createEnvelopes(10, 0, 0), 4).visit(bob);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .offer(network.createEnvelopes(10, 0, 0), 4)
+        .visit(bob);
     network.clock.advanceSeconds(Envelope.MAX_TTL_SECONDS + 2 * 3600);
     network.meet(bob, relay);
     assertThat(bob.getCounts()).isEmpty();
@@ -96,7 +105,9 @@ class NodeTest {
 
   @Test
   void malformedRecordEndsTheEncounter() {
-    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).addRecord(new byte[] {RecordKind.BATCH, 1, 0x10, 0}).visit(bob);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .addRecord(new byte[] {RecordKind.BATCH, 1, 0x10, 0})
+        .visit(bob);
     assertThat(bob.node.getCounters().get(Counter.PROTOCOL_ERRORS)).isEqualTo(1);
     assertThat(bob.getCounts()).isEmpty();
   }

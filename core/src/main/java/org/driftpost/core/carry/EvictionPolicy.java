@@ -1,11 +1,11 @@
 package org.driftpost.core.carry;
-import org.driftpost.core.network.Setting;
-import org.driftpost.core.network.NetworkFile;
 
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.routing.Router;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
@@ -51,7 +51,9 @@ public final class EvictionPolicy {
     this.envelopes = envelopes;
     this.clock = clock;
     this.router = router;
-    oldestFirst = network.getDesign() == Design.BASELINE || network.getInt(Setting.OLDEST_FIRST_EVICTION) == 1;
+    oldestFirst =
+        network.getDesign() == Design.BASELINE
+            || network.getInt(Setting.OLDEST_FIRST_EVICTION) == 1;
     ownerReserveBytes = records.getLiveLimitBytes() / (role == Role.PHONE ? 16 : 256);
   }
 

@@ -99,7 +99,7 @@ public final class NodeContext implements Carrier {
 
   @Override
   public boolean reserveSpace(int recordBytes) {
-    return eviction.reserveForOwner(recordBytes);
+    return records.hasDiskSpace() && eviction.reserveForOwner(recordBytes);
   }
 
   @Override

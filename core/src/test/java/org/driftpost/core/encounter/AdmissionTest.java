@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.model.Counter;
@@ -26,7 +27,10 @@ class AdmissionTest {
 
   private int flood(TestDevice device, int site, int givenCount) {
     List<byte[]> envelopes = network.createEnvelopes(1500, 2, network.getZone(site));
-    return new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(envelopes, givenCount).visit(device).getStoredCount();
+    return new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .offer(envelopes, givenCount)
+        .visit(device)
+        .getStoredCount();
   }
 
   @Test
@@ -35,7 +39,8 @@ class AdmissionTest {
     fillStore(box, 0, 0);
     Set<Long> before = box.getCounts().keySet();
     assertThat(flood(box, 0, 0)).isPositive();
-    assertThat(box.getCounts().keySet().stream().filter(before::contains).count()).isGreaterThan(before.size() * 9L / 10);
+    assertThat(box.getCounts().keySet().stream().filter(before::contains).count())
+        .isGreaterThan(before.size() * 9L / 10);
     assertThat(box.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
   }
 
@@ -73,6 +78,9 @@ class AdmissionTest {
     Counters counters = box.node.getCounters();
     assertThat(counters.get(Counter.ENVELOPES_EXPIRED)).isPositive();
     assertThat(counters.get(Counter.ENVELOPES_STORED))
-        .isEqualTo(box.getCounts().size() + counters.get(Counter.ENVELOPES_EXPIRED) + counters.get(Counter.ENVELOPES_EVICTED));
+        .isEqualTo(
+            box.getCounts().size()
+                + counters.get(Counter.ENVELOPES_EXPIRED)
+                + counters.get(Counter.ENVELOPES_EVICTED));
   }
 }

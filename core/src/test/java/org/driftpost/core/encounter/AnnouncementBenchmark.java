@@ -41,7 +41,8 @@ public final class AnnouncementBenchmark {
   }
 
   /** A recipient, with the arrival time at the box of each message, by message ID. */
-  private record Recipient(String name, TestDevice device, Pattern pattern, Map<Long, Long> arrivalSeconds) {}
+  private record Recipient(
+      String name, TestDevice device, Pattern pattern, Map<Long, Long> arrivalSeconds) {}
 
   private final TestNetwork network;
   private final TestDevice box;
@@ -51,14 +52,21 @@ public final class AnnouncementBenchmark {
   private final long startSeconds;
 
   private AnnouncementBenchmark(Design design, long seed) {
-    network = new TestNetwork(TestNetwork.createBuilder(1).setDesign(design).set(Setting.RECEIPTS, 0).build(), seed);
+    network =
+        new TestNetwork(
+            TestNetwork.createBuilder(1).setDesign(design).set(Setting.RECEIPTS, 0).build(), seed);
     startSeconds = getNowSeconds();
     box = network.addDevice(Role.RELAY, 0, 20_000_000, NodeListener.NONE);
     for (int i = 0; i < CONTACT_COUNT; i++) {
       senders.add(network.addPhone(0));
     }
     for (int i = 0; i < PHONES_PER_PATTERN * Pattern.values().length; i++) {
-      Recipient recipient = new Recipient("r" + i, network.addPhone(0), Pattern.values()[i / PHONES_PER_PATTERN], new HashMap<>());
+      Recipient recipient =
+          new Recipient(
+              "r" + i,
+              network.addPhone(0),
+              Pattern.values()[i / PHONES_PER_PATTERN],
+              new HashMap<>());
       recipients.add(recipient);
       for (int sender = 0; sender < CONTACT_COUNT; sender++) {
         network.connect(senders.get(sender), "s" + sender, recipient.device(), recipient.name());
@@ -75,11 +83,13 @@ public final class AnnouncementBenchmark {
 
   private void run() {
     for (int step = 0; step < DAY_COUNT * STEPS_PER_DAY; step++) {
-      network.clock.advanceSeconds(Math.max(0, startSeconds + (long) step * STEP_SECONDS - getNowSeconds()));
+      network.clock.advanceSeconds(
+          Math.max(0, startSeconds + (long) step * STEP_SECONDS - getNowSeconds()));
       depositEnvelopes();
       for (int i = step % STEPS_PER_PASS; i < recipients.size(); i += STEPS_PER_PASS) {
         Recipient recipient = recipients.get(i);
-        if (recipient.pattern() != Pattern.FOUR_PASSES_AFTER_3_DAYS || step < (DAY_COUNT - 3) * STEPS_PER_DAY) {
+        if (recipient.pattern() != Pattern.FOUR_PASSES_AFTER_3_DAYS
+            || step < (DAY_COUNT - 3) * STEPS_PER_DAY) {
           passBox(recipient);
         }
       }
@@ -87,7 +97,11 @@ public final class AnnouncementBenchmark {
     long returnSeconds = getNowSeconds();
     long frameCount = box.node.getCounters().get(Counter.FRAMES_SENT);
     new ScriptedPeer(network, Role.PHONE, TestLink.RADIO).visit(box);
-    System.out.printf(Locale.ROOT, "  %d envelopes; %d packets sent in an encounter with no request%n", box.node.getStatus().envelopeCount(), box.node.getCounters().get(Counter.FRAMES_SENT) - frameCount);
+    System.out.printf(
+        Locale.ROOT,
+        "  %d envelopes; %d packets sent in an encounter with no request%n",
+        box.node.getStatus().envelopeCount(),
+        box.node.getCounters().get(Counter.FRAMES_SENT) - frameCount);
     for (Pattern pattern : Pattern.values()) {
       printDelivery(pattern, returnSeconds);
     }
@@ -98,11 +112,20 @@ public final class AnnouncementBenchmark {
     for (Recipient recipient : recipients) {
       // Bursts of two messages on average, from contacts of uneven activity.
       if (network.random.nextDouble() < MESSAGES_PER_PHONE_DAY / 2 / STEPS_PER_DAY) {
-        TestDevice sender = senders.get((int) (CONTACT_COUNT * Math.pow(network.random.nextDouble(), 3)));
+        TestDevice sender =
+            senders.get((int) (CONTACT_COUNT * Math.pow(network.random.nextDouble(), 3)));
         do {
-          recipient.arrivalSeconds().put(sender.send(recipient.name(), "x".repeat(1 + network.random.nextInt(200))), getNowSeconds());
+          recipient
+              .arrivalSeconds()
+              .put(
+                  sender.send(recipient.name(), "x".repeat(1 + network.random.nextInt(200))),
+                  getNowSeconds());
         } while (network.random.nextInt(2) == 0);
-        for (byte[] envelope : new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).acceptBatches().visit(sender).offeredEnvelopes) {
+        for (byte[] envelope :
+            new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+                .acceptBatches()
+                .visit(sender)
+                .offeredEnvelopes) {
           if (depositedAddresses.add(Envelope.getAddress(envelope, 0))) {
             envelopes.add(envelope);
           }
@@ -115,7 +138,10 @@ public final class AnnouncementBenchmark {
 
   private void passBox(Recipient recipient) {
     int seconds = recipient.pattern() == Pattern.EVERY_8_HOURS_FOR_10_S ? 10 : 30;
-    new TestLink(recipient.device(), box, TestLink.RADIO).withLoss(0.05, network.random).runFor(seconds, true).close();
+    new TestLink(recipient.device(), box, TestLink.RADIO)
+        .withLoss(0.05, network.random)
+        .runFor(seconds, true)
+        .close();
   }
 
   private void printDelivery(Pattern pattern, long returnSeconds) {
@@ -133,18 +159,25 @@ public final class AnnouncementBenchmark {
         passBox(recipient);
       }
       Map<Long, Long> deliverySeconds = new HashMap<>();
-      for (ReceivedMessage message : recipient.device().node.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
+      for (ReceivedMessage message :
+          recipient.device().node.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
         deliverySeconds.put(message.id(), message.deliveredSeconds());
       }
       for (Map.Entry<Long, Long> arrival : recipient.arrivalSeconds().entrySet()) {
         if (arrival.getValue() >= fromSeconds && arrival.getValue() < toSeconds) {
-          long delaySeconds = deliverySeconds.getOrDefault(arrival.getKey(), Long.MAX_VALUE) - arrival.getValue();
+          long delaySeconds =
+              deliverySeconds.getOrDefault(arrival.getKey(), Long.MAX_VALUE) - arrival.getValue();
           offeredCount++;
           deliveredCount += delaySeconds <= (away ? Envelope.MAX_TTL_SECONDS : 24 * 3600) ? 1 : 0;
         }
       }
     }
-    System.out.printf(Locale.ROOT, "  %s: %.1f%% of %d messages%n", pattern, 100.0 * deliveredCount / offeredCount, offeredCount);
+    System.out.printf(
+        Locale.ROOT,
+        "  %s: %.1f%% of %d messages%n",
+        pattern,
+        100.0 * deliveredCount / offeredCount,
+        offeredCount);
   }
 
   private long getNowSeconds() {

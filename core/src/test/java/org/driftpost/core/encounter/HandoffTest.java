@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,20 +20,30 @@ class HandoffTest {
   private static final int START_COUNT = 16;
 
   private static TestNetwork createNetwork(double adjustmentProbability, long seed) {
-    return new TestNetwork(TestNetwork.createBuilder(1).setDesign(Design.BASELINE).set(Setting.ADJUSTMENT_PROBABILITY, adjustmentProbability).build(), seed);
+    return new TestNetwork(
+        TestNetwork.createBuilder(1)
+            .setDesign(Design.BASELINE)
+            .set(Setting.ADJUSTMENT_PROBABILITY, adjustmentProbability)
+            .build(),
+        seed);
   }
 
   /** Returns a phone with exactly {@code count} copies of {@code envelope}. */
   private static TestDevice createHolder(TestNetwork network, byte[] envelope, int count) {
     TestDevice holder = network.addPhone(0);
     // Custody of a single copy is never adjusted.
-    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(Collections.nCopies(count, envelope), 1).visit(holder);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .offer(Collections.nCopies(count, envelope), 1)
+        .visit(holder);
     assertThat(sumCounts(holder)).isEqualTo(count);
     return holder;
   }
 
   private static int sumCounts(TestDevice... devices) {
-    return Arrays.stream(devices).flatMap(device -> device.getCounts().values().stream()).mapToInt(count -> count).sum();
+    return Arrays.stream(devices)
+        .flatMap(device -> device.getCounts().values().stream())
+        .mapToInt(count -> count)
+        .sum();
   }
 
   @Test
@@ -45,7 +56,9 @@ class HandoffTest {
       finished = new TestLink(giver, receiver, TestLink.RADIO).runAndClose(frameLimit) < frameLimit;
       giver.restartAfterPowerLoss();
       receiver.restartAfterPowerLoss();
-      assertThat(sumCounts(giver, receiver)).as("cut after %d frames", frameLimit).isBetween(START_COUNT - 4, START_COUNT + 4);
+      assertThat(sumCounts(giver, receiver))
+          .as("cut after %d frames", frameLimit)
+          .isBetween(START_COUNT - 4, START_COUNT + 4);
       network.meet(giver, receiver);
       assertThat(sumCounts(receiver)).isPositive();
     }
@@ -64,7 +77,8 @@ class HandoffTest {
       running = firstLink.step();
       running |= secondLink.step();
     }
-    assertThat(List.of(sumCounts(giver), sumCounts(first), sumCounts(second))).containsExactlyInAnyOrder(1, 2, 1);
+    assertThat(List.of(sumCounts(giver), sumCounts(first), sumCounts(second)))
+        .containsExactlyInAnyOrder(1, 2, 1);
   }
 
   @Test
@@ -81,8 +95,11 @@ class HandoffTest {
   void adjustmentsHaveMeanZeroAndStayWithinTheBound() {
     TestNetwork network = createNetwork(1, 1);
     TestDevice receiver = network.addPhone(0);
-    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(network.createEnvelopes(4000, 0, 0), 8).visit(receiver);
-    assertThat(new HashSet<>(receiver.getCounts().values())).containsExactlyInAnyOrder(4, 5, 6, 7, 9, 10, 11, 12);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .offer(network.createEnvelopes(4000, 0, 0), 8)
+        .visit(receiver);
+    assertThat(new HashSet<>(receiver.getCounts().values()))
+        .containsExactlyInAnyOrder(4, 5, 6, 7, 9, 10, 11, 12);
     // The adjustment has a standard deviation of 2.7, so the mean of 4,000 has 0.043.
     assertThat(sumCounts(receiver) / 4000.0).isBetween(7.8, 8.2);
   }
@@ -94,7 +111,9 @@ class HandoffTest {
     byte[] forgery = envelope.clone();
     forgery[forgery.length - 1] ^= 1;
     TestDevice receiver = network.addPhone(0);
-    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(List.of(envelope, envelope, forgery), 200).visit(receiver);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .offer(List.of(envelope, envelope, forgery), 200)
+        .visit(receiver);
     assertThat(receiver.node.getStatus().envelopeCount()).isEqualTo(2);
     assertThat(sumCounts(receiver)).isEqualTo(HandoffLedger.COUNT_CAP + 200);
   }

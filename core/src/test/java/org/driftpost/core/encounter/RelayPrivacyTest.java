@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.crypto.AddressPrf;
@@ -23,16 +24,21 @@ class RelayPrivacyTest {
     network.connect(alice, "alice", network.addPhone(0), "bob");
     alice.send("bob", "own");
     List<byte[]> local = network.createEnvelopes(5, 0, network.getZone(0));
-    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(local, 1).offer(network.createEnvelopes(5, 0, network.getZone(2)), 8).visit(alice);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+        .offer(local, 1)
+        .offer(network.createEnvelopes(5, 0, network.getZone(2)), 8)
+        .visit(alice);
     Map<Long, Integer> countsBefore = alice.getCounts();
 
-    ScriptedPeer box = new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).acceptBatches().visit(alice);
+    ScriptedPeer box =
+        new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).acceptBatches().visit(alice);
     assertThat(box.pages).isEmpty();
     assertThat(box.claims.get(0).routing()).isEmpty();
     assertThat(box.offeredEnvelopes).containsExactlyInAnyOrderElementsOf(local);
     assertThat(alice.getCounts()).isEqualTo(countsBefore);
 
-    assertThat(new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).visit(alice).offeredEnvelopes).isEmpty();
+    assertThat(new ScriptedPeer(network, Role.RELAY, TestLink.WIFI).visit(alice).offeredEnvelopes)
+        .isEmpty();
   }
 
   @Test
@@ -42,7 +48,11 @@ class RelayPrivacyTest {
     ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).visit(alice);
     AddressPrf prf = new AddressPrf(peer.getNodeSalt());
     int valueBits = peer.pages.get(0).valueBits();
-    assertThat(transit).noneMatch(envelope -> peer.announcedValues.contains(Page.getValue(prf.apply(Envelope.getAddress(envelope, 0)), valueBits)));
+    assertThat(transit)
+        .noneMatch(
+            envelope ->
+                peer.announcedValues.contains(
+                    Page.getValue(prf.apply(Envelope.getAddress(envelope, 0)), valueBits)));
   }
 
   @Test

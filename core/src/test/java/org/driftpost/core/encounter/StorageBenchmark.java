@@ -26,12 +26,16 @@ public final class StorageBenchmark {
 
   public static void main(String[] args) {
     for (Design design : Design.values()) {
-      TestNetwork network = new TestNetwork(TestNetwork.createBuilder(1).setDesign(design).build(), 1);
+      TestNetwork network =
+          new TestNetwork(TestNetwork.createBuilder(1).setDesign(design).build(), 1);
       TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
       int minimumCount = Integer.MAX_VALUE;
       for (int visit = 0; visit < DAY_COUNT * VISITS_PER_DAY; visit++) {
-        List<byte[]> envelopes = network.createEnvelopes(ENVELOPES_PER_VISIT, Envelope.SIZE_CLASS_COUNT - 1, 0);
-        new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(envelopes, design == Design.ZONED ? 0 : 1).visit(box);
+        List<byte[]> envelopes =
+            network.createEnvelopes(ENVELOPES_PER_VISIT, Envelope.SIZE_CLASS_COUNT - 1, 0);
+        new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+            .offer(envelopes, design == Design.ZONED ? 0 : 1)
+            .visit(box);
         network.clock.advanceSeconds(24 * 3600 / VISITS_PER_DAY);
         if (visit >= VISITS_PER_DAY) {
           minimumCount = Math.min(minimumCount, box.node.getStatus().envelopeCount());

@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +56,8 @@ class UnlinkabilityTest {
 
   @Test
   void baselineFilterDoesNotMatchTheHashesOfAnotherEncounter() {
-    TestNetwork baseline = new TestNetwork(TestNetwork.createBuilder(1).setDesign(Design.BASELINE).build(), 1);
+    TestNetwork baseline =
+        new TestNetwork(TestNetwork.createBuilder(1).setDesign(Design.BASELINE).build(), 1);
     TestDevice phone = createHolder(baseline);
     ScriptedPeer first = new ScriptedPeer(baseline, Role.PHONE, TestLink.WIFI).visit(phone);
     ScriptedPeer second = new ScriptedPeer(baseline, Role.PHONE, TestLink.WIFI).visit(phone);
@@ -64,11 +66,14 @@ class UnlinkabilityTest {
   }
 
   private long countFilterMatches(ScriptedPeer peer, byte[] salt) {
-    ByteBuffer bytes = ByteBuffer.allocate(peer.pages.stream().mapToInt(page -> page.content().length).sum());
+    ByteBuffer bytes =
+        ByteBuffer.allocate(peer.pages.stream().mapToInt(page -> page.content().length).sum());
     peer.pages.forEach(page -> bytes.put(page.content()));
     BinaryFuseFilter filter = BinaryFuseFilter.decode(bytes.array());
     AddressPrf prf = new AddressPrf(salt);
-    return envelopes.stream().filter(envelope -> filter.contains(prf.apply(Envelope.getAddress(envelope, 0)))).count();
+    return envelopes.stream()
+        .filter(envelope -> filter.contains(prf.apply(Envelope.getAddress(envelope, 0))))
+        .count();
   }
 
   private TestDevice createHolder(TestNetwork holderNetwork) {
@@ -89,7 +94,10 @@ class UnlinkabilityTest {
     for (int pair = 0; pair < PAIR_COUNT; pair++) {
       Set<Integer> current = announcements.get();
       assertThat(current.size()).isGreaterThan(ENVELOPE_COUNT / 2);
-      expectedCount += Math.scalb((double) previous.size() * current.size(), -network.file.getInt(Setting.PHONE_ENTRY_BITS));
+      expectedCount +=
+          Math.scalb(
+              (double) previous.size() * current.size(),
+              -network.file.getInt(Setting.PHONE_ENTRY_BITS));
       sharedCount += current.stream().filter(previous::contains).count();
       previous = current;
     }

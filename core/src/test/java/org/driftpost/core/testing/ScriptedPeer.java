@@ -26,6 +26,8 @@ import org.driftpost.core.network.Design;
 
 /** A peer that speaks the wire protocol as a test tells it to, and logs what it receives. */
 public final class ScriptedPeer implements Encounter, Link.Handler {
+  private static final byte[] STAY_CLAIM = {0x10, 0, 0};
+
   /** The values of the node's Golomb-Rice pages. */
   public final Set<Integer> announcedValues = new HashSet<>();
 
@@ -74,7 +76,8 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
   }
 
   public ScriptedPeer visit(TestDevice device) {
-    new TestLink(network.clock, properties, this, device.node.startEncounter(properties)).runAndClose(Integer.MAX_VALUE);
+    new TestLink(network.clock, properties, this, device.node.startEncounter(properties))
+        .runAndClose(Integer.MAX_VALUE);
     return this;
   }
 
@@ -91,8 +94,9 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     nodeSalt = Salt.deriveAnnouncementSalt(handshakeHash, !initiator, 0);
-    
-    records.addFirst(new Hello(role, 0, Hello.toCoarseTime(network.clock.getWallMillis() / 1000)).encode());
+
+    records.addFirst(
+        new Hello(role, 0, Hello.toCoarseTime(network.clock.getWallMillis() / 1000)).encode());
   }
 
   @Override
@@ -100,15 +104,18 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
     ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
     switch (buffer[offset]) {
       case RecordKind.HELLO -> answerHello(Hello.decode(body));
- case RecordKind.CLAIM -> claims.add(Claim.decode(body));
+      case RecordKind.CLAIM -> claims.add(Claim.decode(body));
       case RecordKind.PAGE -> addPage(Page.decode(body));
       case RecordKind.REQUEST -> requests.add(Request.decode(body));
       case RecordKind.BATCH -> {
         Batch batch = Batch.decode(body);
         for (int start : batch.offsets()) {
-          offeredEnvelopes.add(Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
+          offeredEnvelopes.add(
+              Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
         }
-        records.add(new BatchAnswer(accepting ? (1 << batch.offsets().length) - 1 : 0).encode(RecordKind.ACKNOWLEDGMENT));
+        records.add(
+            new BatchAnswer(accepting ? (1 << batch.offsets().length) - 1 : 0)
+                .encode(RecordKind.ACKNOWLEDGMENT));
       }
       case RecordKind.ACKNOWLEDGMENT -> {
         storedCount += Integer.bitCount(BatchAnswer.decode(body).itemBits());
@@ -119,9 +126,9 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
     }
   }
 
-  /** Claims nothing, and announces nothing that the node knows. */
+  /** Claims to stay, and announces nothing that the node knows. */
   private void answerHello(Hello hello) {
-    records.add(new Claim(0, new byte[0]).encode());
+    records.add(new Claim(0, STAY_CLAIM).encode());
     if (network.file.getDesign() == Design.BASELINE) {
       records.add(new Page(true, 31, BinaryFuseFilter.build(new long[0], 0)).encode());
     } else if (hello.role() == Role.PHONE) {
@@ -134,7 +141,8 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
     pages.add(page);
     if (network.file.getDesign() == Design.ZONED) {
       int[] values = new int[1024];
-      int count = RicePage.decode(page.content(), 0, page.content().length, page.valueBits(), values);
+      int count =
+          RicePage.decode(page.content(), 0, page.content().length, page.valueBits(), values);
       Arrays.stream(values, 0, count).forEach(announcedValues::add);
     }
   }

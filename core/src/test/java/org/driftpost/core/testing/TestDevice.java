@@ -18,7 +18,13 @@ public final class TestDevice {
   public Node node;
   private final Platform platform;
 
-  public TestDevice(NetworkFile network, Role role, long storageBytes, SettableClock clock, long seed, NodeListener listener) {
+  public TestDevice(
+      NetworkFile network,
+      Role role,
+      long storageBytes,
+      SettableClock clock,
+      long seed,
+      NodeListener listener) {
     storage = new MemoryStorage();
     this.clock = clock;
     platform = new Platform(storage, clock, new SeededRandom(seed), listener);
@@ -39,11 +45,14 @@ public final class TestDevice {
   }
 
   public long send(String contactName, String text) {
-    return node.getMessenger().send(contactName, text.getBytes(StandardCharsets.UTF_8), Envelope.MAX_TTL_SECONDS, null);
+    return node.getMessenger()
+        .send(contactName, text.getBytes(StandardCharsets.UTF_8), Envelope.MAX_TTL_SECONDS, null);
   }
 
   public List<String> receiveTexts() {
-    return node.getMessenger().receive(Integer.MAX_VALUE).stream().map(message -> new String(message.text(), StandardCharsets.UTF_8)).toList();
+    return node.getMessenger().receive(Integer.MAX_VALUE).stream()
+        .map(message -> new String(message.text(), StandardCharsets.UTF_8))
+        .toList();
   }
 
   /** Returns the count of each carried envelope, by address. */

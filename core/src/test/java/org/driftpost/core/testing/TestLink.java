@@ -23,10 +23,15 @@ public final class TestLink {
 
   public TestLink(TestDevice first, TestDevice second, LinkProperties properties) {
     // Both sides start, as when each has heard the other's beacon.
-    this(first.clock, properties, first.node.startEncounter(properties), second.node.startEncounter(properties));
+    this(
+        first.clock,
+        properties,
+        first.node.startEncounter(properties),
+        second.node.startEncounter(properties));
   }
 
-  public TestLink(SettableClock clock, LinkProperties properties, Encounter first, Encounter second) {
+  public TestLink(
+      SettableClock clock, LinkProperties properties, Encounter first, Encounter second) {
     this.clock = clock;
     this.properties = properties;
     sides = new Encounter[] {first, second};
@@ -98,7 +103,8 @@ public final class TestLink {
   }
 
   private void fireTimeout(long limitMillis) {
-    long deadlineMillis = Math.min(limitMillis, Math.min(sides[0].getDeadlineMillis(), sides[1].getDeadlineMillis()));
+    long deadlineMillis =
+        Math.min(limitMillis, Math.min(sides[0].getDeadlineMillis(), sides[1].getDeadlineMillis()));
     clock.advanceMillis(Math.max(1, deadlineMillis - clock.getMonotonicMillis()));
     sides[0].handleTimeout();
     sides[1].handleTimeout();

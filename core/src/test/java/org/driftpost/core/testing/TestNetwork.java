@@ -23,7 +23,8 @@ public final class TestNetwork {
 
   /** Returns a builder with one relay site of 200 workers for each zone. */
   public static NetworkBuilder createBuilder(int zoneCount) {
-    NetworkBuilder builder = new NetworkBuilder(new SeededRandom(1).nextBytes(32), new SeededRandom(2).nextBytes(32));
+    NetworkBuilder builder =
+        new NetworkBuilder(new SeededRandom(1).nextBytes(32), new SeededRandom(2).nextBytes(32));
     for (int site = 0; site < zoneCount; site++) {
       builder.addRelay(new RelaySite("site" + site, getPosition(site), 200));
       if (site > 0) {
@@ -50,7 +51,8 @@ public final class TestNetwork {
   }
 
   public TestDevice addDevice(Role role, int site, long storageBytes, NodeListener listener) {
-    TestDevice device = new TestDevice(file, role, storageBytes, clock, random.nextLong(), listener);
+    TestDevice device =
+        new TestDevice(file, role, storageBytes, clock, random.nextLong(), listener);
     device.node.setPosition(getPosition(site));
     return device;
   }
@@ -58,8 +60,14 @@ public final class TestNetwork {
   /** Gives two devices an established channel. */
   public void connect(TestDevice first, String firstName, TestDevice second, String secondName) {
     byte[] secret = random.nextBytes(32);
-    first.node.getMessenger().importChannel(secondName, secret, true, second.node.getStatus().homeZone());
-    second.node.getMessenger().importChannel(firstName, secret, false, first.node.getStatus().homeZone());
+    first
+        .node
+        .getMessenger()
+        .importChannel(secondName, secret, true, second.node.getStatus().homeZone());
+    second
+        .node
+        .getMessenger()
+        .importChannel(firstName, secret, false, first.node.getStatus().homeZone());
   }
 
   /** Runs a lossless Wi-Fi encounter to its end. */
@@ -69,7 +77,12 @@ public final class TestNetwork {
 
   /** Returns a stranger's envelope of {@code sizeClass} with the longest lifetime. */
   public byte[] createEnvelope(int sizeClass, int zone) {
-    byte[] envelope = Envelope.create(sizeClass, random.nextLong(), clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS, zone);
+    byte[] envelope =
+        Envelope.create(
+            sizeClass,
+            random.nextLong(),
+            clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS,
+            zone);
     System.arraycopy(random.nextBytes(16), 0, envelope, Envelope.HEADER_BYTES, 16);
     return envelope;
   }
