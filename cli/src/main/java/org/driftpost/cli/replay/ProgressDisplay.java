@@ -19,6 +19,7 @@ final class ProgressDisplay implements ProgressListener, AutoCloseable {
   private final long startNanos = System.nanoTime();
   private long printedStep;
 
+  @SuppressWarnings("SystemConsoleNull") // Console.isTerminal needs Java 22.
   ProgressDisplay(PrintWriter output, int durationSeconds) {
     this.output = output;
     this.durationSeconds = durationSeconds;

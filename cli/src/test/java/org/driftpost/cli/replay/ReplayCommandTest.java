@@ -1,0 +1,164 @@
+package org.driftpost.cli.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.driftpost.cli.Main;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every way to run one scenario must give the deliveries.csv of a run on one thread. */
+class ReplayCommandTest {
+  private static final int PHONE_COUNT = 24;
+  private static final int DURATION_SECONDS = 16 * 3600;
+
+  @TempDir static Path scenario;
+  private static String expectedDeliveries;
+
+  @TempDir Path output;
+  private final List<String> notices = new ArrayList<>();
+
+  @BeforeAll
+  static void replayOnOneThread(@TempDir Path output) throws IOException {
+    writeScenario();
+    assertThat(runReplay(output, line -> {}, "--threads=1")).isZero();
+    expectedDeliveries = Files.readString(output.resolve("deliveries.csv"));
+    assertThat(expectedDeliveries).contains(",delivered,", ",undelivered,", ",refused,");
+  }
+
+  @Test
+  void threadsAndSpillingDoNotChangeTheResult() {
+    assertThat(runReplay(output, notices::add, "--threads=4", "--memory=0")).isZero();
+    assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+  }
+
+  @Test
+  void anotherSeedChangesTheResult() {
+    assertThat(runReplay(output, notices::add, "--seed=2")).isZero();
+    assertThat(output.resolve("deliveries.csv")).content().isNotEqualTo(expectedDeliveries);
+  }
+
+  @Test
+  void killedWorkerDoesNotChangeTheResult() {
+    Consumer<String> killer =
+        line -> {
+          if (line.contains("is complete") && !String.join("", notices).contains("is complete")) {
+            killWorker();
+          }
+          notices.add(line);
+        };
+    assertThat(runReplay(output, killer, "--local-workers=3", "--threads=3")).isZero();
+    assertThat(notices).anyMatch(line -> line.contains("running on 2 workers from checkpoint"));
+    assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+  }
+
+  @Test
+  void restartedCoordinatorResumesFromTheCheckpoint() {
+    Consumer<String> canceller =
+        line -> {
+          if (line.contains("is complete")) {
+            throw new AssertionError(new CancellationException());
+          }
+        };
+    assertThatThrownBy(() -> runReplay(output, canceller, "--local-workers=2", "--threads=2"))
+        .hasCauseInstanceOf(CancellationException.class);
+
+    assertThat(runReplay(output, notices::add, "--local-workers=2", "--threads=2")).isZero();
+    assertThat(notices).anyMatch(line -> line.contains("running on 2 workers from checkpoint"));
+    assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+  }
+
+  @Test
+  void loadMultipliesTheMessages() throws IOException {
+    assertThat(runReplay(output, notices::add, "--load=3")).isZero();
+    assertThat(Files.readAllLines(output.resolve("deliveries.csv")))
+        .hasSize(3 * ((int) expectedDeliveries.lines().count() - 1) + 1);
+  }
+
+  @Test
+  void badOptionsAreUsageErrors() {
+    for (String option : List.of("--threads=0", "--memory=much", "--load=0", "--set=unknown=1")) {
+      assertThat(runReplay(output, notices::add, option)).as(option).isEqualTo(2);
+    }
+  }
+
+  /** Kills one of the worker processes that the replay in this JVM has started. */
+  private static void killWorker() {
+    List<ProcessHandle> workers = ProcessHandle.current().children().toList();
+    assertThat(workers).hasSize(3);
+    workers.get(0).destroyForcibly();
+    workers.get(0).onExit().join();
+  }
+
+  private static int runReplay(Path output, Consumer<String> noticeListener, String... options) {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(
+        0, List.of("replay", scenario.toString(), "--out=" + output, "--restart-hours=1"));
+    PrintWriter err =
+        new PrintWriter(new StringWriter()) {
+          @Override
+          public void println(String line) {
+            noticeListener.accept(line);
+          }
+        };
+    return Main.execute(new PrintWriter(new StringWriter()), err, arguments.toArray(String[]::new));
+  }
+
+  /** Writes two villages with a box each, overlapping encounters on both links, and faults. */
+  private static void writeScenario() throws IOException {
+    Files.writeString(
+        scenario.resolve("scenario.toml"),
+        """
+        duration_s = %1$d
+        message_ttl_s = 28800
+        measure_from_s = 7200
+        measure_to_s = %1$d
+        links.radio = {bytes_per_s = 680, mtu_bytes = 255, packet_overhead_bytes = 16, loss = 0.1}
+        links.wifi = {bytes_per_s = 99000, mtu_bytes = 1200, packet_overhead_bytes = 60, loss = 0}
+        """
+            .formatted(DURATION_SECONDS));
+    List<String> nodes = new ArrayList<>(List.of("node,role,storage_bytes,area,x_m,y_m"));
+    List<String> channels = new ArrayList<>(List.of("node_a,node_b"));
+    for (int node = 0; node < PHONE_COUNT + 2; node++) {
+      String role = node < PHONE_COUNT ? "phone" : "relay";
+      nodes.add(node + "," + role + ",8000000,0," + node % 2 * 5000 + ",0");
+      if (node < PHONE_COUNT) {
+        channels.add(node + "," + (node + 5) % PHONE_COUNT);
+      }
+    }
+    List<String> encounters = new ArrayList<>(List.of("start_s,end_s,node_a,node_b,link,x_m,y_m"));
+    List<String> messages = new ArrayList<>(List.of("time_s,sender,recipient,size_bytes"));
+    List<String> faults = new ArrayList<>(List.of("time_s,node,fault"));
+    Random random = new Random(1);
+    for (int time = 0; time < DURATION_SECONDS; time += 40) {
+      int phone = random.nextInt(PHONE_COUNT);
+      int peer = (phone + 1 + random.nextInt(PHONE_COUNT + 1)) % (PHONE_COUNT + 2);
+      String link = random.nextInt(5) == 0 ? "wifi" : "radio";
+      encounters.add(
+          "%d,%d,%d,%d,%s,%d,0"
+              .formatted(time, time + 5 + random.nextInt(150), phone, peer, link, peer % 2 * 5000));
+      if (time % 120 == 0) {
+        messages.add(time + "," + phone + "," + (phone + 5) % PHONE_COUNT + "," + (1 + time % 229));
+      }
+      if (time % 4000 == 0) {
+        faults.add((time + 2) + "," + phone + (time == 20_000 ? ",destroy" : ",crash"));
+      }
+    }
+    Files.write(scenario.resolve("nodes.csv"), nodes);
+    Files.write(scenario.resolve("channels.csv"), channels);
+    Files.write(scenario.resolve("encounters.csv"), encounters);
+    Files.write(scenario.resolve("messages.csv"), messages);
+    Files.write(scenario.resolve("faults.csv"), faults);
+  }
+}

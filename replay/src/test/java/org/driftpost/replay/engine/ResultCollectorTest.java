@@ -1,0 +1,69 @@
+package org.driftpost.replay.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.scenario.ScenarioSettings;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 sends row 7 to node 1 at 100 s, with a lifetime of 1,000 s. */
+class ResultCollectorTest {
+  private static final long MESSAGE_ID = -42;
+  private static final int TEXT_HASH = -9;
+
+  private final List<NodeLog> logs = List.of(new NodeLog(0), new NodeLog(1), new NodeLog(2));
+
+  @Test
+  void correctDeliveryIsNoViolation() {
+    logReceived(1, TEXT_HASH, 1_099);
+    assertThat(collectViolations()).isEmpty();
+  }
+
+  @Test
+  void wrongRecipientIsAViolation() {
+    logReceived(2, TEXT_HASH, 500);
+    assertThat(collectViolations())
+        .containsExactly("node 2 received a message that node 0 did not send to it");
+  }
+
+  @Test
+  void changedBytesAreAViolation() {
+    logReceived(1, TEXT_HASH + 1, 500);
+    assertThat(collectViolations()).containsExactly("message 7 arrived with other bytes");
+  }
+
+  @Test
+  void secondDeliveryIsAViolation() {
+    logReceived(1, TEXT_HASH, 500);
+    logReceived(1, TEXT_HASH, 600);
+    assertThat(collectViolations()).containsExactly("message 7 arrived again at 600 s");
+  }
+
+  @Test
+  void lateDeliveryIsAViolation() {
+    logReceived(1, TEXT_HASH, 1_101);
+    assertThat(collectViolations()).containsExactly("message 7 arrived 1 s after its expiry");
+  }
+
+  @Test
+  void violationOfANodeIsReported() {
+    logs.get(2).addViolation("above its cap");
+    assertThat(collectViolations()).containsExactly("node 2: above its cap");
+  }
+
+  private void logReceived(int node, int textHash, int timeSeconds) {
+    logs.get(node).get(Table.RECEIVED).add(MESSAGE_ID, NodeLog.pack(0, textHash), timeSeconds);
+  }
+
+  private List<String> collectViolations() {
+    logs.get(0).get(Table.SENT).add(MESSAGE_ID, NodeLog.pack(7, 1), NodeLog.pack(TEXT_HASH, 100));
+    ScenarioSettings scenario = new ScenarioSettings("test", 2_000, 1_000, 0, 2_000, Map.of());
+    return ResultCollector.collect(
+            new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600),
+            logs.stream().map(log -> NodeLog.read(ByteBuffer.wrap(log.encode()))).toList())
+        .getViolationTexts();
+  }
+}
