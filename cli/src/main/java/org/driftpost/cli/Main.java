@@ -4,10 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
-import java.io.OutputStreamWriter;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
+import org.driftpost.cli.node.BackupCommand;
+import org.driftpost.cli.node.ChatCommand;
+import org.driftpost.cli.node.ClockCommand;
+import org.driftpost.cli.node.ContactCommand;
+import org.driftpost.cli.node.InitCommand;
+import org.driftpost.cli.node.InviteCommand;
+import org.driftpost.cli.node.MessageListCommand;
+import org.driftpost.cli.node.PositionCommand;
+import org.driftpost.cli.node.ReceiveCommand;
+import org.driftpost.cli.node.RunCommand;
+import org.driftpost.cli.node.SendCommand;
+import org.driftpost.cli.node.StatusCommand;
+import org.driftpost.cli.node.TripCommand;
 import org.driftpost.cli.replay.ReplayCommand;
 import org.driftpost.cli.replay.WorkerCommand;
 import picocli.CommandLine;
@@ -23,6 +35,20 @@ import picocli.CommandLine.ExitCode;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       // One subcommand per line, in the order of the help text.
+      InitCommand.class,
+      RunCommand.class,
+      InviteCommand.class,
+      ContactCommand.class,
+      SendCommand.class,
+      ReceiveCommand.class,
+      MessageListCommand.Inbox.class,
+      MessageListCommand.Outbox.class,
+      StatusCommand.class,
+      ChatCommand.class,
+      PositionCommand.class,
+      TripCommand.class,
+      ClockCommand.class,
+      BackupCommand.class,
       ScenarioCommand.class,
       ReplayCommand.class,
       WorkerCommand.class,
@@ -38,8 +64,8 @@ public final class Main {
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
     System.exit(
         execute(
-            new PrintWriter(new OutputStreamWriter(System.out, UTF_8), true),
-            new PrintWriter(new OutputStreamWriter(System.err, UTF_8), true),
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
             args));
   }
 
@@ -61,7 +87,10 @@ public final class Main {
             .setExecutionExceptionHandler(
                 (exception, command, parsed) -> ErrorReporter.reportFailure(exception, command))
             .execute(args);
-    out.flush();
+    if (out.checkError() && status == ExitCode.OK) {
+      err.println("driftpost: cannot write to standard output");
+      status = ExitCode.SOFTWARE;
+    }
     err.flush();
     return status;
   }

@@ -1,0 +1,29 @@
+package org.driftpost.cli.node;
+
+import java.io.IOException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.daemon.api.Route;
+import org.driftpost.daemon.storage.DataDirectory;
+import picocli.CommandLine.Command;
+
+/** {@code driftpost chat}. */
+@Command(
+    name = "chat",
+    description = "Print the address of the running daemon's chat page. It holds the API token.")
+public final class ChatCommand extends NodeCommand {
+  /** The token is in the fragment, which a browser neither sends nor puts in a Referer. */
+  public static String formatPageUrl(DataDirectory directory) throws IOException {
+    return directory.readApiAddress() + "/#" + directory.loadApiToken();
+  }
+
+  @Override
+  protected void execute(NodeClient client) throws IOException {
+    if (!client.execute(Route.GET_STATUS).path("daemon_running").asBoolean()) {
+      throw new RefusedException("the daemon is not running; start it with 'driftpost run'");
+    }
+    String url = formatPageUrl(client.getDirectory());
+    printRecord(Json.createObject().put("url", url), url);
+  }
+}

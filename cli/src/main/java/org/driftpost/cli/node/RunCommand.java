@@ -1,0 +1,132 @@
+package org.driftpost.cli.node;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.driftpost.daemon.Daemon;
+import org.driftpost.daemon.DaemonSettings;
+import org.driftpost.daemon.GpsdSource;
+import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.daemon.udp.UdpTransport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code driftpost run}. Each of its options is also a key of the configuration file. */
+@Command(
+    name = "run",
+    description = "Run the node's daemon, which meets peers and serves the API and the chat page.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class RunCommand implements Callable<Integer> {
+  private static final int MAX_PORT = 65535;
+
+  @Spec private CommandSpec spec;
+
+  @Mixin private final NodeOptions options = new NodeOptions();
+
+  @Option(
+      names = ConfigurationFile.OPTION_NAME,
+      paramLabel = "FILE",
+      description = "A TOML file of these options, such as listen = \"10.0.0.1:47481\".")
+  private @Nullable Path configurationFile;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:0",
+      converter = Converters.AddressConverter.class,
+      description =
+          "The UDP address for encounters. Beacons go out only on the interface of HOST, and not"
+              + " on loopback or 0.0.0.0. Default: a free loopback port.")
+  private InetSocketAddress listenAddress;
+
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST:PORT",
+      converter = Converters.AddressConverter.class,
+      description = "A node to meet whenever it is reachable. Repeatable; one side is enough.")
+  private final List<InetSocketAddress> peers = new ArrayList<>();
+
+  @Option(
+      names = "--discovery-port",
+      paramLabel = "PORT",
+      defaultValue = "" + UdpTransport.DEFAULT_DISCOVERY_PORT,
+      description = "The destination port of beacons, or 0 for none. Default: ${DEFAULT-VALUE}.")
+  private int discoveryPort;
+
+  @Option(
+      names = "--api",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:0",
+      converter = Converters.AddressConverter.class,
+      description = "The loopback address of the API and the chat page. Default: a free port.")
+  private InetSocketAddress apiAddress;
+
+  @Option(
+      names = "--gpsd",
+      paramLabel = "HOST:PORT",
+      converter = Converters.AddressConverter.class,
+      description = "Take positions from gpsd, which usually listens on 127.0.0.1:2947.")
+  private @Nullable InetSocketAddress gpsdAddress;
+
+  @Option(
+      names = "--exit-with-stdin",
+      description = "Stop when standard input closes, and so when the parent process dies.")
+  private boolean exitWithStdin;
+
+  @Override
+  public Integer call() throws IOException {
+    RunCommand command =
+        configurationFile == null
+            ? this
+            : ConfigurationFile.merge(configurationFile, spec.commandLine(), RunCommand::new);
+    return command.runDaemon(new DaemonLog(spec.commandLine().getErr()));
+  }
+
+  private int runDaemon(DaemonLog log) throws IOException {
+    if (discoveryPort < 0 || discoveryPort > MAX_PORT) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
+    }
+    DaemonSettings settings = new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress);
+    DataDirectory directory = DataDirectory.find(options.getPath());
+    try (Daemon daemon =
+        new Daemon(directory, () -> options.loadSecret(false), settings, createExtensions(), log)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
+      if (exitWithStdin) {
+        Thread watcher = new Thread(() -> closeAtEndOfInput(daemon, log));
+        watcher.setDaemon(true);
+        watcher.start();
+      }
+      return daemon.awaitTermination() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private List<Daemon.Extension> createExtensions() {
+    List<Daemon.Extension> extensions = new ArrayList<>();
+    InetSocketAddress gpsd = gpsdAddress;
+    if (gpsd != null) {
+      extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));
+    }
+    return extensions;
+  }
+
+  private static void closeAtEndOfInput(Daemon daemon, DaemonLog log) {
+    try (daemon) {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      log.logWarning("stopped, because standard input failed: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.driftpost.cli.node;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.daemon.api.Route;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code driftpost send}. */
+@Command(
+    name = "send",
+    customSynopsis = {
+      "driftpost send [OPTIONS] NAME TEXT",
+      "   or: driftpost send [OPTIONS] (--to NAME | --to-file NAMES.csv)... TEXT"
+    },
+    description = "Store a message of at most 230 bytes for delivery, and print its ID.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class SendCommand extends NodeCommand {
+  @Parameters(
+      paramLabel = "NAME TEXT",
+      hideParamSyntax = true,
+      description = "The contact and the text. Put -- before a text that starts with a hyphen.")
+  private final List<String> operands = new ArrayList<>();
+
+  @Option(names = "--to", paramLabel = "NAME", description = "One of several recipients.")
+  private final List<String> recipients = new ArrayList<>();
+
+  @Option(
+      names = "--to-file",
+      paramLabel = "NAMES.csv",
+      description = "A CSV file whose column name lists recipients.")
+  private final List<Path> recipientFiles = new ArrayList<>();
+
+  @Option(
+      names = "--ttl",
+      paramLabel = "DURATION",
+      defaultValue = "72h",
+      converter = Converters.DurationConverter.class,
+      description = "The time until expiry, such as 30m or 2d. Default and maximum: 72h.")
+  private Duration timeToLive;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "Makes a repeat of this command print the first ID and send nothing new.")
+  private @Nullable String idempotencyKey;
+
+  @Override
+  protected void checkUsage() {
+    if (operands.size() != (isBatch() ? 1 : 2)) {
+      throw createUsageError(
+          "expected "
+              + (isBatch() ? "TEXT" : "NAME and TEXT")
+              + ", but got "
+              + operands.size()
+              + " arguments; put the text in quotes");
+    }
+  }
+
+  @Override
+  protected void execute(NodeClient client) throws IOException {
+    if (timeToLive.toSeconds() < 1 || timeToLive.toSeconds() > Envelope.MAX_TTL_SECONDS) {
+      throw new RefusedException(
+          "--ttl must be from 1s to 72h, but is " + timeToLive.toSeconds() + "s");
+    }
+    // With a key, the client can safely repeat a request whose answer was lost.
+    String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
+    if (!isBatch()) {
+      JsonNode message = client.execute(Route.SEND_MESSAGE, createRequest(operands.get(0), key));
+      printRecord(message, message.path("id").asText());
+      return;
+    }
+    Set<String> names = new LinkedHashSet<>(recipients);
+    recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
+    for (String name : names) {
+      ObjectNode request = createRequest(name, key + "/" + name);
+      JsonNode message = executeItem(client, Route.SEND_MESSAGE, request, name);
+      if (message != null) {
+        printRecord(message, message.path("id").asText() + "  " + name);
+      }
+    }
+  }
+
+  private boolean isBatch() {
+    return !recipients.isEmpty() || !recipientFiles.isEmpty();
+  }
+
+  private ObjectNode createRequest(String name, String key) {
+    return Json.createObject()
+        .put("to", name)
+        .put("text", operands.get(operands.size() - 1))
+        .put("ttl_seconds", timeToLive.toSeconds())
+        .put("idempotency_key", key);
+  }
+}

@@ -1,0 +1,52 @@
+package org.driftpost.cli.node;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.daemon.api.Route;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code driftpost trip}. */
+@Command(
+    name = "trip",
+    description = "State a trip to another zone.",
+    subcommands = {TripCommand.SetTrip.class, TripCommand.ClearTrip.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class TripCommand {
+  private TripCommand() {}
+
+  @Command(name = "set", description = "Carry messages toward a zone, and receive yours there.")
+  static final class SetTrip extends NodeCommand {
+    @Parameters(paramLabel = "ZONE", description = "The zone's number on the operator's map.")
+    private int zone;
+
+    @Option(
+        names = "--until",
+        required = true,
+        paramLabel = "TIME",
+        converter = Converters.DeadlineConverter.class,
+        description = "The end of the stay: 2030-01-31, '2030-01-31 18:00', or a duration like 3d.")
+    private Instant until;
+
+    @Override
+    protected void execute(NodeClient client) throws IOException {
+      String time = until.truncatedTo(ChronoUnit.SECONDS).toString();
+      JsonNode result =
+          client.execute(Route.SET_TRIP, Json.createObject().put("zone", zone).put("until", time));
+      printRecord(result, "Set a trip to zone " + zone + " until " + time + ".");
+    }
+  }
+
+  @Command(name = "clear", description = "End the stated trip.")
+  static final class ClearTrip extends NodeCommand {
+    @Override
+    protected void execute(NodeClient client) throws IOException {
+      printRecord(client.execute(Route.CLEAR_TRIP), "Cleared the trip.");
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package org.driftpost.daemon;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.daemon.api.EventStream;
+import org.driftpost.daemon.api.HttpApiServer;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.NodeApi;
+import org.driftpost.daemon.api.Route;
+import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.daemon.host.SocketAddresses;
+import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.daemon.udp.UdpTransport;
+
+/** One running node: its event loop, its UDP link and its HTTP API. Thread-safe. */
+public final class Daemon implements Closeable {
+  // Long enough for a command that has the node open to finish.
+  private static final long LOCK_TIMEOUT_MILLIS = 10_000;
+  // A daemon that has just been killed may hold the lock a little longer.
+  private static final long RIVAL_TIMEOUT_MILLIS = 1000;
+
+  /** Adds transports or periodic tasks to the loop, before the loop starts. */
+  public interface Extension {
+    void attachTo(EventLoop loop) throws IOException;
+  }
+
+  private final Deque<Closeable> resources = new ArrayDeque<>();
+  private final DaemonLog log;
+  private final EventLoop loop;
+  private final UdpTransport udp;
+
+  /** Opens the node and starts to serve. On failure, everything is released again. */
+  public Daemon(
+      DataDirectory directory,
+      SecretSource secretSource,
+      DaemonSettings settings,
+      List<Extension> extensions,
+      DaemonLog log)
+      throws IOException {
+    this.log = log;
+    try {
+      EventStream events = new EventStream();
+      HostedNode host = addResource(openNode(directory, secretSource, events));
+      loop = addResource(new EventLoop(host.getNode(), host.getClock(), log));
+      udp = new UdpTransport(loop, settings.listenAddress(), settings.discoveryPort());
+      loop.addTransport(udp);
+      udp.setStaticPeers(settings.peers());
+      for (Extension extension : extensions) {
+        extension.attachTo(loop);
+      }
+      NodeApi api = new NodeApi(host, new DaemonLinks());
+      JsonNode status = api.execute(Route.GET_STATUS, Json.createObject());
+      HttpApiServer server =
+          addResource(
+              new HttpApiServer(
+                  settings.apiAddress(), directory.loadApiToken(), loop, api, events));
+      loop.start();
+      directory.writeApiAddress(server.getBaseUrl());
+      resources.push(() -> directory.writeApiAddress(""));
+      logStart(status, server.getBaseUrl());
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public InetSocketAddress getListenAddress() {
+    return udp.getLocalAddress();
+  }
+
+  /** Waits for the end. Returns false if the daemon failed rather than was closed. */
+  public boolean awaitTermination() {
+    return loop.awaitTermination();
+  }
+
+  /** Stops serving, and closes the node. Everything acknowledged is on disk already. */
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (IOException | StorageException e) {
+        log.logWarning("cannot stop cleanly: " + e.getMessage());
+      }
+    }
+  }
+
+  private <T extends Closeable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private void logStart(JsonNode status, String apiUrl) {
+    log.logInfo(
+        status.path("role").asText()
+            + " listening on udp://"
+            + SocketAddresses.format(udp.getLocalAddress())
+            + (udp.isDiscovering() ? " with beacons" : " without beacons")
+            + ", API on "
+            + apiUrl);
+    status.path("warnings").forEach(warning -> log.logWarning(warning.path("message").asText()));
+  }
+
+  private static HostedNode openNode(
+      DataDirectory directory, SecretSource secretSource, NodeListener listener)
+      throws IOException {
+    RetryTimer lockTimer = new RetryTimer(LOCK_TIMEOUT_MILLIS);
+    RetryTimer rivalTimer = new RetryTimer(RIVAL_TIMEOUT_MILLIS);
+    while (true) {
+      HostedNode host = HostedNode.tryOpen(directory, secretSource, listener);
+      if (host != null) {
+        return host;
+      }
+      boolean rival = directory.readApiAddress() != null;
+      if (!(rival ? rivalTimer : lockTimer).awaitRetry()) {
+        throw new RefusedException(
+            "data directory "
+                + directory.getPath()
+                + " is locked by another "
+                + (rival ? "daemon" : "command"));
+      }
+    }
+  }
+
+  private final class DaemonLinks implements NodeApi.Links {
+    @Override
+    public Map<String, Long> getGauges() {
+      return loop.getGauges();
+    }
+
+    @Override
+    public void setStaticPeers(List<InetSocketAddress> peers) throws IOException {
+      udp.setStaticPeers(peers);
+    }
+  }
+}

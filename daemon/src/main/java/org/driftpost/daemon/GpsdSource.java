@@ -1,0 +1,115 @@
+package org.driftpost.daemon;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.Map;
+import org.driftpost.core.Node;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.daemon.loop.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the node the fixes in gpsd's TPV reports, and reconnects whenever gpsd goes away. */
+public final class GpsdSource implements Transport {
+  private static final byte[] WATCH_COMMAND =
+      "?WATCH={\"enable\":true,\"json\":true};\n".getBytes(US_ASCII);
+  // gpsd's own limit for a report is 10,240 bytes.
+  private static final int MAX_LINE_BYTES = 32 * 1024;
+  private static final int MODE_2D_FIX = 2;
+  private static final long RECONNECT_MILLIS = 2000;
+
+  private final EventLoop loop;
+  private final InetSocketAddress address;
+  private final ByteBuffer input = ByteBuffer.allocate(MAX_LINE_BYTES);
+  private @Nullable SocketChannel channel;
+  private boolean watching;
+  private long reconnectMillis = Long.MIN_VALUE;
+
+  public GpsdSource(EventLoop loop, InetSocketAddress address) {
+    this.loop = loop;
+    this.address = address;
+  }
+
+  @Override
+  public long poll(Node node, long nowMillis) throws IOException {
+    try {
+      if (channel == null && reconnectMillis <= nowMillis) {
+        channel = SocketChannel.open();
+        channel.configureBlocking(false).register(loop.getSelector(), SelectionKey.OP_CONNECT);
+        channel.connect(address);
+      }
+      if (channel != null && channel.finishConnect()) {
+        readReports(channel, node);
+      }
+    } catch (IOException e) {
+      loop.getLog().logWarning("no connection to gpsd; retrying");
+      close();
+      reconnectMillis = nowMillis + RECONNECT_MILLIS;
+    }
+    return channel == null ? reconnectMillis : Long.MAX_VALUE;
+  }
+
+  @Override
+  public Map<String, Long> getGauges() {
+    return Map.of("gpsd_connected", watching ? 1L : 0L);
+  }
+
+  @Override
+  public void close() throws IOException {
+    SocketChannel closing = channel;
+    channel = null;
+    watching = false;
+    input.clear();
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  private void readReports(SocketChannel connection, Node node) throws IOException {
+    if (!watching) {
+      // A new connection's send buffer takes the whole command.
+      connection.write(ByteBuffer.wrap(WATCH_COMMAND));
+      connection.register(loop.getSelector(), SelectionKey.OP_READ);
+      watching = true;
+    }
+    if (!input.hasRemaining() || connection.read(input) < 0) {
+      throw new IOException("gpsd closed the connection, or sent an overlong line");
+    }
+    input.flip();
+    try {
+      for (int end = 0; end < input.limit(); end++) {
+        if (input.get(end) == '\n') {
+          byte[] line = new byte[end + 1 - input.position()];
+          input.get(line);
+          handleReport(line, node);
+        }
+      }
+    } finally {
+      input.compact();
+    }
+  }
+
+  private void handleReport(byte[] line, Node node) {
+    try {
+      JsonNode report = Json.getMapper().readTree(line);
+      if (report.path("class").asText().equals("TPV")
+          && report.path("mode").asInt() >= MODE_2D_FIX
+          && report.path("lat").isNumber()
+          && report.path("lon").isNumber()) {
+        node.setPosition(
+            node.getNetwork()
+                .getProjection()
+                .toPosition(report.path("lat").asDouble(), report.path("lon").asDouble()));
+      }
+    } catch (IOException | MalformedDataException e) {
+      loop.getLog().logWarning("ignored a malformed report from gpsd");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.driftpost.daemon.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.StringJoiner;
+import org.driftpost.core.model.RefusedException;
+
+/** Calls a daemon's API through HttpURLConnection, which loads few classes and no TLS. */
+final class HttpApiClient {
+  private static final int TIMEOUT_MILLIS = 30_000;
+
+  static {
+    // A silent second attempt could hand out messages, or change the node, twice.
+    System.setProperty("sun.net.http.retryPost", "false");
+  }
+
+  private final String baseUrl;
+  private final String token;
+
+  HttpApiClient(String baseUrl, String token) {
+    this.baseUrl = baseUrl;
+    this.token = token;
+  }
+
+  /** An error that the daemon reports is a {@link RefusedException}. */
+  JsonNode execute(Route route, ObjectNode parameters) throws IOException {
+    String target = baseUrl + route.getPath() + (route.hasBody() ? "" : formatQuery(parameters));
+    HttpURLConnection connection =
+        (HttpURLConnection) URI.create(target).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setRequestMethod(route.getMethod());
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    // On a reused connection, a daemon that was already dead looks like one that died mid-request.
+    connection.setRequestProperty("Connection", "close");
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    if (route.hasBody()) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      try (OutputStream output = connection.getOutputStream()) {
+        output.write(Json.getMapper().writeValueAsBytes(parameters));
+      }
+    }
+    int statusCode = connection.getResponseCode();
+    boolean succeeded = statusCode == HttpURLConnection.HTTP_OK;
+    byte[] body;
+    try (InputStream input =
+        succeeded ? connection.getInputStream() : connection.getErrorStream()) {
+      body = input == null ? new byte[0] : input.readAllBytes();
+    }
+    if (body.length != connection.getContentLengthLong()) {
+      throw new IOException("the response was cut off after " + body.length + " bytes");
+    }
+    if (succeeded) {
+      return route.isBinary() ? new BinaryNode(body) : Json.getMapper().readTree(body);
+    }
+    throw new RefusedException(
+        Json.getMapper().readTree(body).path("error").asText("HTTP status " + statusCode));
+  }
+
+  private static String formatQuery(ObjectNode parameters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (var property : parameters.properties()) {
+      if (!property.getValue().isNull()) {
+        query.add(property.getKey() + "=" + URLEncoder.encode(property.getValue().asText(), UTF_8));
+      }
+    }
+    return query.toString();
+  }
+}

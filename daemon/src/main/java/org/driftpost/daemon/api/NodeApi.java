@@ -1,0 +1,232 @@
+package org.driftpost.daemon.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.driftpost.core.Node;
+import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.host.SocketAddresses;
+import org.driftpost.daemon.storage.Backup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the API's operations on a node. The HTTP server calls it on the event loop, and a
+ * command calls it directly when no daemon runs. Not thread-safe.
+ */
+public final class NodeApi {
+  private static final int DEFAULT_RECEIVE_LIMIT = 1000;
+
+  /** The links of a running daemon. */
+  public interface Links {
+    Map<String, Long> getGauges();
+
+    void setStaticPeers(List<InetSocketAddress> peers) throws IOException;
+  }
+
+  private final HostedNode host;
+  private final Node node;
+  private final @Nullable Links links;
+
+  /** {@code links} is null if no daemon runs. */
+  public NodeApi(HostedNode host, @Nullable Links links) {
+    this.host = host;
+    this.node = host.getNode();
+    this.links = links;
+  }
+
+  /** Returns the result, which is on disk by then if the operation changes anything. */
+  public JsonNode execute(Route route, ObjectNode values) throws IOException {
+    Parameters parameters = new Parameters(route, values);
+    return switch (route) {
+      case GET_STATUS -> StatusReport.create(host, links);
+      case LIST_CONTACTS -> toArray(node.getMessenger().listContacts(), NodeApi::toJson);
+      case ACCEPT_INVITATION -> acceptInvitation(parameters);
+      case REMOVE_CONTACT -> removeContact(parameters);
+      case CREATE_INVITATION, REPLACE_CONTACT -> createInvitation(route, parameters);
+      case INTRODUCE_CONTACTS -> introduceContacts(parameters);
+      case SEND_MESSAGE -> sendMessage(parameters);
+      case RECEIVE_MESSAGES ->
+          toArray(
+              node.getMessenger().receive(getLimit(parameters, DEFAULT_RECEIVE_LIMIT)),
+              NodeApi::toJson);
+      case LIST_INBOX, LIST_OUTBOX -> listMessages(route, parameters);
+      case SET_POSITION -> setPosition(parameters);
+      case SET_TRIP -> setTrip(parameters);
+      case CLEAR_TRIP -> clearTrip();
+      case SET_CLOCK -> setClock(parameters);
+      case SET_PEERS -> setPeers(parameters);
+      case GET_NETWORK -> Json.createObject().put("file", node.getNetwork().encode());
+      case UPDATE_NETWORK -> updateNetwork(parameters);
+      case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));
+      case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(host.getStore()));
+      case GET_METRICS ->
+          new BinaryNode(Metrics.format(node, links == null ? Map.of() : links.getGauges()));
+    };
+  }
+
+  static String formatName(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  static String formatTime(long epochSeconds) {
+    return Instant.ofEpochSecond(epochSeconds).toString();
+  }
+
+  private JsonNode acceptInvitation(Parameters parameters) {
+    String name = parameters.getText("name");
+    node.getMessenger().acceptInvitation(name, parameters.getText("uri").strip());
+    return Json.createObject().put("name", name);
+  }
+
+  private JsonNode removeContact(Parameters parameters) {
+    node.getMessenger().removeContact(parameters.getText("name"));
+    return Json.createObject();
+  }
+
+  private JsonNode createInvitation(Route route, Parameters parameters) {
+    String name = parameters.getText("name");
+    Messenger messenger = node.getMessenger();
+    String uri =
+        route == Route.REPLACE_CONTACT
+            ? messenger.replaceContact(name)
+            : messenger.createInvitation(name);
+    return Json.createObject().put("name", name).put("uri", uri);
+  }
+
+  private JsonNode introduceContacts(Parameters parameters) {
+    node.getMessenger()
+        .introduceContacts(parameters.getText("first"), parameters.getText("second"));
+    return Json.createObject();
+  }
+
+  private JsonNode sendMessage(Parameters parameters) {
+    String name = parameters.getText("to");
+    byte[] text = parameters.getText("text").getBytes(UTF_8);
+    int ttlSeconds =
+        parameters.has("ttl_seconds")
+            ? parameters.getInt("ttl_seconds", 1, Envelope.MAX_TTL_SECONDS)
+            : Envelope.MAX_TTL_SECONDS;
+    long id =
+        node.getMessenger()
+            .send(name, text, ttlSeconds, parameters.getOptionalText("idempotency_key"));
+    return Json.createObject().put("id", formatId(id)).put("to", name);
+  }
+
+  private JsonNode listMessages(Route route, Parameters parameters) {
+    String contact = parameters.getOptionalText("contact");
+    int limit = getLimit(parameters, Integer.MAX_VALUE);
+    return route == Route.LIST_INBOX
+        ? toArray(node.getMessenger().listInbox(contact, limit), NodeApi::toJson)
+        : toArray(node.getMessenger().listOutbox(contact, limit), NodeApi::toJson);
+  }
+
+  private JsonNode setPosition(Parameters parameters) {
+    node.setPosition(
+        node.getNetwork()
+            .getProjection()
+            .toPosition(parameters.getDouble("latitude"), parameters.getDouble("longitude")));
+    return Json.createObject().put("current_zone", node.getStatus().currentZone());
+  }
+
+  private JsonNode setTrip(Parameters parameters) {
+    int zone = parameters.getInt("zone", 0, node.getNetwork().getZoneMap().getZoneCount() - 1);
+    Instant until = parameters.getTime("until");
+    if (until.toEpochMilli() <= host.getClock().getWallMillis()) {
+      throw new RefusedException("the end of the trip, " + until + ", is in the past");
+    }
+    node.setTrip(zone, until.getEpochSecond());
+    return Json.createObject();
+  }
+
+  private JsonNode clearTrip() {
+    // A trip that ended long ago replaces the stated one.
+    node.setTrip(0, 0);
+    return Json.createObject();
+  }
+
+  private JsonNode setClock(Parameters parameters) throws IOException {
+    if (parameters.has("time")) {
+      host.getClock().setOverride(parameters.getTime("time").toEpochMilli());
+    } else {
+      host.getClock().clearOverride();
+    }
+    node.confirmWallClock();
+    return Json.createObject()
+        .put("time", formatTime(host.getClock().getWallMillis() / 1000))
+        .put("clock_trusted", node.getStatus().clockTrusted());
+  }
+
+  private JsonNode setPeers(Parameters parameters) throws IOException {
+    if (links == null) {
+      throw new RefusedException("peers can be set only while the daemon runs");
+    }
+    links.setStaticPeers(
+        parameters.getTexts("peers").stream().map(SocketAddresses::parse).toList());
+    return Json.createObject();
+  }
+
+  private JsonNode updateNetwork(Parameters parameters) {
+    node.updateNetwork(NetworkFile.decode(parameters.getBytes("file")));
+    return Json.createObject().put("network_serial_number", node.getNetwork().getSerialNumber());
+  }
+
+  private static int getLimit(Parameters parameters, int defaultLimit) {
+    return parameters.has("limit")
+        ? parameters.getInt("limit", 1, Integer.MAX_VALUE)
+        : defaultLimit;
+  }
+
+  private static String formatId(long messageId) {
+    return HexFormat.of().toHexDigits(messageId);
+  }
+
+  private static <T> ArrayNode toArray(List<T> items, Function<T, ObjectNode> converter) {
+    return Json.createArray().addAll(items.stream().map(converter).toList());
+  }
+
+  private static ObjectNode toJson(Contact contact) {
+    return Json.createObject()
+        .put("name", contact.name())
+        .put("state", formatName(contact.state()))
+        .put("safety_number", contact.safetyNumber())
+        .put("introduced_by", contact.introducedBy());
+  }
+
+  private static ObjectNode toJson(ReceivedMessage message) {
+    return Json.createObject()
+        .put("id", formatId(message.id()))
+        .put("from", message.from())
+        .put("text", new String(message.text(), UTF_8))
+        .put("created", formatTime(message.createdSeconds()))
+        .put("delivered", formatTime(message.deliveredSeconds()))
+        .put("expires", formatTime(message.expirySeconds()));
+  }
+
+  private static ObjectNode toJson(SentMessage message) {
+    return Json.createObject()
+        .put("id", formatId(message.id()))
+        .put("to", message.to())
+        .put("text", new String(message.text(), UTF_8))
+        .put("state", formatName(message.state()))
+        .put("created", formatTime(message.createdSeconds()))
+        .put("expires", formatTime(message.expirySeconds()));
+  }
+}

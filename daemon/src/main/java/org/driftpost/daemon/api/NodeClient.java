@@ -1,0 +1,102 @@
+package org.driftpost.daemon.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.daemon.storage.SecretSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes API operations on the node of a data directory: through its daemon if one runs, and
+ * otherwise by opening the node, which then stays locked until {@link #close}. Not thread-safe.
+ */
+public final class NodeClient implements Closeable {
+  private static final long CONNECT_TIMEOUT_MILLIS = 30_000;
+
+  private final DataDirectory directory;
+  private final SecretSource secretSource;
+  private @Nullable HostedNode localNode;
+
+  public NodeClient(DataDirectory directory, SecretSource secretSource) {
+    this.directory = directory;
+    this.secretSource = secretSource;
+  }
+
+  public DataDirectory getDirectory() {
+    return directory;
+  }
+
+  public JsonNode execute(Route route) throws IOException {
+    return execute(route, Json.createObject());
+  }
+
+  /** A refusal is a {@link RefusedException}, or the exception of the node itself. */
+  public JsonNode execute(Route route, ObjectNode parameters) throws IOException {
+    RetryTimer timer = new RetryTimer(CONNECT_TIMEOUT_MILLIS);
+    do {
+      if (localNode == null) {
+        localNode = HostedNode.tryOpen(directory, secretSource, NodeListener.NONE);
+      }
+      if (localNode != null) {
+        return new NodeApi(localNode, null).execute(route, parameters);
+      }
+      JsonNode result = tryExecuteRemotely(route, parameters);
+      if (result != null) {
+        return result;
+      }
+    } while (timer.awaitRetry());
+    throw new RefusedException(
+        "data directory " + directory.getPath() + " is locked by a process that does not answer");
+  }
+
+  /** Returns whether this client has the node open, because no daemon was running. */
+  public boolean isLocal() {
+    return localNode != null;
+  }
+
+  /** Lets a daemon or another command open the node. A later call acquires it again. */
+  public void releaseNode() throws IOException {
+    HostedNode node = localNode;
+    localNode = null;
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    releaseNode();
+  }
+
+  /** Returns null if there is no daemon to answer, and trying again is safe. */
+  private @Nullable JsonNode tryExecuteRemotely(Route route, ObjectNode parameters)
+      throws IOException {
+    String address = directory.readApiAddress();
+    if (address == null) {
+      return null;
+    }
+    HttpApiClient client = new HttpApiClient(address, directory.loadApiToken());
+    try {
+      return client.execute(route, parameters);
+    } catch (ConnectException e) {
+      return null;
+    } catch (IOException e) {
+      boolean repeatable =
+          route.getMethod().equals("GET") || parameters.hasNonNull("idempotency_key");
+      if (repeatable && !(e instanceof SocketTimeoutException)) {
+        return null;
+      }
+      throw new IOException(
+          "the daemon did not answer (" + e.getMessage() + "); the request may have taken effect",
+          e);
+    }
+  }
+}

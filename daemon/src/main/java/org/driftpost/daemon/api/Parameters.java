@@ -1,0 +1,106 @@
+package org.driftpost.daemon.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.model.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** A request's parameters. A missing, unknown or mistyped one is an error that names it. */
+final class Parameters {
+  private static final int MAX_YEAR = 2099;
+
+  private final ObjectNode values;
+
+  Parameters(Route route, ObjectNode values) {
+    this.values = values;
+    for (var property : values.properties()) {
+      if (!route.getParameterNames().contains(property.getKey())) {
+        throw new MalformedDataException(
+            "unknown parameter '" + property.getKey() + "'; expected " + route.getParameterNames());
+      }
+    }
+  }
+
+  boolean has(String name) {
+    return values.hasNonNull(name);
+  }
+
+  String getText(String name) {
+    JsonNode value = values.path(name);
+    // An unpaired surrogate would silently turn into a question mark.
+    if (!value.isTextual() || !UTF_8.newEncoder().canEncode(value.textValue())) {
+      throw createError(name, "a string of valid Unicode");
+    }
+    return value.textValue();
+  }
+
+  @Nullable String getOptionalText(String name) {
+    return has(name) ? getText(name) : null;
+  }
+
+  List<String> getTexts(String name) {
+    List<String> texts = new ArrayList<>();
+    values.path(name).forEach(element -> texts.add(element.textValue()));
+    if (!values.path(name).isArray() || texts.stream().anyMatch(Objects::isNull)) {
+      throw createError(name, "an array of strings");
+    }
+    return texts;
+  }
+
+  int getInt(String name, int minimum, int maximum) {
+    // A query string carries numbers as text.
+    String digits = values.path(name).asText();
+    long value = digits.matches("-?\\d{1,18}") ? Long.parseLong(digits) : Long.MIN_VALUE;
+    if (value < minimum || value > maximum) {
+      throw createError(name, "an integer from " + minimum + " to " + maximum);
+    }
+    return (int) value;
+  }
+
+  double getDouble(String name) {
+    if (!values.path(name).isNumber()) {
+      throw createError(name, "a number");
+    }
+    return values.path(name).doubleValue();
+  }
+
+  Instant getTime(String name) {
+    String expected = "a time such as 2030-01-31T18:00:00Z, in the years 1970 to " + MAX_YEAR;
+    OffsetDateTime time;
+    try {
+      time = OffsetDateTime.parse(getText(name));
+    } catch (DateTimeException e) {
+      throw createError(name, expected);
+    }
+    if (time.toEpochSecond() < 0 || time.getYear() > MAX_YEAR) {
+      throw createError(name, expected);
+    }
+    return time.toInstant();
+  }
+
+  byte[] getBytes(String name) {
+    byte[] bytes;
+    try {
+      bytes = values.path(name).binaryValue();
+    } catch (IOException e) {
+      throw createError(name, "a Base64 string");
+    }
+    if (bytes == null) {
+      throw createError(name, "a Base64 string");
+    }
+    return bytes;
+  }
+
+  private static MalformedDataException createError(String name, String expected) {
+    return new MalformedDataException("parameter '" + name + "' must be " + expected);
+  }
+}

@@ -1,0 +1,38 @@
+package org.driftpost.daemon.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.zxing.BarcodeFormat;
+import com.google.zxing.EncodeHintType;
+import com.google.zxing.WriterException;
+import com.google.zxing.common.BitMatrix;
+import com.google.zxing.qrcode.QRCodeWriter;
+import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
+import java.util.Map;
+import org.driftpost.core.model.MalformedDataException;
+
+/** Encodes invitations as QR codes, which each client draws in its own way. */
+final class QrCodes {
+  private static final int MAX_TEXT_LENGTH = 1000;
+
+  private QrCodes() {}
+
+  /** Returns the rows of modules, quiet zone included, as strings in which 1 is dark. */
+  static ObjectNode toJson(String text) {
+    if (!text.matches("[ -~]{1," + MAX_TEXT_LENGTH + "}")) {
+      throw new MalformedDataException(
+          "parameter 'text' must be 1 to " + MAX_TEXT_LENGTH + " printable ASCII characters");
+    }
+    BitMatrix matrix;
+    try {
+      var hints = Map.of(EncodeHintType.ERROR_CORRECTION, ErrorCorrectionLevel.M);
+      matrix = new QRCodeWriter().encode(text, BarcodeFormat.QR_CODE, 0, 0, hints);
+    } catch (WriterException e) {
+      throw new IllegalStateException("a QR code holds more than MAX_TEXT_LENGTH bytes", e);
+    }
+    ObjectNode result = Json.createObject();
+    ArrayNode rows = result.putArray("rows");
+    matrix.toString("1", "0").lines().forEach(rows::add);
+    return result;
+  }
+}

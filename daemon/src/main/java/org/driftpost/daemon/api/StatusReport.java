@@ -1,0 +1,100 @@
+package org.driftpost.daemon.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.driftpost.core.Node;
+import org.driftpost.core.NodeStatus;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.daemon.host.HostedNode;
+import org.jspecify.annotations.Nullable;
+
+/** The node's status for its owner, with a warning for each thing that needs attention. */
+final class StatusReport {
+  private static final double NEARLY_FULL_SHARE = 0.85;
+
+  private StatusReport() {}
+
+  static ObjectNode create(HostedNode host, NodeApi.@Nullable Links links) {
+    Node node = host.getNode();
+    NodeStatus status = node.getStatus();
+    ObjectNode report =
+        Json.createObject()
+            .put("role", NodeApi.formatName(status.role()))
+            .put("daemon_running", links != null)
+            .put("ad_hoc_network", status.adHocNetwork())
+            .put("design", NodeApi.formatName(node.getNetwork().getDesign()))
+            .put("network_serial_number", status.networkSerialNumber())
+            .put("zone_count", node.getNetwork().getZoneMap().getZoneCount())
+            .put("current_zone", toZone(status.currentZone()))
+            .put("home_zone", toZone(status.homeZone()))
+            .put("envelope_count", status.envelopeCount())
+            .put("used_bytes", status.usedBytes())
+            .put("disk_bytes", status.diskBytes())
+            .put("capacity_bytes", status.capacityBytes())
+            .put("encrypted", host.getStore().isEncrypted())
+            .put("damaged_region_count", status.damagedRegionCount())
+            .put("time", NodeApi.formatTime(host.getClock().getWallMillis() / 1000))
+            .put("clock_trusted", status.clockTrusted())
+            .put("encounter_count", status.encounterCount());
+    ObjectNode gauges = report.putObject("links");
+    if (links != null) {
+      links.getGauges().forEach(gauges::put);
+    }
+    ObjectNode counters = report.putObject("counters");
+    for (Counter counter : Counter.values()) {
+      counters.put(NodeApi.formatName(counter), node.getCounters().get(counter));
+    }
+    addWarnings(report.putArray("warnings"), status, host.wasRestored());
+    return report;
+  }
+
+  private static @Nullable Integer toZone(int zone) {
+    return zone < 0 ? null : zone;
+  }
+
+  private static void addWarnings(ArrayNode warnings, NodeStatus status, boolean restored) {
+    if (!status.clockTrusted()) {
+      addWarning(
+          warnings,
+          "clock_untrusted",
+          "The clock is untrusted, so nothing is sent or delivered. Run 'driftpost clock set'.");
+    }
+    if (status.peersDisagreeOnTime()) {
+      addWarning(warnings, "clock_differs", "Nearby devices show another time. Check the clock.");
+    }
+    // A full store is the normal state of a relay box.
+    if (status.role() == Role.PHONE
+        && status.usedBytes() > NEARLY_FULL_SHARE * status.capacityBytes()) {
+      addWarning(
+          warnings, "storage_full", "The store is nearly full. New messages may be refused.");
+    }
+    if (status.damagedRegionCount() > 0) {
+      addWarning(
+          warnings, "storage_damaged", "Part of the store was damaged, and its records are lost.");
+    }
+    if (restored) {
+      addWarning(
+          warnings,
+          "restored",
+          "The data directory is a copy. Messages written to you before now are refused.");
+    }
+    if (status.currentZone() < 0) {
+      addWarning(
+          warnings,
+          "zone_unknown",
+          "The zone is unknown. Pass a relay box, or run 'driftpost position set LAT,LON'.");
+    }
+    if (status.adHocNetwork()) {
+      addWarning(
+          warnings,
+          "ad_hoc_network",
+          "This is an ad hoc network: messages are encrypted, but it does not hide who writes to"
+              + " whom.");
+    }
+  }
+
+  private static void addWarning(ArrayNode warnings, String code, String message) {
+    warnings.addObject().put("code", code).put("message", message);
+  }
+}

@@ -1,0 +1,91 @@
+package org.driftpost.daemon.host;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.daemon.storage.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operating system's clocks. The owner can override the wall clock until the next boot, so a
+ * box without a real-time clock needs no privilege to be set. Not thread-safe.
+ */
+public final class HostClock implements Clock {
+  private static final Path UPTIME_FILE = Path.of("/proc/uptime");
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final String OVERRIDE_NAME = "clock-override";
+  private static final String OVERRIDE_VERSION = "1";
+  private static final long SUSPEND_THRESHOLD_MILLIS = 1000;
+
+  private final Path overrideFile;
+  // Uptime less System.nanoTime, which stops while the host is suspended.
+  private long suspendedMillis;
+  private long lastSystemOffsetMillis;
+  private @Nullable Long bootWallMillis;
+
+  HostClock(Path dataDirectory) throws IOException {
+    overrideFile = dataDirectory.resolve(OVERRIDE_NAME);
+    if (Files.exists(overrideFile) && Files.exists(BOOT_ID_FILE)) {
+      String content = Files.readString(overrideFile, ISO_8859_1);
+      String prefix = getOverridePrefix();
+      if (content.startsWith(prefix) && content.substring(prefix.length()).matches("-?\\d{1,18}")) {
+        bootWallMillis = Long.valueOf(content.substring(prefix.length()));
+      }
+    }
+  }
+
+  @Override
+  public long getWallMillis() {
+    return bootWallMillis == null
+        ? System.currentTimeMillis()
+        : bootWallMillis + getMonotonicMillis();
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    long runningMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long systemOffsetMillis = System.currentTimeMillis() - runningMillis;
+    // A suspend looks like a step of the system clock; only then is the uptime worth reading.
+    if (Math.abs(systemOffsetMillis - lastSystemOffsetMillis) > SUSPEND_THRESHOLD_MILLIS) {
+      lastSystemOffsetMillis = systemOffsetMillis;
+      suspendedMillis = Math.max(suspendedMillis, readUptimeMillis() - runningMillis);
+    }
+    return runningMillis + suspendedMillis;
+  }
+
+  /** Makes the wall clock read {@code wallMillis} now, and keeps it running until the next boot. */
+  public void setOverride(long wallMillis) throws IOException {
+    if (!Files.exists(BOOT_ID_FILE)) {
+      throw new RefusedException("setting a time needs Linux; set the system clock instead");
+    }
+    long newBootWallMillis = wallMillis - getMonotonicMillis();
+    byte[] content = (getOverridePrefix() + newBootWallMillis).getBytes(ISO_8859_1);
+    PrivateFiles.replaceFile(overrideFile, OVERRIDE_NAME + ".new", content);
+    bootWallMillis = newBootWallMillis;
+  }
+
+  /** Returns to the system's wall clock. */
+  public void clearOverride() throws IOException {
+    Files.deleteIfExists(overrideFile);
+    bootWallMillis = null;
+  }
+
+  private static String getOverridePrefix() throws IOException {
+    return OVERRIDE_VERSION + " " + Files.readString(BOOT_ID_FILE).strip() + " ";
+  }
+
+  /** Returns 0 on a system that does not publish its uptime. */
+  private static long readUptimeMillis() {
+    try {
+      String line = Files.readString(UPTIME_FILE);
+      return (long) (Double.parseDouble(line.substring(0, line.indexOf(' '))) * 1000);
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.driftpost.daemon.host;
+
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.core.model.MalformedDataException;
+
+/** Converts between socket addresses and the text {@code HOST:PORT}. */
+public final class SocketAddresses {
+  private static final Pattern FORMAT = Pattern.compile("(\\[.+]|[^:\\s]+):(\\d{1,5})");
+  private static final int MAX_PORT = 65535;
+
+  private SocketAddresses() {}
+
+  /** Parses and resolves {@code text}. An IPv6 host is in brackets. */
+  public static InetSocketAddress parse(String text) {
+    Matcher matcher = FORMAT.matcher(text);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
+      throw new MalformedDataException(
+          "'" + text + "' is not HOST:PORT with a port of at most " + MAX_PORT);
+    }
+    InetSocketAddress address =
+        new InetSocketAddress(matcher.group(1), Integer.parseInt(matcher.group(2)));
+    if (address.isUnresolved()) {
+      throw new MalformedDataException("cannot resolve the host of '" + text + "'");
+    }
+    return address;
+  }
+
+  public static String format(InetSocketAddress address) {
+    String host = address.getAddress().getHostAddress();
+    return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host)
+        + ":"
+        + address.getPort();
+  }
+}

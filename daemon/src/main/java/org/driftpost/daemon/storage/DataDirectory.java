@@ -1,0 +1,156 @@
+package org.driftpost.daemon.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.Storage;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one node, as docs/data-directory.md lists them. Thread-safe. */
+public final class DataDirectory {
+  private static final String STORE_NAME = "store";
+  private static final String TOKEN_NAME = "api-token";
+  private static final String ADDRESS_NAME = "api-address";
+  private static final int TOKEN_BYTES = 32;
+  private static final int ADDRESS_FILE_BYTES = 80;
+
+  /** Fills the empty storage of a new data directory. */
+  public interface Initializer {
+    void initializeStorage(Storage storage) throws IOException;
+  }
+
+  private final Path path;
+
+  private DataDirectory(Path path) {
+    this.path = path;
+  }
+
+  /** Returns an initialized directory. A missing one is an error, never a new identity. */
+  public static DataDirectory find(Path path) throws IOException {
+    Path store = path.resolve(STORE_NAME);
+    String owner;
+    try {
+      owner = Files.getOwner(store).getName();
+    } catch (NoSuchFileException e) {
+      throw new RefusedException(
+          "data directory "
+              + path
+              + (Files.exists(path) ? " holds no node" : " does not exist")
+              + "; check --data-dir, or create a node with 'driftpost init'");
+    }
+    String user = System.getProperty("user.name");
+    // Files that root creates here would lock the owner's daemon out of its own store.
+    if ("root".equals(user) && !owner.equals(user)) {
+      throw new RefusedException(
+          "data directory " + path + " belongs to user " + owner + "; run this as that user");
+    }
+    return new DataDirectory(path);
+  }
+
+  /**
+   * Creates a directory, encrypted if {@code secret} is given. The store appears by a rename, so an
+   * interruption leaves no half-made node.
+   */
+  public static DataDirectory create(Path path, byte @Nullable [] secret, Initializer initializer)
+      throws IOException {
+    PrivateFiles.createDirectory(path);
+    DataDirectory directory = new DataDirectory(path);
+    Path staging = path.resolve(STORE_NAME + ".new");
+    try (DirectoryLock lock = DirectoryLock.tryAcquire(path)) {
+      if (lock == null || Files.exists(directory.getStorePath())) {
+        throw new RefusedException("data directory " + path + " already holds a node");
+      }
+      try {
+        PrivateFiles.deleteTree(staging);
+        try (StoreFiles store = StoreFiles.create(staging, secret)) {
+          initializer.initializeStorage(store.getStorage());
+          store.renewMarker();
+        }
+        directory.createApiToken();
+        directory.writeApiAddress("");
+        Files.move(staging, directory.getStorePath(), StandardCopyOption.ATOMIC_MOVE);
+        PrivateFiles.syncDirectory(path);
+      } finally {
+        PrivateFiles.deleteTree(staging);
+      }
+    }
+    return directory;
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Returns null if a daemon or another command uses the directory. */
+  public @Nullable DirectoryLock tryLock() throws IOException {
+    DirectoryLock lock = DirectoryLock.tryAcquire(path);
+    try {
+      // A killed daemon leaves its address, whose port another program may own by now.
+      if (lock != null && readApiAddress() != null) {
+        writeApiAddress("");
+      }
+    } catch (IOException e) {
+      if (lock != null) {
+        lock.close();
+      }
+      throw e;
+    }
+    return lock;
+  }
+
+  /** Opens the store. The caller holds the lock. */
+  public StoreFiles openStore(SecretSource secretSource) throws IOException {
+    return StoreFiles.open(getStorePath(), secretSource);
+  }
+
+  /** Returns the API token, after creating one if the owner deleted the file to revoke it. */
+  public String loadApiToken() throws IOException {
+    if (!Files.exists(path.resolve(TOKEN_NAME))) {
+      createApiToken();
+    }
+    String token = Files.readString(path.resolve(TOKEN_NAME), ISO_8859_1).strip();
+    if (!token.matches("[0-9a-f]{" + 2 * TOKEN_BYTES + "}")) {
+      throw new RefusedException(
+          path.resolve(TOKEN_NAME) + " is damaged; delete it and restart the daemon");
+    }
+    return token;
+  }
+
+  /** Returns the running daemon's base URL, or null. */
+  public @Nullable String readApiAddress() throws IOException {
+    try {
+      String address = Files.readString(path.resolve(ADDRESS_NAME), ISO_8859_1).strip();
+      return address.matches("http://[0-9a-f.:\\[\\]]+:[0-9]+") ? address : null;
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  /** Overwrites the file in place at a fixed length, which works on a full disk too. */
+  public void writeApiAddress(String address) throws IOException {
+    String line = address + " ".repeat(ADDRESS_FILE_BYTES - 1 - address.length()) + "\n";
+    try (FileChannel channel = PrivateFiles.openOrCreate(path.resolve(ADDRESS_NAME))) {
+      PrivateFiles.writeFully(channel, ByteBuffer.wrap(line.getBytes(ISO_8859_1)), 0);
+    }
+  }
+
+  private Path getStorePath() {
+    return path.resolve(STORE_NAME);
+  }
+
+  private void createApiToken() throws IOException {
+    byte[] token = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(token);
+    byte[] line = (HexFormat.of().formatHex(token) + "\n").getBytes(ISO_8859_1);
+    PrivateFiles.replaceFile(path.resolve(TOKEN_NAME), TOKEN_NAME + ".new", line);
+  }
+}

@@ -1,0 +1,57 @@
+package org.driftpost.daemon.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Exclusive use of a data directory. The operating system releases it when the process dies. */
+public final class DirectoryLock implements Closeable {
+  // Closing any descriptor of a file drops the process's POSIX locks on it, so a second user in
+  // this process must not open the file at all.
+  private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+  private final Path file;
+  private final FileChannel channel;
+
+  private DirectoryLock(Path file, FileChannel channel) {
+    this.file = file;
+    this.channel = channel;
+  }
+
+  /** Returns null if the directory is in use. */
+  static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
+    Path file = directory.toRealPath().resolve("lock");
+    if (!LOCKED_FILES.add(file)) {
+      return null;
+    }
+    FileChannel channel = null;
+    boolean locked = false;
+    try {
+      channel = PrivateFiles.openOrCreate(file);
+      locked = channel.tryLock() != null;
+      return locked ? new DirectoryLock(file, channel) : null;
+    } finally {
+      if (!locked) {
+        if (channel != null) {
+          channel.close();
+        }
+        LOCKED_FILES.remove(file);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel.isOpen()) {
+      try {
+        channel.close();
+      } finally {
+        LOCKED_FILES.remove(file);
+      }
+    }
+  }
+}

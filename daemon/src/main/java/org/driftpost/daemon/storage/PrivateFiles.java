@@ -1,0 +1,101 @@
+package org.driftpost.daemon.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Durable operations on files that only their owner can read. */
+public final class PrivateFiles {
+  private static final Set<PosixFilePermission> FILE_MODE =
+      PosixFilePermissions.fromString("rw-------");
+  private static final Set<PosixFilePermission> DIRECTORY_MODE =
+      PosixFilePermissions.fromString("rwx------");
+
+  private PrivateFiles() {}
+
+  /** Creates the directory and its missing parents. An existing one is made private if empty. */
+  public static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (Files.isDirectory(directory)) {
+      try (Stream<Path> entries = Files.list(directory)) {
+        if (entries.findAny().isEmpty()) {
+          Files.setPosixFilePermissions(directory, DIRECTORY_MODE);
+        }
+      }
+    } else if (parent != null) {
+      if (!Files.isDirectory(parent)) {
+        createDirectory(parent);
+      }
+      Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_MODE));
+      syncDirectory(parent);
+    }
+  }
+
+  /** Writes and syncs a new file. An existing file is an error, and stays unchanged. */
+  public static void createFile(Path file, byte[] content) throws IOException {
+    FileChannel channel = openChannel(file, CREATE_NEW, WRITE);
+    try (channel) {
+      writeFully(channel, ByteBuffer.wrap(content), 0);
+      channel.force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+    syncDirectory(file.toAbsolutePath().resolveSibling("."));
+  }
+
+  /** Replaces a file atomically, through the sibling {@code temporaryName}. */
+  public static void replaceFile(Path file, String temporaryName, byte[] content)
+      throws IOException {
+    Path temporary = file.resolveSibling(temporaryName);
+    Files.deleteIfExists(temporary);
+    createFile(temporary, content);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(file.toAbsolutePath().resolveSibling("."));
+  }
+
+  /** Deletes a directory and all below it, if it exists. Does not follow symbolic links. */
+  public static void deleteTree(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  static FileChannel openOrCreate(Path file) throws IOException {
+    return openChannel(file, CREATE, READ, WRITE);
+  }
+
+  static void writeFully(FileChannel channel, ByteBuffer source, long position) throws IOException {
+    for (long next = position; source.hasRemaining(); ) {
+      next += channel.write(source, next);
+    }
+  }
+
+  static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static FileChannel openChannel(Path file, OpenOption... options) throws IOException {
+    return FileChannel.open(file, Set.of(options), PosixFilePermissions.asFileAttribute(FILE_MODE));
+  }
+}

@@ -1,0 +1,77 @@
+package org.driftpost.daemon.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells a store from a copy of it. The marker records the inode number and status-change time of an
+ * empty anchor file, which no copying tool can set. The anchor is replaced at each use of the
+ * store, so that a tool that skips unchanged files still has to recreate it.
+ */
+final class RestoreMarker {
+  private static final String MARKER_NAME = ".restore-marker";
+  private static final String ANCHOR_PREFIX = ".anchor-";
+  private static final int VERSION = 1;
+
+  private final Path directory;
+
+  RestoreMarker(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns false if the directory is a copy, or was never marked. */
+  boolean isIntact() throws IOException {
+    byte[] marker;
+    try {
+      marker = Files.readAllBytes(directory.resolve(MARKER_NAME));
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+    for (Path anchor : listAnchors()) {
+      if (Arrays.equals(marker, describeAnchor(anchor))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Marks the directory as the original. An interruption leaves the old marker or the new one. */
+  void renew() throws IOException {
+    List<Path> oldAnchors = listAnchors();
+    Path anchor = directory.resolve(ANCHOR_PREFIX + UUID.randomUUID());
+    PrivateFiles.createFile(anchor, new byte[0]);
+    PrivateFiles.replaceFile(
+        directory.resolve(MARKER_NAME), MARKER_NAME + ".new", describeAnchor(anchor));
+    for (Path oldAnchor : oldAnchors) {
+      Files.delete(oldAnchor);
+    }
+  }
+
+  private List<Path> listAnchors() throws IOException {
+    List<Path> anchors = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, ANCHOR_PREFIX + "*")) {
+      entries.forEach(anchors::add);
+    }
+    return anchors;
+  }
+
+  private static byte[] describeAnchor(Path anchor) throws IOException {
+    Map<String, Object> attributes = Files.readAttributes(anchor, "unix:ino,ctime");
+    long changeMicros =
+        attributes.get("ctime") instanceof FileTime time ? time.to(TimeUnit.MICROSECONDS) : 0;
+    return (VERSION + " " + anchor.getFileName() + " " + attributes.get("ino") + " " + changeMicros)
+        .getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,152 @@
+package org.driftpost.daemon.udp;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.daemon.loop.EventLoop;
+
+/** A UDP socket and the encounters that run over it. */
+final class UdpSocket implements Closeable {
+  // Bounds the time for which one socket can hold up the others.
+  private static final int MAX_DATAGRAMS_PER_POLL = 64;
+
+  /** Receives a datagram whose source has no encounter on the socket. */
+  interface UnknownSourceHandler {
+    void handleDatagram(UdpSocket socket, InetSocketAddress source, byte[] frame, int length)
+        throws IOException;
+  }
+
+  private final EventLoop loop;
+  private final DatagramChannel channel;
+  private final Map<InetSocketAddress, UdpSession> sessions = new LinkedHashMap<>();
+  // One spare byte reveals an oversized datagram, which the kernel truncates silently.
+  private final ByteBuffer buffer = ByteBuffer.allocate(UdpTransport.LINK.mtuBytes() + 1);
+
+  /** Binds to {@code address}; if {@code shared}, other processes may bind to it too. */
+  UdpSocket(EventLoop loop, InetSocketAddress address, boolean shared) throws IOException {
+    this.loop = loop;
+    boolean ipv4 = address.getAddress() instanceof Inet4Address;
+    channel =
+        DatagramChannel.open(ipv4 ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6);
+    try {
+      channel.setOption(StandardSocketOptions.SO_REUSEADDR, shared).bind(address);
+      channel.configureBlocking(false).register(loop.getSelector(), SelectionKey.OP_READ);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  InetSocketAddress getLocalAddress() throws IOException {
+    return (InetSocketAddress) channel.getLocalAddress();
+  }
+
+  Map<InetSocketAddress, UdpSession> getSessions() {
+    return sessions;
+  }
+
+  /** Restricts the socket to one peer, so that ICMP errors end its encounter at once. */
+  void connect(InetSocketAddress peer) throws IOException {
+    channel.connect(peer);
+  }
+
+  void broadcast(byte[] frame, InetSocketAddress target) throws IOException {
+    channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
+    channel.send(ByteBuffer.wrap(frame), target);
+  }
+
+  void addSession(Encounter encounter, InetSocketAddress peer) {
+    sessions.put(peer, new UdpSession(encounter, peer));
+  }
+
+  void receiveDatagrams(UnknownSourceHandler handler) {
+    for (int i = 0; i < MAX_DATAGRAMS_PER_POLL && channel.isOpen(); i++) {
+      InetSocketAddress source;
+      try {
+        source = (InetSocketAddress) channel.receive(buffer.clear());
+      } catch (IOException e) {
+        closeSessions(List.copyOf(sessions.keySet()));
+        return;
+      }
+      if (source == null) {
+        return;
+      }
+      if (buffer.position() > 0 && buffer.hasRemaining()) {
+        dispatchDatagram(source, handler);
+      }
+      loop.runPendingCalls();
+    }
+  }
+
+  /** Sends what the encounters have, drops the closed ones, and returns the next deadline. */
+  long transmitFrames() {
+    long deadlineMillis = Long.MAX_VALUE;
+    for (var entry : List.copyOf(sessions.entrySet())) {
+      UdpSession session = entry.getValue();
+      boolean failed = false;
+      try {
+        if (!session.getEncounter().isClosed()) {
+          long nowMillis = loop.getClock().getMonotonicMillis();
+          deadlineMillis =
+              Math.min(deadlineMillis, session.transmit(channel, buffer.array(), nowMillis));
+        }
+      } catch (IOException e) {
+        // The peer or the network is gone, which is how encounters end.
+        failed = true;
+      } catch (RuntimeException e) {
+        loop.reportFailure(e);
+        failed = true;
+      }
+      if (failed || session.getEncounter().isClosed()) {
+        closeSessions(List.of(entry.getKey()));
+        // Released reservations may give the other encounters something to send.
+        deadlineMillis = Long.MIN_VALUE;
+      }
+    }
+    return deadlineMillis;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closeSessions(List.copyOf(sessions.keySet()));
+    channel.close();
+  }
+
+  private void dispatchDatagram(InetSocketAddress source, UnknownSourceHandler handler) {
+    UdpSession session = sessions.get(source);
+    try {
+      if (session == null) {
+        handler.handleDatagram(this, source, buffer.array(), buffer.position());
+      } else {
+        session.handleFrame(buffer.array(), buffer.position());
+      }
+    } catch (IOException | RuntimeException e) {
+      loop.reportFailure(e);
+      closeSessions(List.of(source));
+    }
+  }
+
+  private void closeSessions(Collection<InetSocketAddress> peers) {
+    for (InetSocketAddress peer : peers) {
+      UdpSession session = sessions.remove(peer);
+      try {
+        if (session != null) {
+          session.getEncounter().close();
+        }
+      } catch (RuntimeException e) {
+        loop.reportFailure(e);
+      }
+    }
+  }
+}
