@@ -4,6 +4,7 @@ import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link Exchange} on a {@link Link}. A protocol error or a failed store ends it. */
 public final class LinkEncounter implements Encounter {
@@ -89,6 +90,11 @@ public final class LinkEncounter implements Encounter {
   @Override
   public boolean isClosed() {
     return closed || node.records.isFailed();
+  }
+
+  @Override
+  public byte @Nullable [] deriveSessionKey() {
+    return link.deriveSessionKey();
   }
 
   @Override

@@ -118,6 +118,12 @@ public final class ZoneMap {
         Zone.connectZones(zones, id, neighbor, reader.readUnsigned("trips", Integer.MAX_VALUE));
       }
     }
-    return new ZoneMap(zones);
+    ZoneMap map = new ZoneMap(zones);
+    for (int id = 0; id < zoneCount; id++) {
+      if (map.isRetired(map.resolveZone(id))) {
+        throw reader.createError("retired zone " + id + " has a retired successor");
+      }
+    }
+    return map;
   }
 }

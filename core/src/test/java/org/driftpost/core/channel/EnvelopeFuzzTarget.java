@@ -1,0 +1,103 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.fuzz.FuzzTarget;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
+
+/**
+ * Plays a contact that seals arbitrary plaintext. A chunk's first byte selects one of the node's
+ * receive chains, and the rest is the plaintext of an authentic envelope on it.
+ */
+public final class EnvelopeFuzzTarget implements FuzzTarget {
+  private static final int PLAINTEXT_BYTES =
+      Envelope.MAX_BYTES - Envelope.HEADER_BYTES - Siv.OVERHEAD_BYTES;
+
+  private final FuzzedEndpoint original =
+      new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 1);
+  private final FuzzedEndpoint peer =
+      new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 2);
+
+  public EnvelopeFuzzTarget() {
+    original.messenger.importChannel("established", new byte[32], true, 0);
+    original.messenger.send("established", new byte[20], 3600, null);
+    peer.messenger.acceptInvitation("host", original.messenger.createInvitation("invited"));
+    original.messenger.acceptInvitation(
+        "connecting",
+        new FuzzedEndpoint(new MemoryStorage(), new SettableClock(), 3)
+            .messenger.createInvitation("guest"));
+  }
+
+  @Override
+  public List<byte[]> createSeeds() {
+    Channel host = peer.parts.channels.find("host");
+    List<byte[]> seeds = new ArrayList<>();
+    for (int chainIndex = 0; chainIndex < listChains(original).size(); chainIndex++) {
+      List<byte[]> chunks = new ArrayList<>();
+      for (Packet.Kind kind : Packet.Kind.values()) {
+        Packet packet = new Packet(kind);
+        peer.parts.transmitter.stamp(host, packet);
+        packet.messageId = chunks.size();
+        packet.createdSeconds = packet.sealedSeconds;
+        packet.expirySeconds = packet.sealedSeconds + 3600;
+        packet.acknowledgments =
+            new int[] {(int) original.messenger.listOutbox(null, 1).get(0).id()};
+        byte[] introduction = peer.parts.introductions.encode(host, new byte[32], true);
+        introduction[2] ^= 1; // The static key, which would otherwise be the recipient's own.
+        packet.body = kind == Packet.Kind.HANDSHAKE ? host.handshakes.get(0).message : introduction;
+        ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
+        packet.encode(chunk);
+        chunks.add(chunk.array());
+      }
+      seeds.add(FuzzTarget.joinChunks(chunks));
+    }
+    assertThat(seeds).anyMatch(seed -> !receiveChunks(seed).messenger.listInbox(null, 1).isEmpty());
+    return seeds;
+  }
+
+  @Override
+  public void runInput(byte[] input) {
+    receiveChunks(input).checkRestart();
+  }
+
+  private FuzzedEndpoint receiveChunks(byte[] input) {
+    FuzzedEndpoint endpoint = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 4);
+    long nowSeconds = endpoint.parts.services.getNowSeconds();
+    int epoch = Epochs.getEpoch(nowSeconds);
+    int index = 0;
+    for (byte[] chunk : FuzzTarget.splitChunks(input)) {
+      List<ReceiveChain> chains = listChains(endpoint);
+      KeyChain keys = chains.get(chunk.length == 0 ? 0 : (chunk[0] & 0xff) % chains.size()).keys;
+      if (chunk.length == 0 || keys.getFirstEpoch() > epoch) {
+        continue;
+      }
+      byte[] epochKey = keys.deriveEpochKey(epoch);
+      long address = KeyChain.createAddressPrf(epochKey).apply(index++);
+      byte[] envelope =
+          Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, address, nowSeconds + 3600, 0);
+      byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
+      byte[] plaintext = Arrays.copyOfRange(chunk, 1, 1 + PLAINTEXT_BYTES);
+      assertThat(endpoint.parts.receiver.acceptEnvelope(Arrays.copyOf(header, envelope.length), 0))
+          .isFalse();
+      ByteBuffer.wrap(envelope)
+          .put(header)
+          .put(Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext));
+      endpoint.parts.receiver.acceptEnvelope(envelope, 0);
+      endpoint.parts.services.store().commit();
+    }
+    return endpoint;
+  }
+
+  private static List<ReceiveChain> listChains(FuzzedEndpoint endpoint) {
+    return endpoint.parts.channels.getAll().stream()
+        .flatMap(channel -> channel.receiveChains.stream())
+        .toList();
+  }
+}

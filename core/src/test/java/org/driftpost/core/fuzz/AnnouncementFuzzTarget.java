@@ -1,0 +1,39 @@
+package org.driftpost.core.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.driftpost.core.filter.BinaryFuseFilter;
+import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.model.MalformedDataException;
+
+/** A Rice page that decodes must encode to the same bytes, and a filter must answer any query. */
+final class AnnouncementFuzzTarget implements FuzzTarget {
+  @Override
+  public List<byte[]> createSeeds() {
+    Random random = new Random(1);
+    return List.of(
+        RicePage.encode(random.ints(100, 0, 1 << 22).toArray(), 0, 100, 22),
+        RicePage.encode(random.ints(300, 4000, 4096).toArray(), 0, 300, 12),
+        BinaryFuseFilter.build(random.longs(20).toArray(), 20));
+  }
+
+  @Override
+  public void runInput(byte[] input) {
+    int[] values = new int[RicePage.MAX_VALUES];
+    for (int valueBits : new int[] {RicePage.MIN_VALUE_BITS, 22, RicePage.MAX_VALUE_BITS}) {
+      try {
+        int count = RicePage.decode(input, 0, input.length, valueBits, values);
+        assertThat(RicePage.encode(values, 0, count, valueBits)).isEqualTo(input);
+      } catch (MalformedDataException expected) {
+        // The only failure allowed.
+      }
+    }
+    try {
+      new Random(1).longs(100).forEach(BinaryFuseFilter.decode(input)::contains);
+    } catch (MalformedDataException expected) {
+      // The only failure allowed.
+    }
+  }
+}

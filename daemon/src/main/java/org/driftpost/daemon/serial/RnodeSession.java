@@ -1,0 +1,161 @@
+package org.driftpost.daemon.serial;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects and configures an RNode, checks each reported value, and then follows its flow control.
+ */
+final class RnodeSession implements ModemSession {
+  private static final int FREQUENCY = 0x01;
+  private static final int BANDWIDTH = 0x02;
+  private static final int POWER = 0x03;
+  private static final int SPREADING_FACTOR = 0x04;
+  private static final int CODING_RATE = 0x05;
+  private static final int RADIO_STATE = 0x06;
+  private static final int DETECT = 0x08;
+  private static final int LEAVE = 0x0a;
+  private static final int READY = 0x0f;
+  private static final int RESET = 0x55;
+  private static final int ERROR = 0x90;
+  private static final byte DETECT_REQUEST = 0x73;
+  private static final byte DETECT_RESPONSE = 0x46;
+  private static final byte QUERY = (byte) 0xff;
+
+  /** Opening the port resets many boards. */
+  private static final long BOOT_MILLIS = 2_000;
+
+  private static final long BASE_REPLY_TIMEOUT_MILLIS = 5_000;
+  private static final long QUEUE_POLL_MILLIS = 250;
+
+  /** A board that reboots behind a USB bridge leaves the port open and its radio off. */
+  private static final long STATE_POLL_MILLIS = 30_000;
+
+  /** The radio's synthesizer rounds the frequency to steps of up to 200 Hz. */
+  private static final long FREQUENCY_TOLERANCE_HERTZ = 200;
+
+  private record Request(String name, int command, byte[] argument, long expectedValue) {}
+
+  private static final Request READY_REQUEST = new Request("queue state", READY, new byte[1], 1);
+  private static final Request STATE_REQUEST =
+      new Request("radio state", RADIO_STATE, new byte[] {QUERY}, 1);
+
+  private final Queue<Request> setupRequests = new ArrayDeque<>();
+  private final long replyTimeoutMillis;
+  private @Nullable Request openRequest;
+  private boolean queueHasSpace = true;
+  private long statePollMillis;
+
+  /** The timeout of the open request, or else the time of the next one. */
+  private long dueMillis;
+
+  RnodeSession(RadioSettings settings, long nowMillis) {
+    Modulation.Lora lora = (Modulation.Lora) settings.modulation();
+    setupRequests.add(
+        new Request("detection", DETECT, new byte[] {DETECT_REQUEST}, DETECT_RESPONSE));
+    addWordSetting("frequency", FREQUENCY, Objects.requireNonNull(settings.frequencyHertz()));
+    addWordSetting("bandwidth", BANDWIDTH, lora.bandwidthHertz());
+    addByteSetting("power", POWER, settings.powerDbm());
+    addByteSetting("spreading factor", SPREADING_FACTOR, lora.spreadingFactor());
+    addByteSetting("coding rate", CODING_RATE, lora.codingRate());
+    addByteSetting("radio state", RADIO_STATE, 1);
+    // The firmware does not read its serial port while it transmits.
+    replyTimeoutMillis =
+        BASE_REPLY_TIMEOUT_MILLIS + 4L * lora.getAirtimeMillis(RadioSettings.MTU_BYTES);
+    dueMillis = nowMillis + BOOT_MILLIS;
+  }
+
+  private void addWordSetting(String name, int command, long value) {
+    byte[] argument = ByteBuffer.allocate(Integer.BYTES).putInt((int) value).array();
+    setupRequests.add(new Request(name, command, argument, value));
+  }
+
+  private void addByteSetting(String name, int command, int value) {
+    setupRequests.add(new Request(name, command, new byte[] {(byte) value}, value));
+  }
+
+  @Override
+  public void handleCommand(int command, byte[] payload, long nowMillis) throws IOException {
+    long value = new BigInteger(1, payload).longValue();
+    boolean booted = openRequest != null || isConfigured();
+    if (booted && command == ERROR) {
+      throw new IOException("the RNode reported error " + value);
+    }
+    if (isConfigured() && command == RESET) {
+      throw new IOException("the RNode restarted");
+    }
+    Request request = openRequest;
+    if (request == null || request.command() != command) {
+      return;
+    }
+    long tolerance = command == FREQUENCY ? FREQUENCY_TOLERANCE_HERTZ : 0;
+    if (command == READY) {
+      queueHasSpace = value == request.expectedValue();
+    } else if (Math.abs(value - request.expectedValue()) > tolerance) {
+      throw new IOException(
+          "the RNode reported "
+              + request.name()
+              + " "
+              + value
+              + ", expected "
+              + request.expectedValue());
+    }
+    openRequest = null;
+    setupRequests.poll();
+    if (command == RADIO_STATE) {
+      statePollMillis = nowMillis + STATE_POLL_MILLIS;
+    }
+    if (!isConfigured()) {
+      dueMillis = nowMillis;
+    } else {
+      dueMillis = queueHasSpace ? statePollMillis : nowMillis + QUEUE_POLL_MILLIS;
+    }
+  }
+
+  @Override
+  public long poll(Output output, long nowMillis) throws IOException {
+    if (nowMillis >= dueMillis) {
+      if (openRequest != null) {
+        throw new IOException("the RNode did not answer the request for " + openRequest.name());
+      }
+      Request periodic = nowMillis >= statePollMillis ? STATE_REQUEST : READY_REQUEST;
+      sendRequest(output, isConfigured() ? periodic : setupRequests.element(), nowMillis);
+    }
+    return dueMillis;
+  }
+
+  private void sendRequest(Output output, Request request, long nowMillis) throws IOException {
+    openRequest = request;
+    dueMillis = nowMillis + replyTimeoutMillis;
+    output.write(KissCodec.encodeFrame(request.command(), request.argument()));
+  }
+
+  @Override
+  public boolean isConfigured() {
+    return setupRequests.isEmpty();
+  }
+
+  @Override
+  public boolean isReady() {
+    return isConfigured() && queueHasSpace && openRequest == null;
+  }
+
+  /** The firmware drops what overflows its queue without a report, so each frame asks for space. */
+  @Override
+  public void transmitFrame(Output output, byte[] frame, long nowMillis) throws IOException {
+    ModemSession.super.transmitFrame(output, frame, nowMillis);
+    sendRequest(output, READY_REQUEST, nowMillis);
+  }
+
+  @Override
+  public byte[] encodeShutdown() {
+    byte[] radioOff = KissCodec.encodeFrame(RADIO_STATE, (byte) 0);
+    byte[] leave = KissCodec.encodeFrame(LEAVE, QUERY);
+    return ByteBuffer.allocate(radioOff.length + leave.length).put(radioOff).put(leave).array();
+  }
+}

@@ -1,0 +1,114 @@
+package org.driftpost.daemon.serial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RadioChannelTest {
+  private static final int HOUR_MILLIS = 3_600_000;
+  private static final int TEN_PERCENT_MILLIS = HOUR_MILLIS / 10;
+
+  private final SimulatedChannel channel = new SimulatedChannel(1);
+  private final List<BulkSource> sources = new ArrayList<>();
+
+  /** The stations stand on a circle, and each hears those within {@code range} steps. */
+  @ParameterizedTest
+  @CsvSource({"2, 1, 100000, 0.6", "20, 10, 20, 0.4", "20, 7, 20, 0.4"})
+  void goodputStaysAboveAMinimumOnASaturatedChannel(
+      int stationCount, int range, int recordsPerLink, double minShare) throws IOException {
+    addStations(
+        stationCount, recordsPerLink, stationCount == 2 ? 10 * HOUR_MILLIS : TEN_PERCENT_MILLIS);
+    channel.inRange =
+        (first, second) ->
+            Math.min(Math.abs(first - second), stationCount - Math.abs(first - second)) <= range;
+    channel.runFor(HOUR_MILLIS);
+    double capacityBytes = 254.0 * HOUR_MILLIS / SimulatedChannel.MODULATION.getAirtimeMillis(254);
+    double share = sources.stream().mapToLong(source -> source.receivedBytes).sum() / capacityBytes;
+    long minBytes = sources.stream().mapToLong(source -> source.receivedBytes).min().orElseThrow();
+    System.out.printf(
+        "%d stations, range %d: goodput %.3f of capacity, least served %d bytes%n",
+        stationCount, range, share, minBytes);
+    assertThat(channel.collisionCount).isPositive();
+    assertThat(share).isGreaterThan(minShare);
+    assertThat(minBytes).isGreaterThan(10_000);
+  }
+
+  @Test
+  void noHourExceedsTheLimitUnderOverloadAndBeaconsTakeLittleOfIt() throws IOException {
+    addStations(3, 100_000, HOUR_MILLIS / 100);
+    channel.runFor(4L * HOUR_MILLIS);
+    assertThat(channel.getPeakHourMillis()).isBetween(30_000L, 36_000L);
+    long beaconMillis =
+        channel.transmissions.stream()
+            .filter(sent -> sent.frame().length == RadioBeacon.FRAME_BYTES)
+            .mapToLong(sent -> sent.endMillis() - sent.startMillis())
+            .sum();
+    assertThat(beaconMillis).isLessThan(3 * 4 * 36_000 / 10);
+  }
+
+  @Test
+  void stationsInRangeKeepOneLinkPerPair() throws IOException {
+    addStations(4, 5, TEN_PERCENT_MILLIS);
+    channel.runFor(HOUR_MILLIS);
+    for (BulkSource source : sources) {
+      assertThat(source.establishedCount).isEqualTo(3);
+      assertThat(source.receivedBytes).isEqualTo(3 * 5 * BulkSource.RECORD_BYTES);
+    }
+  }
+
+  @Test
+  void successiveEncountersShareNoLinkIdOrBeacon() throws IOException {
+    addStations(2, 5, TEN_PERCENT_MILLIS);
+    channel.inRange = (first, second) -> channel.nowMillis / 60_000 % 3 == 0;
+    channel.runFor(30 * 60_000);
+    assertThat(sources.get(0).receivedBytes).isEqualTo(10 * 5 * BulkSource.RECORD_BYTES);
+    assertThat(
+            channel.transmissions.stream()
+                .map(
+                    sent ->
+                        List.of(RadioLink.readId(sent.frame()), (int) sent.startMillis() / 180_000))
+                .distinct()
+                .map(idAndPeriod -> idAndPeriod.get(0)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void idleHourStaysWithinItsBudget() throws IOException {
+    addStations(1, 0, TEN_PERCENT_MILLIS);
+    channel.runFor(HOUR_MILLIS);
+    System.out.printf(
+        "idle hour: %d wake-ups, %d frames, %d ms of airtime%n",
+        channel.stations.get(0).wakeUpCount,
+        channel.transmissions.size(),
+        channel.getPeakHourMillis());
+    assertThat(channel.stations.get(0).wakeUpCount).isLessThan(1200);
+    assertThat(channel.getPeakHourMillis()).isBetween(1L, TEN_PERCENT_MILLIS * 11L / 100);
+  }
+
+  @Test
+  void foreignFramesOpenNoLink() throws IOException {
+    addStations(1, 5, TEN_PERCENT_MILLIS);
+    SimulatedChannel.Station station = channel.stations.get(0);
+    for (int length = 0; length <= RadioSettings.MTU_BYTES; length++) {
+      byte[] frame = new byte[length];
+      channel.random.nextBytes(frame);
+      station.radio.handleFrame(station.source, frame, channel.nowMillis);
+      station.deadlineMillis = 0;
+      channel.runFor(10_000);
+      assertThat(station.radio.getLinkCount()).isZero();
+    }
+  }
+
+  private void addStations(int count, int recordsPerLink, int limitMillis) {
+    for (int i = 0; i < count; i++) {
+      BulkSource source = new BulkSource(channel, channel.random::nextLong, recordsPerLink);
+      sources.add(source);
+      channel.addStation(source, limitMillis);
+    }
+  }
+}
