@@ -12,10 +12,9 @@ import org.driftpost.core.platform.RandomSource;
 /**
  * Which envelopes one announcement covers, newest first, and with how many bits each.
  *
- * @param paddingCount random entries to append, which hide the exact count
+ * @param addresses one for each handle, then random ones that hide the exact count
  */
-record AnnouncementPlan(
-    IntArrayList handles, LongArrayList addresses, int paddingCount, int valueBits) {
+record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int valueBits) {
   static final int PAGE_ENTRY_COUNT = 256;
 
   /** A request has one byte for the page index. */
@@ -36,7 +35,7 @@ record AnnouncementPlan(
     if (node.baseline) {
       // A request names a hash prefix that about one envelope has, so a decoy also gets a reply.
       int valueBits = Integer.SIZE - Integer.numberOfLeadingZeros(slots.size() | 1);
-      return fromSlots(node.index, slots, 0, valueBits);
+      return fromSlots(node, slots, 0, valueBits);
     }
     boolean relay = node.role == Role.RELAY;
     int valueBits =
@@ -51,8 +50,7 @@ record AnnouncementPlan(
     }
     int paddedCount =
         (Math.max(1, slots.size()) + PADDING_MULTIPLE - 1) / PADDING_MULTIPLE * PADDING_MULTIPLE;
-    return fromSlots(
-        node.index, slots, node.privacyEnabled ? paddedCount - slots.size() : 0, valueBits);
+    return fromSlots(node, slots, node.privacyEnabled ? paddedCount - slots.size() : 0, valueBits);
   }
 
   private static IntArrayList selectAnnounceable(NodeContext node) {
@@ -118,12 +116,17 @@ record AnnouncementPlan(
 
   /** Converts {@code slots} to handles in place. */
   private static AnnouncementPlan fromSlots(
-      EnvelopeIndex index, IntArrayList slots, int paddingCount, int valueBits) {
-    LongArrayList addresses = new LongArrayList(slots.size());
+      NodeContext node, IntArrayList slots, int paddingCount, int valueBits) {
+    EnvelopeIndex index = node.index;
+    LongArrayList addresses = new LongArrayList(slots.size() + paddingCount);
     for (int i = 0; i < slots.size(); i++) {
       addresses.add(index.getAddress(slots.get(i)));
       slots.set(i, index.getHandle(slots.get(i)));
     }
-    return new AnnouncementPlan(slots, addresses, paddingCount, valueBits);
+    // Padding is salted like any address, so it differs even where a clone repeats its randomness.
+    for (int i = 0; i < paddingCount; i++) {
+      addresses.add(node.random.nextLong());
+    }
+    return new AnnouncementPlan(slots, addresses, valueBits);
   }
 }

@@ -34,12 +34,8 @@ final class Announcer {
   Announcer(NodeContext node, AnnouncementPlan plan, byte[] salt) {
     this.node = node;
     this.plan = plan;
-    int addressCount = plan.addresses().size();
-    hashes = new long[addressCount + plan.paddingCount()];
-    new AddressPrf(salt).apply(plan.addresses().buffer, 0, addressCount, hashes, 0);
-    for (int i = addressCount; i < hashes.length; i++) {
-      hashes[i] = node.random.nextLong();
-    }
+    hashes = new long[plan.addresses().size()];
+    new AddressPrf(salt).apply(plan.addresses().buffer, 0, hashes.length, hashes, 0);
     filter = node.baseline ? BinaryFuseFilter.build(hashes, hashes.length) : new byte[0];
     pageCount =
         node.baseline
@@ -87,7 +83,8 @@ final class Announcer {
   byte @Nullable [] pollReply() {
     for (Integer entry = pendingReplies.poll(); entry != null; entry = pendingReplies.poll()) {
       if (entry >= plan.handles().size()) {
-        return RecordKind.createRecord(RecordKind.REPLY, CoverEnvelope.create(node));
+        return RecordKind.createRecord(
+            RecordKind.REPLY, CoverEnvelope.create(node, plan.addresses().get(entry)));
       }
       int slot = node.index.findByHandle(plan.handles().get(entry));
       if (slot != EnvelopeIndex.ABSENT) {

@@ -7,13 +7,13 @@ import org.driftpost.core.platform.RandomSource;
 final class CoverEnvelope {
   private CoverEnvelope() {}
 
-  static byte[] create(NodeContext node) {
+  static byte[] create(NodeContext node, long address) {
     RandomSource random = node.random;
     long expirySeconds = node.clock.getNowSeconds() + random.nextInt(Envelope.MAX_TTL_SECONDS);
     byte[] envelope =
         Envelope.create(
             random.nextInt(Envelope.SIZE_CLASS_COUNT),
-            random.nextLong(),
+            address,
             expirySeconds,
             Math.max(0, node.router.getCurrentZone()));
     byte[] ciphertext = random.nextBytes(envelope.length - Envelope.HEADER_BYTES);
