@@ -39,7 +39,8 @@ final class ProgressDisplay implements ProgressListener, AutoCloseable {
     long step = (long) timeSeconds * STEP_COUNT / durationSeconds;
     if (bar != null) {
       bar.stepTo(timeSeconds);
-    } else if (step > printedStep) {
+    } else if (step > printedStep || step < printedStep - 1) {
+      // --adversary starts a second run from 0.
       printedStep = step;
       onNotice(step * 100 / STEP_COUNT + "%");
     }

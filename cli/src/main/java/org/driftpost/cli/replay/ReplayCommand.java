@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.Setting;
+import org.driftpost.replay.adversary.AdversaryReplay;
 import org.driftpost.replay.distributed.Coordinator;
 import org.driftpost.replay.distributed.LocalWorkers;
 import org.driftpost.replay.engine.EncounterHook;
@@ -90,6 +91,11 @@ public final class ReplayCommand implements Callable<Integer> {
               + " (default: ${DEFAULT-VALUE}).")
   private int periodHours;
 
+  @Option(
+      names = "--adversary",
+      description = "Measure what colluding relay boxes learn. Replays the scenario twice.")
+  private boolean adversary;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
@@ -117,9 +123,15 @@ public final class ReplayCommand implements Callable<Integer> {
                 spec.commandLine().getErr(), scenario.getSettings().durationSeconds());
         LocalWorkers localWorkers = new LocalWorkers()) {
       if (!workers.isDistributed()) {
-        return new LocalReplay(
-                resources.threadCount, resources.memoryBytes, outputDirectory, progress)
-            .run(scenario, settings, EncounterHook.NONE);
+        LocalReplay replay =
+            new LocalReplay(
+                resources.threadCount, resources.memoryBytes, outputDirectory, progress);
+        if (!adversary) {
+          return replay.run(scenario, settings, EncounterHook.NONE);
+        }
+        AdversaryReplay.Outcome measured = AdversaryReplay.run(replay, scenario, settings);
+        reportFields.put("privacy", measured.privacy());
+        return measured.result();
       }
       Coordinator.Options options =
           workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
@@ -130,6 +142,11 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
+    if (adversary && workers.isDistributed()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--adversary runs in one process, without --workers or --local-workers");
+    }
     if (!(load > 0 && load <= MAX_LOAD)) {
       throw new ParameterException(
           spec.commandLine(), "--load must be above 0 and at most " + MAX_LOAD + ", not " + load);

@@ -1,0 +1,220 @@
+package org.driftpost.replay.adversary;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.encounter.wire.Batch;
+import org.driftpost.core.encounter.wire.BatchAnswer;
+import org.driftpost.core.encounter.wire.Claim;
+import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A box's side of an encounter in the active run. It says that it is a phone, plants envelopes, and
+ * in each round claims to head for another adjoining zone, so that the phone offers what it carries
+ * there. It accepts one envelope of each batch: the phone goes on offering, and keeps the rest for
+ * the next box to recognize.
+ */
+final class PosingEncounter implements Encounter, Link.Handler {
+  static final int CLAIM_BYTES = 3;
+  static final int PLANT_COUNT = 20;
+
+  /** Few copies stay with one carrier, and many survive several handoffs. */
+  static final int[] PLANT_COPIES = {1, 4, 64};
+
+  private static final int CLAIM_VERSION = 1;
+  private static final int MAX_CLAIM_LEVEL = 3;
+  private static final int MAX_CLAIM_COUNT = 4;
+  private static final int MAX_ROUND_BATCH_COUNT = 6;
+
+  /**
+   * A round ends after this much silence. It also keeps to a node's limit of two rounds a second.
+   */
+  private static final int QUIET_MILLIS = 600;
+
+  private final ZoneMap zones;
+  private final int zone;
+  private final Clock clock;
+  private final RandomSource random;
+  private final RecordParser parser;
+  private final Link link;
+  private final ArrayDeque<byte[]> outgoing = new ArrayDeque<>();
+  private final ArrayDeque<Integer> pendingClaims = new ArrayDeque<>();
+  private byte[] handshakeHash = new byte[0];
+  private int round = -1;
+  private int peerRound = -1;
+  private int roundBatchCount;
+  private long roundEndMillis = Long.MAX_VALUE;
+  private boolean closed;
+
+  PosingEncounter(
+      NetworkFile network,
+      int zone,
+      boolean initiator,
+      LinkProperties properties,
+      Clock clock,
+      RandomSource random,
+      RecordParser parser) {
+    this.zone = zone;
+    this.clock = clock;
+    this.random = random;
+    this.parser = parser;
+    zones = network.getZoneMap();
+    Arrays.stream(zones.getNeighbors(zone))
+        .boxed()
+        .sorted(Comparator.comparingInt(neighbor -> -zones.getDailyTrips(zone, neighbor)))
+        .limit(MAX_CLAIM_COUNT)
+        .forEach(pendingClaims::add);
+    pendingClaims.add(-1);
+    link =
+        new Link(
+            initiator,
+            network.getNetworkKeys(clock.getWallMillis() / 1000).get(0),
+            properties,
+            clock,
+            random,
+            this);
+  }
+
+  @Override
+  public void handleEstablished(byte[] handshakeHash, boolean initiator) {
+    this.handshakeHash = handshakeHash;
+    startRound();
+    outgoing.add(
+        Batch.encode(IntStream.range(0, PLANT_COUNT).mapToObj(this::createPlant).toList()));
+  }
+
+  private void startRound() {
+    Integer nextClaim = pendingClaims.poll();
+    int claimedZone = nextClaim == null ? -1 : nextClaim;
+    outgoing.add(
+        new Hello(Role.PHONE, ++round, Hello.toCoarseTime(clock.getWallMillis() / 1000)).encode());
+    byte[] routing =
+        ByteBuffer.allocate(CLAIM_BYTES)
+            .put((byte) ((CLAIM_VERSION << 4) | (claimedZone < 0 ? 0 : MAX_CLAIM_LEVEL)))
+            .putShort((short) Math.max(0, claimedZone))
+            .array();
+    outgoing.add(new Claim(0, routing).encode());
+    roundBatchCount = 0;
+    roundEndMillis = Long.MAX_VALUE;
+  }
+
+  /**
+   * Most plants are for an adjoining zone, where the phone would announce them; the others for this
+   * zone or any.
+   */
+  private byte[] createPlant(int index) {
+    int[] neighbors = zones.getNeighbors(zone);
+    int group = index / PLANT_COPIES.length;
+    int destination =
+        group == 0 || neighbors.length == 0
+            ? zone
+            : group == 1
+                ? random.nextInt(zones.getZoneCount())
+                : neighbors[
+                    (index + index / (PLANT_COPIES.length * neighbors.length)) % neighbors.length];
+    byte[] envelope =
+        Envelope.create(
+            0,
+            random.nextLong(),
+            clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS,
+            destination);
+    byte[] body = random.nextBytes(envelope.length - Envelope.HEADER_BYTES);
+    System.arraycopy(body, 0, envelope, Envelope.HEADER_BYTES, body.length);
+    return ByteBuffer.allocate(1 + envelope.length)
+        .put((byte) PLANT_COPIES[index % PLANT_COPIES.length])
+        .put(envelope)
+        .array();
+  }
+
+  @Override
+  public void handleRecord(byte[] buffer, int offset, int length) {
+    parser.handleRecord(handshakeHash, false, buffer, offset, length);
+    switch (buffer[offset]) {
+      case RecordKind.HELLO -> {
+        if (++peerRound > round) {
+          startRound();
+        }
+      }
+      case RecordKind.BATCH -> {
+        outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNOWLEDGMENT));
+        roundBatchCount++;
+      }
+      // "The giver kept no copy" forbids the adjustment that could take a plant's count to zero.
+      case RecordKind.ACKNOWLEDGMENT ->
+          outgoing.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
+      default -> {}
+    }
+    if (peerRound == round && roundBatchCount <= MAX_ROUND_BATCH_COUNT) {
+      roundEndMillis = clock.getMonotonicMillis() + QUIET_MILLIS;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] pollRecord() {
+    byte[] record = outgoing.poll();
+    if (record != null) {
+      parser.handleRecord(handshakeHash, true, record, 0, record.length);
+    }
+    return record;
+  }
+
+  /** Handles a frame, and returns whether it was authentic. */
+  boolean tryHandleFrame(byte[] frame, int length) {
+    if (roundEndMillis != Long.MAX_VALUE && roundBatchCount <= MAX_ROUND_BATCH_COUNT) {
+      roundEndMillis = clock.getMonotonicMillis() + QUIET_MILLIS;
+    }
+    return link.handleFrame(frame, length);
+  }
+
+  @Override
+  public void handleFrame(byte[] frame, int length) {
+    tryHandleFrame(frame, length);
+  }
+
+  @Override
+  public int pollTransmit(byte[] frame) {
+    return link.pollTransmit(frame);
+  }
+
+  @Override
+  public long getDeadlineMillis() {
+    return Math.min(
+        link.getDeadlineMillis(), pendingClaims.isEmpty() ? Long.MAX_VALUE : roundEndMillis);
+  }
+
+  @Override
+  public void handleTimeout() {
+    if (!pendingClaims.isEmpty() && clock.getMonotonicMillis() >= roundEndMillis) {
+      startRound();
+    }
+    link.handleTimeout();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return link.isIdle() && outgoing.isEmpty() && pendingClaims.isEmpty();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed || link.isClosed();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}
