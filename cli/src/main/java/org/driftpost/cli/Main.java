@@ -52,6 +52,7 @@ import picocli.CommandLine.ExitCode;
       ScenarioCommand.class,
       ReplayCommand.class,
       WorkerCommand.class,
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

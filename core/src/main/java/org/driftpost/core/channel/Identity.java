@@ -85,6 +85,14 @@ final class Identity {
     save();
   }
 
+  /** A restore under a clock that was ahead would otherwise refuse messages until that date. */
+  void handleClockCorrection() {
+    if (restoreSeconds > services.getNowSeconds()) {
+      restoreSeconds = services.getNowSeconds();
+      services.store().replace(recordId, encodeBody());
+    }
+  }
+
   private byte[] encodeBody() {
     ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES).put((byte) VERSION).put(privateKey);
     return output.putInt((int) restoreSeconds).array();

@@ -40,6 +40,7 @@ final class Maintenance {
     if (!services.clock().isTrusted()) {
       return false;
     }
+    identity.handleClockCorrection();
     if (!identity.restorePending) {
       return true;
     }

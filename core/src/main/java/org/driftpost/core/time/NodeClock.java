@@ -38,7 +38,7 @@ public final class NodeClock {
   private static final int DRIFT_DIVISOR = 8;
 
   private static final byte RECORD_VERSION = 1;
-  private static final int RECORD_BYTES = 2 + 5 * Long.BYTES;
+  private static final int RECORD_BYTES = 2 + 6 * Long.BYTES;
 
   private final Clock clock;
   private final RecordStore store;
@@ -54,6 +54,9 @@ public final class NodeClock {
   private long leadMillis;
 
   private long probationUptimeMillis;
+
+  /** The part of the confirmed time that came from a lead, which a correction may take back. */
+  private long revocableMillis;
 
   public NodeClock(Clock clock, RecordStore store) {
     this.clock = clock;
@@ -78,7 +81,12 @@ public final class NodeClock {
     }
     long estimatedMillis = confirmedMillis + elapsedMillis;
     long toleranceMillis = BACKWARD_TOLERANCE_SECONDS * 1000 + elapsedMillis / DRIFT_DIVISOR;
-    trusted = isWallClockInRange() && wallMillis >= estimatedMillis - toleranceMillis;
+    trusted =
+        isWallClockInRange() && wallMillis >= estimatedMillis - toleranceMillis - revocableMillis;
+    if (trusted && wallMillis < estimatedMillis - toleranceMillis) {
+      acceptWallClock();
+      return;
+    }
     if (trusted && wallMillis <= estimatedMillis + JITTER_MILLIS) {
       // Slows down to meet a wall clock that is behind, and never passes one that is ahead.
       confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
@@ -127,6 +135,7 @@ public final class NodeClock {
   private void acceptWallClock() {
     confirmedMillis = wallMillis;
     leadMillis = 0;
+    revocableMillis = 0;
     trusted = true;
     everTrusted = true;
     stageRecordIfOlderThan(0);
@@ -145,6 +154,7 @@ public final class NodeClock {
         Math.min(Math.max(leadMillis, MIN_PROBATION_MILLIS), MAX_PROBATION_MILLIS);
     if (probationUptimeMillis >= probationMillis) {
       confirmedMillis += leadMillis;
+      revocableMillis = Math.max(revocableMillis, leadMillis);
       leadMillis = currentLeadMillis - leadMillis;
       probationUptimeMillis = 0;
     }
@@ -161,6 +171,7 @@ public final class NodeClock {
     stagedConfirmedMillis = confirmedMillis;
     leadMillis = record.getLong();
     probationUptimeMillis = record.getLong();
+    revocableMillis = record.getLong();
     long wallElapsedMillis = wallMillis - record.getLong();
     long elapsedMillis = monotonicMillis - record.getLong();
     // If both clocks advanced alike, only the process restarted, and the interval was uptime.
@@ -180,6 +191,7 @@ public final class NodeClock {
             .putLong(confirmedMillis)
             .putLong(leadMillis)
             .putLong(probationUptimeMillis)
+            .putLong(revocableMillis)
             .putLong(wallMillis)
             .putLong(monotonicMillis)
             .array();

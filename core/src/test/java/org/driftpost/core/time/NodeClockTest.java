@@ -43,6 +43,18 @@ class NodeClockTest {
   }
 
   @Test
+  void correctionIsAcceptedAfterTheWrongClockWasConfirmed() {
+    setWallSeconds(START_SECONDS + DAY_SECONDS);
+    runForHours(4 * 24);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(START_SECONDS + 5 * DAY_SECONDS);
+    reboot(START_SECONDS + 4 * DAY_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+    assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS + 4 * DAY_SECONDS);
+    setWallSeconds(START_SECONDS + 3 * DAY_SECONDS);
+    assertThat(clock.isTrusted()).isFalse();
+  }
+
+  @Test
   void lagStaysBoundedOnDeviceThatIsOffEveryNight() {
     for (int day = 1; day <= 60; day++) {
       runForHours(12);

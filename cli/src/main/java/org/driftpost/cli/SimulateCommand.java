@@ -1,0 +1,82 @@
+package org.driftpost.cli;
+
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.replay.fault.Simulator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "simulate",
+    hidden = true,
+    description = "Runs real nodes under seeded faults, and checks promises P1 to P4.")
+final class SimulateCommand implements Callable<Integer> {
+  private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
+  private static final int MAX_THREAD_COUNT = 1024;
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "A..B",
+      description = "One seed, or an inclusive range; each is a run. Default: ${DEFAULT-VALUE}.")
+  private String seeds = "1..1000";
+
+  @Option(names = "--threads", paramLabel = "N", description = "Default: one per core.")
+  private int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--trace", description = "Print each event, and the stack trace of a failure.")
+  private boolean trace;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Matcher range = SEED_RANGE.matcher(seeds);
+    long firstSeed = range.matches() ? Long.parseLong(range.group(1)) : -1;
+    long lastSeed =
+        firstSeed < 0 || range.group(2) == null ? firstSeed : Long.parseLong(range.group(2));
+    if (firstSeed < 0 || lastSeed < firstSeed) {
+      throw new ParameterException(
+          spec.commandLine(), "--seeds must be like 7 or 1..1000, but is '" + seeds + "'");
+    }
+    if (threadCount < 1 || threadCount > MAX_THREAD_COUNT) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--threads must be from 1 to " + MAX_THREAD_COUNT + ", but is " + threadCount);
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    Simulator.Result result =
+        Simulator.runSeeds(
+            firstSeed, lastSeed, trace ? 1 : threadCount, trace ? out::println : null);
+    printResult(result, out);
+    return result.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private void printResult(Simulator.Result result, PrintWriter out) {
+    result
+        .failures()
+        .forEach(
+            (seed, failure) -> {
+              out.println(Simulator.describeFailure(seed, failure));
+              if (trace) {
+                failure.printStackTrace(out);
+              }
+            });
+    result
+        .statistics()
+        .forEach(
+            (statistic, count) ->
+                out.printf(
+                    Locale.ROOT,
+                    "%,15d %s%n",
+                    count,
+                    statistic.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
+    out.printf(Locale.ROOT, "%,15d violations%n", result.failures().size());
+  }
+}

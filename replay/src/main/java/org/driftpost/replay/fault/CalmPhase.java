@@ -1,0 +1,98 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.envelope.Envelope;
+
+/** The last part of a run: no faults, and everyone meets until all that can arrive has arrived. */
+final class CalmPhase {
+  /** A message must arrive before its expiry if it has this long left when the faults end. */
+  private static final long MIN_REMAINING_SECONDS = 24 * 3600;
+
+  private static final long ROUND_INTERVAL_MILLIS = World.HOUR_MILLIS;
+
+  private final World world;
+  private final Population population;
+
+  CalmPhase(World world, Population population) {
+    this.world = world;
+    this.population = population;
+  }
+
+  void run() {
+    world.log(() -> "the calm phase starts");
+    for (Device device : population.devices) {
+      device.storage.removeSpaceLimit();
+      device.clock.setError(0, 0);
+      device.cyclePower();
+      if (!device.getNode().getStatus().clockTrusted()) {
+        world.count(Statistic.CLOCKS_CONFIRMED_BY_OWNER);
+        device.getNode().confirmWallClock();
+      }
+      device.moveTo(device.homeSite);
+      population.receiveMessages(device);
+    }
+    List<Message> required = new ArrayList<>(population.messagesByText.values());
+    long endSeconds = world.nowMillis / 1000 + MIN_REMAINING_SECONDS;
+    required.removeIf(message -> !isDeliverable(message, endSeconds));
+    world.nowMillis += 1000;
+    sendProbes(required);
+    required.removeIf(
+        message ->
+            isChannelLost(message.sender, message.recipient)
+                || isChannelLost(message.recipient, message.sender));
+    while (!required.isEmpty()) {
+      meetInPairs();
+      world.nowMillis += ROUND_INTERVAL_MILLIS;
+      required.removeIf(message -> message.delivered);
+      for (Message message : required) {
+        if (message.getExpirySeconds() <= world.nowMillis / 1000) {
+          throw new Violation("liveness", message + " expired undelivered");
+        }
+      }
+    }
+    for (Device device : population.devices) {
+      population.receiveMessages(device);
+      device.cyclePower();
+    }
+  }
+
+  private static boolean isDeliverable(Message message, long endSeconds) {
+    return message.acknowledged
+        && message.senderClockCorrect
+        && !message.senderLostData
+        && !message.recipientLostData
+        && message.getExpirySeconds() > endSeconds;
+  }
+
+  /** A backup from before a contact's first reply holds no channel that could be recovered. */
+  private static boolean isChannelLost(Device device, Device contact) {
+    return device.unansweredInRestoredDisk.contains(contact.name);
+  }
+
+  /** Sends a new message on every channel, which shows that it survived the faults. */
+  private void sendProbes(List<Message> required) {
+    for (Device sender : population.phones) {
+      for (Device recipient : population.phones) {
+        if (sender != recipient && !sender.damaged && !recipient.damaged) {
+          Message probe = population.sendMessage(sender, recipient, Envelope.MAX_TTL_SECONDS);
+          if (probe.acknowledged) {
+            required.add(probe);
+          }
+        }
+      }
+    }
+  }
+
+  private void meetInPairs() {
+    for (int i = 0; i < population.devices.size(); i++) {
+      for (int j = 0; j < i; j++) {
+        Meeting meeting = new Meeting(world, Meeting.Conditions.PERFECT);
+        meeting.addLink(
+            population.devices.get(i), population.devices.get(j), Population.LINKS.get(1));
+        meeting.run(population::checkChangedInboxes);
+        population.checkChangedInboxes();
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.driftpost.replay.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.driftpost.core.Node;
+import org.driftpost.core.channel.ReceivedMessage;
+
+/** P3: a message is delivered and handed out at most once, intact, and before its expiry. */
+final class DeliveryChecker implements Device.Observer {
+  private final World world;
+  private final Device device;
+  private final Map<String, Message> messagesByText;
+
+  /** The wall clock at each delivery that no commit has covered yet, by message ID. */
+  private final Map<Long, Long> stagedDeliveries = new HashMap<>();
+
+  /** The same for deliveries whose commit may or may not have reached the disk. */
+  private final Map<Long, Long> uncertainDeliveries = new HashMap<>();
+
+  private final Map<Long, Long> committedDeliveries = new HashMap<>();
+  private boolean inboxChanged;
+
+  DeliveryChecker(World world, Device device, Map<String, Message> messagesByText) {
+    this.world = world;
+    this.device = device;
+    this.messagesByText = messagesByText;
+  }
+
+  @Override
+  public void onMessageDelivered(long messageId) {
+    world.log(() -> device.name + " delivers " + messageId);
+    long wallMillis = device.clock.getWallMillis();
+    if (wallMillis < World.START_MILLIS - World.HOUR_MILLIS) {
+      throw new Violation("P3", device.name + " delivers with a clock from before its creation");
+    }
+    boolean repeated =
+        stagedDeliveries.put(messageId, wallMillis / 1000) != null
+            || committedDeliveries.containsKey(messageId);
+    if (repeated && !mayBeRepeated(messageId)) {
+      throw new Violation("P3", device.name + " delivers message " + messageId + " twice");
+    }
+    inboxChanged = true;
+  }
+
+  @Override
+  public void onCommitted() {
+    inboxChanged |= !stagedDeliveries.isEmpty();
+    committedDeliveries.putAll(stagedDeliveries);
+    stagedDeliveries.clear();
+  }
+
+  @Override
+  public void onStoreOpened() {
+    uncertainDeliveries.putAll(stagedDeliveries);
+    stagedDeliveries.clear();
+  }
+
+  @Override
+  public void handleDataLoss(Device.DataLoss loss) {
+    for (Message message : messagesByText.values()) {
+      if (message.recipient == device) {
+        message.recipientLostData = true;
+        // A new identity is a new recipient, to which pending messages follow.
+        message.handedOut &= loss != Device.DataLoss.NEW_IDENTITY;
+      }
+    }
+    if (loss == Device.DataLoss.NEW_IDENTITY) {
+      stagedDeliveries.clear();
+      committedDeliveries.clear();
+    }
+  }
+
+  @Override
+  public void checkRecoveredNode(Node node) {
+    Set<Message> listed = checkInbox(node);
+    uncertainDeliveries.clear();
+    for (Message message : messagesByText.values()) {
+      if (message.recipient == device
+          && message.delivered
+          && !message.handedOut
+          && !message.recipientLostData
+          && world.nowMillis / 1000 < message.getExpirySeconds()
+          && !listed.contains(message)) {
+        throw new Violation("P3", message + " was delivered, but is gone from the inbox");
+      }
+    }
+  }
+
+  /** Call it after each call on the node, since a receipt may follow a delivery at once. */
+  void checkInboxIfChanged(Node node) {
+    if (inboxChanged) {
+      checkInbox(node);
+    }
+  }
+
+  void checkHandedOut(ReceivedMessage received) {
+    Message message = findMessage(received);
+    if (message.handedOut && !message.mayBeRepeated()) {
+      throw new Violation("P3", message + " is handed out twice");
+    }
+    if (device.clock.getWallMillis() / 1000 >= received.expirySeconds()) {
+      throw new Violation("P3", message + " is handed out after its expiry");
+    }
+    message.handedOut = true;
+  }
+
+  private Set<Message> checkInbox(Node node) {
+    Set<Message> listed = new HashSet<>();
+    for (ReceivedMessage received : node.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
+      Message message = findMessage(received);
+      if (!listed.add(message) && !message.mayBeRepeated()) {
+        throw new Violation("P3", message + " is in the inbox twice");
+      }
+      Long uncertainSeconds = uncertainDeliveries.get(received.id());
+      if (uncertainSeconds != null && !stagedDeliveries.containsKey(received.id())) {
+        committedDeliveries.putIfAbsent(received.id(), uncertainSeconds);
+      }
+      Long deliveredSeconds = committedDeliveries.get(received.id());
+      if (deliveredSeconds != null && deliveredSeconds >= received.expirySeconds()) {
+        throw new Violation("P3", message + " was delivered after its expiry");
+      }
+      if (deliveredSeconds != null && !message.delivered) {
+        message.delivered = true;
+        world.count(Statistic.DELIVERIES);
+      }
+    }
+    inboxChanged = false;
+    return listed;
+  }
+
+  private boolean mayBeRepeated(long messageId) {
+    return messagesByText.values().stream()
+        .anyMatch(message -> message.id == messageId && message.mayBeRepeated());
+  }
+
+  private Message findMessage(ReceivedMessage received) {
+    Message message = messagesByText.get(new String(received.text(), UTF_8));
+    if (message == null
+        || message.refused
+        || message.recipient != device
+        || !message.sender.name.equals(received.from())
+        || (message.id != 0 && message.id != received.id())
+        || received.expirySeconds() > received.createdSeconds() + message.ttlSeconds) {
+      throw new Violation("P3", device.name + " has message " + received.id() + ", never sent so");
+    }
+    message.id = received.id();
+    return message;
+  }
+}

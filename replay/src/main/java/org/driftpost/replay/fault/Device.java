@@ -1,0 +1,234 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.driftpost.core.Node;
+import org.driftpost.core.channel.Contact;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+import org.jspecify.annotations.Nullable;
+
+/** A real {@link Node} on a faulty disk and clock, and the host that restarts it. */
+final class Device {
+  /** Sees a device's events. Each checker has one per device. */
+  interface Observer extends NodeListener {
+    /** The node was loaded from disk, and no fault is scheduled. */
+    default void checkRecoveredNode(Node node) {}
+
+    /** The disk was damaged, restored or emptied, so it may lack what the node committed. */
+    default void handleDataLoss(DataLoss loss) {}
+  }
+
+  enum DataLoss {
+    DAMAGE,
+    RESTORE,
+    NEW_IDENTITY
+  }
+
+  private static final double RECOVERY_CRASH_PROBABILITY = 0.25;
+  private static final double POWER_LOSS_PROBABILITY = 0.75;
+
+  final String name;
+  final Role role;
+  final FaultyClock clock;
+  final List<Observer> observers = new ArrayList<>();
+
+  /** The zone in which the device lives, as an index into the network's relay sites. */
+  final int homeSite;
+
+  /** The contacts that a restored disk knew only as invited. */
+  final Set<String> unansweredInRestoredDisk = new HashSet<>();
+
+  FaultyStorage storage;
+
+  /** Whether the disk has had a damaged region. A disk has at most one. */
+  boolean damaged;
+
+  /** Whether the node took a wrong time, or a later one, as the time of a restore. */
+  boolean restoredWithWrongClock;
+
+  /** Counts the restarts. An encounter belongs to one generation. */
+  int generation;
+
+  private final World world;
+  private final NetworkFile network;
+  private final long capacityBytes;
+  private @Nullable Node node;
+  private int site;
+  private boolean restorePending;
+
+  Device(World world, NetworkFile network, String name, Role role, long capacityBytes, int site) {
+    this.world = world;
+    this.network = network;
+    this.name = name;
+    this.role = role;
+    this.capacityBytes = capacityBytes;
+    this.site = site;
+    homeSite = site;
+    clock = new FaultyClock(world);
+    storage = new FaultyStorage(world, capacityBytes, world.random.nextBoolean());
+  }
+
+  void createNode() {
+    generation++;
+    node = Node.create(createPlatform(), role, capacityBytes, network);
+    node.setPosition(Topology.getPosition(site));
+  }
+
+  /** Returns the node, for calls that are made while no fault is scheduled. */
+  Node getNode() {
+    return Objects.requireNonNull(node);
+  }
+
+  /**
+   * Calls the node, and restarts it if it crashes or its disk fails. Returns false in that case.
+   */
+  boolean callNode(Consumer<Node> action) {
+    try {
+      action.accept(getNode());
+      return true;
+    } catch (Crash e) {
+      crash();
+    } catch (StorageException e) {
+      checkFailureWasInjected(e);
+      recover();
+    }
+    return false;
+  }
+
+  void moveTo(int newSite) {
+    site = newSite;
+    callNode(current -> current.setPosition(Topology.getPosition(newSite)));
+  }
+
+  /** Ends the process now, by power loss or by a kill, and starts it again. */
+  void crash() {
+    stopProcess();
+    recover();
+  }
+
+  /** Cuts the power and starts the node again, with no further fault. */
+  void cyclePower() {
+    storage.losePower();
+    clock.reboot();
+    openNode();
+    checkNode();
+  }
+
+  void restoreFrom(FaultyStorage backup) {
+    storage = backup.copy();
+    restorePending = true;
+    reportDataLoss(DataLoss.RESTORE);
+    recover();
+    for (Contact contact : getNode().getMessenger().listContacts()) {
+      if (contact.state() == Contact.State.INVITED) {
+        unansweredInRestoredDisk.add(contact.name());
+      }
+    }
+    restoredWithWrongClock |= !clock.isCorrect();
+    // The node refuses messages from the second of the restore too.
+    world.nowMillis += 1000;
+  }
+
+  /** Replaces the disk by an empty one, on which the node must not start by itself. */
+  void replaceDisk() {
+    storage = new FaultyStorage(world, capacityBytes, storage.canRunOutOfSpace());
+    try {
+      Node.open(createPlatform());
+      throw new Violation("store", name + " opened an empty disk");
+    } catch (StorageException expected) {
+      damaged = false;
+      reportDataLoss(DataLoss.NEW_IDENTITY);
+      createNode();
+    }
+  }
+
+  /** Returns a second device that runs on an image of this one's disk, and is not told so. */
+  Device startClone() {
+    Device clone = new Device(world, network, name + "-clone", role, capacityBytes, site);
+    clone.storage = storage.copy();
+    clone.damaged = damaged;
+    return clone;
+  }
+
+  void reportDataLoss(DataLoss loss) {
+    observers.forEach(observer -> observer.handleDataLoss(loss));
+  }
+
+  private void stopProcess() {
+    boolean powerLoss = world.drawChance(POWER_LOSS_PROBABILITY);
+    world.log(() -> name + (powerLoss ? " loses power" : " is killed"));
+    world.count(powerLoss ? Statistic.POWER_LOSSES : Statistic.PROCESS_KILLS);
+    node = null;
+    if (powerLoss) {
+      storage.losePower();
+      clock.reboot();
+    }
+  }
+
+  /** Loads the node, with crashes during recovery. A running node reloads itself. */
+  void recover() {
+    boolean reloadsItself = node != null && !restorePending;
+    while (true) {
+      storage.cancelFault();
+      if (world.drawChance(RECOVERY_CRASH_PROBABILITY)) {
+        storage.scheduleFault(FaultyStorage.Fault.CRASH, world.random.nextInt(4));
+      }
+      try {
+        if (!reloadsItself) {
+          openNode();
+        }
+        getNode().getStatus();
+        storage.cancelFault();
+        checkNode();
+        storage.clearInjectedError();
+        return;
+      } catch (Crash e) {
+        world.count(Statistic.CRASHES_DURING_RECOVERY);
+        stopProcess();
+        reloadsItself = false;
+      } catch (StorageException e) {
+        // Only the response to damage or to a restore needs disk space at startup.
+        if (!storage.hasInjectedError() || !(damaged || restorePending)) {
+          throw new Violation("store", name + " cannot start: " + e.getMessage());
+        }
+        storage.clearInjectedError();
+        storage.removeSpaceLimit();
+      }
+    }
+  }
+
+  private void openNode() {
+    generation++;
+    node = Node.open(createPlatform());
+    if (restorePending) {
+      node.handleRestore();
+      restorePending = false;
+    }
+    node.setPosition(Topology.getPosition(site));
+  }
+
+  private void checkNode() {
+    for (Observer observer : observers) {
+      observer.checkRecoveredNode(getNode());
+    }
+  }
+
+  private void checkFailureWasInjected(StorageException failure) {
+    world.log(() -> name + ": " + failure.getMessage());
+    if (!storage.hasInjectedError() && !damaged) {
+      throw new Violation("store", name + " failed on a healthy disk: " + failure.getMessage());
+    }
+  }
+
+  private Platform createPlatform() {
+    return new Platform(storage, clock, world.createRandomSource(), new ListenerList(observers));
+  }
+}

@@ -1,0 +1,83 @@
+package org.driftpost.replay.fault;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkProperties;
+import org.jspecify.annotations.Nullable;
+
+/** A device's side of a link: one encounter, which a restart of the device ends. */
+final class DeviceLinkEnd implements LinkEnd {
+  private final Device device;
+  private final LinkProperties properties;
+  private final byte[] frameBuffer;
+  private int generation;
+  private @Nullable Encounter encounter;
+  private int frameLength;
+
+  DeviceLinkEnd(Device device, LinkProperties properties, boolean initiator) {
+    this.device = device;
+    this.properties = properties;
+    frameBuffer = new byte[properties.mtuBytes()];
+    if (initiator) {
+      generation = device.generation;
+      device.callNode(node -> encounter = node.startEncounter(properties));
+    }
+  }
+
+  @Override
+  public byte @Nullable [] pollFrame() {
+    frameLength = 0;
+    callEncounter(open -> frameLength = open.pollTransmit(frameBuffer));
+    return frameLength == 0 ? null : Arrays.copyOf(frameBuffer, frameLength);
+  }
+
+  @Override
+  public void handleFrame(byte[] frame) {
+    if (findOpenEncounter() == null) {
+      // As in a daemon, a late or repeated frame from an unknown peer may start an encounter.
+      generation = device.generation;
+      encounter = null;
+      device.callNode(node -> encounter = node.acceptEncounter(properties, frame, frame.length));
+    } else {
+      callEncounter(open -> open.handleFrame(frame, frame.length));
+    }
+  }
+
+  @Override
+  public long getRemainingMillis() {
+    Encounter open = findOpenEncounter();
+    return open == null
+        ? Long.MAX_VALUE
+        : open.getDeadlineMillis() - device.clock.getMonotonicMillis();
+  }
+
+  @Override
+  public void handleTimeout() {
+    callEncounter(Encounter::handleTimeout);
+  }
+
+  @Override
+  public boolean isIdle() {
+    Encounter open = findOpenEncounter();
+    return open == null || open.isIdle();
+  }
+
+  @Override
+  public void close() {
+    callEncounter(Encounter::close);
+  }
+
+  private @Nullable Encounter findOpenEncounter() {
+    return encounter == null || generation != device.generation || encounter.isClosed()
+        ? null
+        : encounter;
+  }
+
+  private void callEncounter(Consumer<Encounter> action) {
+    Encounter open = findOpenEncounter();
+    if (open != null) {
+      device.callNode(node -> action.accept(open));
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.driftpost.core.carry.EnvelopeState;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.HandoffStep;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.replay.fault.HandoffChecker.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P2, on one device: the counts in the files must equal what the reported steps add up to. After a
+ * crash they must show all of the interrupted commit, or none of it.
+ */
+final class DiskCountChecker implements Device.Observer {
+  private final World world;
+  private final Device device;
+  private final HandoffChecker handoffs;
+  private final List<Step> stagedSteps = new ArrayList<>();
+
+  /** The staged steps that have a checked device on the other side. */
+  private final List<Step> stagedHonestSteps = new ArrayList<>();
+
+  /** Addresses whose count changes outside a handoff: by creation, expiry or eviction. */
+  private final Set<Long> unpredictableAddresses = new HashSet<>();
+
+  private Map<Long, Integer> durableCounts = new HashMap<>();
+  private @Nullable Long justStoredAddress;
+  private boolean diskReplaced;
+
+  DiskCountChecker(World world, Device device, HandoffChecker handoffs) {
+    this.world = world;
+    this.device = device;
+    this.handoffs = handoffs;
+  }
+
+  int getDurableCount(long address) {
+    return durableCounts.getOrDefault(address, 0);
+  }
+
+  @Override
+  public void onEnvelopeStored(long address, int destinationZone) {
+    justStoredAddress = unpredictableAddresses.add(address) ? address : null;
+  }
+
+  @Override
+  public void onEnvelopeRemoved(long address, RemovalReason reason) {
+    world.log(() -> device.name + " removes " + address + ": " + reason);
+    if (reason != RemovalReason.HANDED_OVER && reason != RemovalReason.ADJUSTED_TO_ZERO) {
+      unpredictableAddresses.add(address);
+      handoffs.exemptAddress(address);
+    }
+    if (reason == RemovalReason.EVICTED) {
+      world.count(Statistic.EVICTIONS);
+    }
+  }
+
+  @Override
+  public void onHandoffStep(long id, long address, HandoffStep kind, int givenCount, int change) {
+    Step step = new Step(id, address, kind, givenCount, change);
+    world.log(() -> device.name + " stages " + step);
+    if (kind == HandoffStep.PROVISIONAL_ADD && Objects.equals(justStoredAddress, address)) {
+      unpredictableAddresses.remove(address);
+    }
+    justStoredAddress = null;
+    stagedSteps.add(step);
+    if (handoffs.peerUnchecked || device.damaged) {
+      handoffs.exemptAddress(address);
+    }
+    if (!handoffs.peerUnchecked) {
+      stagedHonestSteps.add(step);
+    }
+  }
+
+  @Override
+  public void handleDataLoss(Device.DataLoss loss) {
+    durableCounts.keySet().forEach(handoffs::exemptAddress);
+    diskReplaced = loss != Device.DataLoss.DAMAGE;
+  }
+
+  @Override
+  public void onCommitted() {
+    Map<Long, Integer> expected = getCountsWithStagedSteps();
+    boolean readsDisk = diskReplaced || !unpredictableAddresses.isEmpty();
+    Map<Long, Integer> actual = readsDisk ? readCountsFromDisk() : expected;
+    if (!diskReplaced && !device.damaged && !areEqual(expected, actual, unpredictableAddresses)) {
+      throw createMismatch(expected, actual);
+    }
+    acceptCounts(actual, !diskReplaced);
+  }
+
+  @Override
+  public void onStoreOpened() {
+    Map<Long, Integer> actual = readCountsFromDisk();
+    boolean rolledBack = diskReplaced || device.damaged || durableCounts.equals(actual);
+    if (!rolledBack && !areEqual(getCountsWithStagedSteps(), actual, unpredictableAddresses)) {
+      throw createMismatch(durableCounts, actual);
+    }
+    acceptCounts(actual, !rolledBack);
+  }
+
+  private void acceptCounts(Map<Long, Integer> counts, boolean stagedStepsDurable) {
+    durableCounts = counts;
+    if (device.damaged) {
+      counts.keySet().forEach(handoffs::exemptAddress);
+    }
+    if (stagedStepsDurable) {
+      for (Step step : stagedHonestSteps) {
+        handoffs.checkDurableStep(step);
+        handoffs.checkCopyRemains(step.address());
+      }
+    }
+    stagedSteps.clear();
+    stagedHonestSteps.clear();
+    unpredictableAddresses.clear();
+    justStoredAddress = null;
+    diskReplaced = false;
+  }
+
+  private Map<Long, Integer> getCountsWithStagedSteps() {
+    Map<Long, Integer> counts = new HashMap<>(durableCounts);
+    stagedSteps.forEach(step -> counts.merge(step.address(), step.change(), Integer::sum));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  /** Reads an image of the files, so the running node's memory plays no part. */
+  private Map<Long, Integer> readCountsFromDisk() {
+    RecordStore store = RecordStore.open(device.storage.copy(), NodeListener.NONE);
+    if (store.getDamagedRegionCount() > 0 && !device.damaged) {
+      throw new Violation("store", device.name + " reports damage on an undamaged disk");
+    }
+    Map<Long, Integer> counts = new HashMap<>();
+    store.forEach(
+        RecordType.ENVELOPE,
+        (id, buffer, offset, length) ->
+            counts.merge(
+                Envelope.getAddress(buffer, offset),
+                EnvelopeState.getCount(store.getState(id)),
+                Integer::sum));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  private static boolean areEqual(
+      Map<Long, Integer> expected, Map<Long, Integer> actual, Set<Long> ignoredAddresses) {
+    Set<Long> addresses = new HashSet<>(expected.keySet());
+    addresses.addAll(actual.keySet());
+    addresses.removeAll(ignoredAddresses);
+    return addresses.stream()
+        .allMatch(address -> Objects.equals(expected.get(address), actual.get(address)));
+  }
+
+  private Violation createMismatch(Map<Long, Integer> expected, Map<Long, Integer> actual) {
+    return new Violation(
+        "P2", device.name + " has counts " + actual + " on disk, expected " + expected);
+  }
+}

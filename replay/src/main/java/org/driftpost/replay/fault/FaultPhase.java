@@ -1,0 +1,243 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.replay.fault.FaultyStorage.Fault;
+
+/** The first part of a run: random sends, meetings and waits, most of them under a fault. */
+final class FaultPhase {
+  private static final int STEP_COUNT = 28;
+  private static final int FLOOD_ENCOUNTER_COUNT = 8;
+  private static final List<Integer> TTLS_SECONDS =
+      List.of(20, 600, 3 * 3600, Envelope.MAX_TTL_SECONDS, Envelope.MAX_TTL_SECONDS);
+
+  private final World world;
+  private final Population population;
+  private final Map<Device, FaultyStorage> backups = new LinkedHashMap<>();
+
+  // Each run enables only some kinds of fault, since one kind can mask the effects of another.
+  private final boolean hasClockFaults;
+  private final boolean hasDataLoss;
+  private final boolean hasLyingPeers;
+  private final boolean hasDiskErrors;
+  private final long maxWaitMillis;
+
+  FaultPhase(World world, Population population) {
+    this.world = world;
+    this.population = population;
+    hasClockFaults = world.drawChance(0.35);
+    hasDataLoss = world.drawChance(0.3);
+    hasLyingPeers = world.drawChance(0.4);
+    hasDiskErrors = world.drawChance(0.5);
+    maxWaitMillis = world.drawElement(List.of(60_000L, 4 * World.HOUR_MILLIS, World.DAY_MILLIS));
+  }
+
+  void run() {
+    if (hasLyingPeers && world.drawChance(0.4)) {
+      fillStore(world.drawElement(population.devices));
+    }
+    for (int step = 0; step < STEP_COUNT; step++) {
+      Device device = world.drawElement(population.devices);
+      if (hasClockFaults && world.drawChance(0.15)) {
+        injectClockFault(device);
+      }
+      if (hasDataLoss && world.drawChance(0.15)) {
+        injectDataLoss(device);
+      }
+      scheduleDiskFault(device);
+      runAction(device);
+      if (device.storage.cancelFault() == Fault.CRASH && world.random.nextBoolean()) {
+        device.crash();
+      }
+      if (world.drawChance(0.5)) {
+        device.storage.removeSpaceLimit();
+      }
+      population.checkChangedInboxes();
+    }
+  }
+
+  private void scheduleDiskFault(Device device) {
+    if (hasDiskErrors && world.drawChance(0.08)) {
+      world.log(() -> device.name + " has a full disk");
+      device.storage.limitFreeSpace(world.drawSkewed(4000));
+    }
+    if (hasDiskErrors && world.drawChance(0.2)) {
+      device.storage.scheduleFault(Fault.IO_ERROR, world.drawSkewed(12));
+    } else if (world.drawChance(0.6)) {
+      device.storage.scheduleFault(Fault.CRASH, world.drawSkewed(20));
+    }
+  }
+
+  private void runAction(Device device) {
+    int draw = world.random.nextInt(100);
+    if (draw < 28 && device.role == Role.PHONE) {
+      for (int i = world.drawSkewed(4); i >= 0; i--) {
+        sendMessage(device);
+      }
+    } else if (draw < 38 && device.role == Role.PHONE) {
+      population.receiveMessages(device);
+    } else if (draw < 50) {
+      world.nowMillis += world.random.nextLong(maxWaitMillis);
+    } else if (draw < 56 && device.role == Role.PHONE) {
+      device.moveTo(world.random.nextInt(population.siteCount));
+    } else if (draw < 66 && hasLyingPeers) {
+      meetLyingPeer(device, false);
+    } else {
+      meetDevices(device);
+    }
+  }
+
+  private void sendMessage(Device sender) {
+    Device recipient = population.drawOther(population.phones, sender);
+    population.sendMessage(sender, recipient, world.drawElement(TTLS_SECONDS));
+  }
+
+  /** Opens up to three links, which may share a device, repeat a pair or form a cycle. */
+  private void meetDevices(Device first) {
+    Meeting meeting = new Meeting(world, drawConditions());
+    Device current = first;
+    for (int i = world.drawElement(List.of(1, 1, 1, 2, 3)); i > 0; i--) {
+      Device next = population.drawOther(population.devices, current);
+      boolean initiator = world.random.nextBoolean();
+      meeting.addLink(
+          initiator ? current : next,
+          initiator ? next : current,
+          world.drawElement(Population.LINKS));
+      current = next;
+    }
+    meeting.run(this::interruptMeeting);
+  }
+
+  private Meeting.Conditions drawConditions() {
+    boolean noisy = world.drawChance(0.4);
+    return new Meeting.Conditions(
+        noisy ? world.random.nextDouble(0.25) : 0,
+        noisy ? world.random.nextDouble(0.15) : 0,
+        noisy ? world.random.nextDouble(0.5) : 0,
+        world.drawChance(0.5) ? 1 + world.random.nextInt(40) : 200);
+  }
+
+  private void interruptMeeting() {
+    population.checkChangedInboxes();
+    int draw = world.random.nextInt(1000);
+    if (draw < 5) {
+      world.count(Statistic.PAUSES);
+      world.nowMillis += world.drawSkewed((int) (3 * World.HOUR_MILLIS));
+    } else if (draw < 10) {
+      sendMessage(world.drawElement(population.phones));
+    } else if (draw < 15) {
+      population.receiveMessages(world.drawElement(population.phones));
+    } else if (draw < 19) {
+      world.drawElement(population.devices).crash();
+    } else if (draw < 22 && hasClockFaults) {
+      injectClockFault(world.drawElement(population.devices));
+    }
+  }
+
+  /** Floods the device until it declines or evicts. One encounter fills an eighth at most. */
+  private void fillStore(Device device) {
+    for (int i = 0; i < FLOOD_ENCOUNTER_COUNT; i++) {
+      meetLyingPeer(device, true);
+    }
+  }
+
+  private void meetLyingPeer(Device device, boolean floods) {
+    world.log(() -> device.name + " meets a lying peer");
+    world.count(Statistic.LYING_PEERS);
+    LinkProperties link = Population.LINKS.get(1);
+    Meeting meeting = new Meeting(world, floods ? Meeting.Conditions.PERFECT : drawConditions());
+    meeting.addLink(
+        new LyingPeer(world, population.network, link, population.recordedEnvelopes, floods),
+        new DeviceLinkEnd(device, link, false));
+    population.handoffChecker.peerUnchecked = true;
+    meeting.run(population::checkChangedInboxes);
+    population.handoffChecker.peerUnchecked = false;
+  }
+
+  private void injectClockFault(Device device) {
+    world.count(Statistic.CLOCK_FAULTS);
+    switch (world.random.nextInt(8)) {
+      case 0 -> device.clock.setError(365 * World.DAY_MILLIS, 0);
+      case 1 -> device.clock.setError(world.random.nextLong(2 * World.DAY_MILLIS), 0);
+      case 2 -> device.clock.setError(-world.random.nextLong(2 * World.DAY_MILLIS), 0);
+      case 3 -> device.clock.setError(-world.drawSkewed(600_000), 0);
+      case 4 -> device.clock.setError(0, world.random.nextDouble(-0.1, 0.1));
+      case 5 -> {
+        device.clock.setError(-world.nowMillis, 0);
+        device.crash();
+      }
+      default -> device.clock.setError(0, 0);
+    }
+    world.log(
+        () -> device.name + " has clock error " + (device.clock.getWallMillis() - world.nowMillis));
+  }
+
+  private void injectDataLoss(Device device) {
+    FaultyStorage backup = backups.get(device);
+    int draw = world.random.nextInt(10);
+    if (draw < 5 && backup == null && !device.damaged) {
+      world.log(() -> device.name + " is backed up");
+      backups.put(device, device.storage.copy());
+    } else if (draw < 5 && backup != null) {
+      world.log(() -> device.name + " is restored");
+      world.count(Statistic.RESTORED_DISKS);
+      device.restoreFrom(backup);
+    } else if (draw < 7 && !device.damaged && device.storage.damageRegion()) {
+      world.log(() -> device.name + " has a damaged region");
+      world.count(Statistic.DAMAGED_REGIONS);
+      device.damaged = true;
+      device.reportDataLoss(Device.DataLoss.DAMAGE);
+    } else if (draw == 7) {
+      replaceDisk(device);
+    } else if (draw > 7) {
+      runClone(device);
+    }
+  }
+
+  /** The clone meets only a lying peer, so that it announces without changing other devices. */
+  private void runClone(Device device) {
+    world.count(Statistic.CLONED_DISKS);
+    meetLyingPeer(device, false);
+    meetLyingPeer(population.startClone(device), false);
+  }
+
+  private void replaceDisk(Device device) {
+    world.log(() -> device.name + " gets an empty disk");
+    world.count(Statistic.EMPTY_DISKS);
+    backups.remove(device);
+    device.clock.setError(0, 0);
+    device.replaceDisk();
+    for (Device contact : device.role == Role.PHONE ? population.phones : List.<Device>of()) {
+      if (contact != device) {
+        // An older image of the contact's disk would not know the new identity.
+        backups.remove(contact);
+        contact.storage.removeSpaceLimit();
+        contact.clock.setError(0, 0);
+        reconnectContact(device, contact);
+      }
+    }
+  }
+
+  private void reconnectContact(Device device, Device contact) {
+    List<String> invitations = new ArrayList<>();
+    contact.callNode(
+        node -> {
+          try {
+            invitations.add(node.getMessenger().replaceContact(device.name));
+          } catch (RefusedException e) {
+            if (!contact.damaged) {
+              throw e;
+            }
+          }
+        });
+    for (String invitation : invitations) {
+      device.getNode().getMessenger().acceptInvitation(contact.name, invitation);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package org.driftpost.replay.fault;
+
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.driftpost.core.platform.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk that keeps only what {@link Storage} guarantees. Any modifying call can crash or fail.
+ * Power loss drops, tears and reorders unsynced writes, truncations, creations and deletions.
+ */
+final class FaultyStorage implements Storage {
+  enum Fault {
+    CRASH,
+    IO_ERROR
+  }
+
+  private static final int MAX_DAMAGE_BYTES = 512;
+
+  private final World world;
+  private final long capacityBytes;
+  private final boolean canRunOutOfSpace;
+  private TreeMap<String, FaultyFile> files = new TreeMap<>();
+  private TreeMap<String, FaultyFile> durableFiles = new TreeMap<>();
+  private @Nullable Fault scheduledFault;
+  private int remainingOperationCount;
+  private long limitBytes = Long.MAX_VALUE;
+  private boolean errorInjected;
+
+  FaultyStorage(World world, long capacityBytes, boolean canRunOutOfSpace) {
+    this.world = world;
+    this.capacityBytes = capacityBytes;
+    this.canRunOutOfSpace = canRunOutOfSpace;
+  }
+
+  /** Returns an image of the files as they read now, with no fault scheduled. */
+  FaultyStorage copy() {
+    FaultyStorage copy = new FaultyStorage(world, capacityBytes, canRunOutOfSpace);
+    files.forEach((name, file) -> copy.files.put(name, file.copy()));
+    copy.durableFiles.putAll(copy.files);
+    return copy;
+  }
+
+  /** Makes the modifying call after the next {@code operationCount} ones fault. */
+  void scheduleFault(Fault fault, int operationCount) {
+    scheduledFault = fault;
+    remainingOperationCount = operationCount;
+  }
+
+  /** Returns the fault that was still scheduled, if any. */
+  @Nullable Fault cancelFault() {
+    Fault fault = scheduledFault;
+    scheduledFault = null;
+    return fault;
+  }
+
+  void limitFreeSpace(int freeBytes) {
+    limitBytes = getTotalBytes() + freeBytes;
+  }
+
+  void removeSpaceLimit() {
+    limitBytes = Long.MAX_VALUE;
+  }
+
+  /** Returns whether a call has failed on purpose since the last {@link #clearInjectedError}. */
+  boolean hasInjectedError() {
+    return errorInjected;
+  }
+
+  void clearInjectedError() {
+    errorInjected = false;
+  }
+
+  void losePower() {
+    TreeMap<String, FaultyFile> candidates = new TreeMap<>(durableFiles);
+    candidates.putAll(files);
+    TreeMap<String, FaultyFile> survivors = new TreeMap<>();
+    for (String name : candidates.keySet()) {
+      FaultyFile file = (world.random.nextBoolean() ? files : durableFiles).get(name);
+      if (file != null) {
+        file.losePower(world.random);
+        survivors.put(name, file);
+      }
+    }
+    files = survivors;
+    durableFiles = new TreeMap<>(survivors);
+  }
+
+  /**
+   * Overwrites part of a file, short of its last commit. Returns false if there is no such part.
+   */
+  boolean damageRegion() {
+    FaultyFile file = world.drawElement(new ArrayList<>(files.values()));
+    if (file.getSettledBytes() == 0) {
+      return false;
+    }
+    int start = world.random.nextInt(file.getSettledBytes());
+    int length = Math.min(1 + world.drawSkewed(MAX_DAMAGE_BYTES), file.getSettledBytes() - start);
+    file.damage(start, length, world.random);
+    return true;
+  }
+
+  long getTotalBytes() {
+    long totalBytes = 0;
+    for (FaultyFile file : files.values()) {
+      totalBytes += file.getBytes().length;
+    }
+    return totalBytes;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return new ArrayList<>(files.keySet());
+  }
+
+  @Override
+  public long getSize(String name) throws IOException {
+    return getFile(name).getBytes().length;
+  }
+
+  @Override
+  public void append(String name, byte[] source, int offset, int length) throws IOException {
+    long totalBytes = getTotalBytes();
+    if (totalBytes + length > capacityBytes) {
+      throw new Violation(
+          "store", (totalBytes + length) + " bytes exceed the capacity of " + capacityBytes);
+    }
+    Fault fault = pollFault();
+    int offeredLength = fault == null ? length : world.random.nextInt(length + 1);
+    int writtenLength = (int) Math.max(0, Math.min(offeredLength, limitBytes - totalBytes));
+    files.computeIfAbsent(name, unused -> new FaultyFile()).append(source, offset, writtenLength);
+    raiseFault(fault, Statistic.FAILED_WRITES);
+    raiseFault(writtenLength < length ? Fault.IO_ERROR : null, Statistic.WRITES_TO_A_FULL_DISK);
+  }
+
+  @Override
+  public void read(String name, long position, byte[] target, int offset, int length)
+      throws IOException {
+    byte[] bytes = getFile(name).getBytes();
+    if (position + length > bytes.length) {
+      throw new EOFException(name + " ends at " + bytes.length + ", before " + (position + length));
+    }
+    System.arraycopy(bytes, (int) position, target, offset, length);
+  }
+
+  @Override
+  public void truncate(String name, long size) throws IOException {
+    raiseFault(pollFault(), Statistic.FAILED_WRITES);
+    getFile(name).truncate((int) size);
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    Fault fault = pollFault();
+    if (fault == Fault.IO_ERROR) {
+      getFile(name).failSync();
+    }
+    raiseFault(fault, Statistic.FAILED_SYNCS);
+    getFile(name).sync();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    raiseFault(pollFault(), Statistic.FAILED_WRITES);
+    if (files.remove(name) == null) {
+      throw new FileNotFoundException(name);
+    }
+    world.count(Statistic.FILES_DELETED);
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    raiseFault(pollFault(), Statistic.FAILED_SYNCS);
+    durableFiles = new TreeMap<>(files);
+  }
+
+  @Override
+  public boolean canRunOutOfSpace() {
+    return canRunOutOfSpace;
+  }
+
+  private @Nullable Fault pollFault() {
+    return scheduledFault != null && remainingOperationCount-- == 0 ? cancelFault() : null;
+  }
+
+  private void raiseFault(@Nullable Fault fault, Statistic errorStatistic) throws IOException {
+    if (fault == Fault.CRASH) {
+      world.count(Statistic.CRASHES_INSIDE_A_DISK_OPERATION);
+      throw new Crash();
+    }
+    if (fault == Fault.IO_ERROR) {
+      errorInjected = true;
+      world.count(errorStatistic);
+      throw new IOException("injected error: " + errorStatistic);
+    }
+  }
+
+  private FaultyFile getFile(String name) throws FileNotFoundException {
+    FaultyFile file = files.get(name);
+    if (file == null) {
+      throw new FileNotFoundException(name);
+    }
+    return file;
+  }
+}

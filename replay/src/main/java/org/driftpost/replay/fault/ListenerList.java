@@ -1,0 +1,44 @@
+package org.driftpost.replay.fault;
+
+import java.util.List;
+import org.driftpost.core.model.HandoffStep;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.platform.NodeListener;
+
+/** Forwards the events that the checkers use to each of them. */
+record ListenerList(List<? extends NodeListener> listeners) implements NodeListener {
+  @Override
+  public void onMessageDelivered(long messageId) {
+    listeners.forEach(listener -> listener.onMessageDelivered(messageId));
+  }
+
+  @Override
+  public void onEnvelopeStored(long address, int destinationZone) {
+    listeners.forEach(listener -> listener.onEnvelopeStored(address, destinationZone));
+  }
+
+  @Override
+  public void onEnvelopeRemoved(long address, RemovalReason reason) {
+    listeners.forEach(listener -> listener.onEnvelopeRemoved(address, reason));
+  }
+
+  @Override
+  public void onHandoffStep(long id, long address, HandoffStep step, int givenCount, int change) {
+    listeners.forEach(listener -> listener.onHandoffStep(id, address, step, givenCount, change));
+  }
+
+  @Override
+  public void onStoreOpened() {
+    listeners.forEach(NodeListener::onStoreOpened);
+  }
+
+  @Override
+  public void onCommitted() {
+    listeners.forEach(NodeListener::onCommitted);
+  }
+
+  @Override
+  public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
+    listeners.forEach(listener -> listener.onRecord(handshakeHash, sent, buffer, offset, length));
+  }
+}

@@ -1,0 +1,122 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.link.LinkProperties;
+
+/** Links that are open at the same time. Their frames interleave in a random order. */
+final class Meeting {
+  /** The probability per frame of each fault, and the frame count after which all links vanish. */
+  record Conditions(double loss, double repetition, double reordering, int maxFrameCount) {
+    static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
+  }
+
+  /** The frames on their way from one end to the other. */
+  private record Direction(LinkEnd source, LinkEnd target, List<byte[]> frames) {}
+
+  private static final int MAX_TIMEOUT_COUNT = 12;
+  private static final int MAX_FRAMES_IN_FLIGHT = 8;
+
+  private final World world;
+  private final Conditions conditions;
+  private final List<Direction> directions = new ArrayList<>();
+
+  Meeting(World world, Conditions conditions) {
+    this.world = world;
+    this.conditions = conditions;
+  }
+
+  void addLink(Device initiator, Device responder, LinkProperties properties) {
+    world.log(() -> initiator.name + " meets " + responder.name);
+    addLink(
+        new DeviceLinkEnd(initiator, properties, true),
+        new DeviceLinkEnd(responder, properties, false));
+  }
+
+  void addLink(LinkEnd first, LinkEnd second) {
+    world.count(Statistic.ENCOUNTERS);
+    directions.add(new Direction(first, second, new ArrayList<>()));
+    directions.add(new Direction(second, first, new ArrayList<>()));
+  }
+
+  /** Runs the links until they are idle or cut, with {@code interruption} after each frame. */
+  void run(Runnable interruption) {
+    int frameCount = 0;
+    int timeoutCount = 0;
+    while (frameCount < conditions.maxFrameCount) {
+      if (transferFrame()) {
+        frameCount++;
+        world.nowMillis += 5;
+        interruption.run();
+      } else if (timeoutCount++ == MAX_TIMEOUT_COUNT || !waitForTimeout()) {
+        break;
+      }
+      for (Direction direction : directions) {
+        if (direction.source.getRemainingMillis() <= 0) {
+          direction.source.handleTimeout();
+        }
+      }
+    }
+    if (frameCount == conditions.maxFrameCount) {
+      world.count(Statistic.CUT_ENCOUNTERS);
+    }
+    directions.forEach(direction -> direction.source.close());
+  }
+
+  /** Takes one frame off a random direction. Returns false if no direction has one. */
+  private boolean transferFrame() {
+    int firstIndex = world.random.nextInt(directions.size());
+    for (int i = 0; i < directions.size(); i++) {
+      Direction direction = directions.get((firstIndex + i) % directions.size());
+      while (direction.frames.isEmpty()
+          || (direction.frames.size() < MAX_FRAMES_IN_FLIGHT && world.random.nextBoolean())) {
+        byte[] frame = direction.source.pollFrame();
+        if (frame == null) {
+          break;
+        }
+        direction.frames.add(frame);
+      }
+      if (!direction.frames.isEmpty()) {
+        deliverFrame(direction);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void deliverFrame(Direction direction) {
+    List<byte[]> frames = direction.frames;
+    boolean reordered =
+        frames.size() > 1 && drawFault(conditions.reordering, Statistic.REORDERED_FRAMES);
+    byte[] frame = frames.remove(reordered ? world.random.nextInt(1, frames.size()) : 0);
+    if (drawFault(conditions.repetition, Statistic.REPEATED_FRAMES)) {
+      frames.add(frame.clone());
+    }
+    if (!drawFault(conditions.loss, Statistic.LOST_FRAMES)) {
+      direction.target.handleFrame(frame);
+    }
+  }
+
+  private boolean drawFault(double probability, Statistic statistic) {
+    boolean occurs = world.drawChance(probability);
+    if (occurs) {
+      world.count(statistic);
+    }
+    return occurs;
+  }
+
+  /** Advances time to the next deadline. Returns false if every end is idle. */
+  private boolean waitForTimeout() {
+    long remainingMillis = Long.MAX_VALUE;
+    boolean idle = true;
+    for (Direction direction : directions) {
+      idle &= direction.source.isIdle();
+      remainingMillis = Math.min(remainingMillis, direction.source.getRemainingMillis());
+    }
+    if (idle || remainingMillis == Long.MAX_VALUE) {
+      return false;
+    }
+    world.nowMillis += Math.max(0, remainingMillis);
+    return true;
+  }
+}

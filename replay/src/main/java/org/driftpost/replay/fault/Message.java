@@ -1,0 +1,65 @@
+package org.driftpost.replay.fault;
+
+/** One call of {@code send}, and what became of it. */
+final class Message {
+  final Device sender;
+  final Device recipient;
+
+  /** Unique within a run. */
+  final String text;
+
+  final int ttlSeconds;
+
+  /** By the sender's wall clock. */
+  final long createdSeconds;
+
+  final boolean senderClockCorrect;
+  final boolean senderClockAhead;
+
+  /** 0 until the send returns or the message arrives. */
+  long id;
+
+  boolean acknowledged;
+  boolean refused;
+  boolean delivered;
+  boolean handedOut;
+
+  /** Set if the sender's disk lost data after the send, which voids P1 for this message. */
+  boolean senderLostData;
+
+  boolean recipientLostData;
+
+  Message(Device sender, Device recipient, String text, int ttlSeconds) {
+    this.sender = sender;
+    this.recipient = recipient;
+    this.text = text;
+    this.ttlSeconds = ttlSeconds;
+    createdSeconds = sender.clock.getWallMillis() / 1000;
+    senderClockCorrect = sender.clock.isCorrect();
+    senderLostData = sender.damaged;
+    recipientLostData = recipient.damaged || recipient.restoredWithWrongClock;
+    senderClockAhead = sender.clock.getWallMillis() > sender.clock.getTrueMillis();
+  }
+
+  /**
+   * Returns whether P3's stated limit applies. A node that lost data refuses the messages created
+   * before the loss, and tells them by the sender's clock and its own.
+   */
+  boolean mayBeRepeated() {
+    return recipientLostData && (senderClockAhead || recipient.clock.wasBehind());
+  }
+
+  long getExpirySeconds() {
+    return createdSeconds + ttlSeconds;
+  }
+
+  @Override
+  public String toString() {
+    return "message "
+        + text.substring(0, text.indexOf(' '))
+        + " from "
+        + sender.name
+        + " to "
+        + recipient.name;
+  }
+}

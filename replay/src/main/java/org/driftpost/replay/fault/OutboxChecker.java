@@ -1,0 +1,62 @@
+package org.driftpost.replay.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.driftpost.core.Node;
+import org.driftpost.core.channel.SentMessage;
+
+/** P1: after any restart, the outbox holds each acknowledged message until delivery or expiry. */
+final class OutboxChecker implements Device.Observer {
+  private final World world;
+  private final Device device;
+  private final Map<String, Message> messagesByText;
+
+  OutboxChecker(World world, Device device, Map<String, Message> messagesByText) {
+    this.world = world;
+    this.device = device;
+    this.messagesByText = messagesByText;
+  }
+
+  @Override
+  public void handleDataLoss(Device.DataLoss loss) {
+    for (Message message : messagesByText.values()) {
+      message.senderLostData |= message.sender == device;
+    }
+  }
+
+  @Override
+  public void checkRecoveredNode(Node node) {
+    Set<Message> stored = new HashSet<>();
+    for (SentMessage sent : node.getMessenger().listOutbox(null, Integer.MAX_VALUE)) {
+      Message message = messagesByText.get(new String(sent.text(), UTF_8));
+      if (message == null
+          || message.sender != device
+          || !message.recipient.name.equals(sent.to())
+          || (message.acknowledged && message.id != sent.id())) {
+        throw new Violation("P1", device.name + " lists message " + sent.id() + ", never sent so");
+      }
+      if (message.refused) {
+        throw new Violation("P1", message + " was refused, but is in the outbox");
+      }
+      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered) {
+        throw new Violation("P3", message + " shows as delivered, but is not");
+      }
+      stored.add(message);
+    }
+    for (Message message : messagesByText.values()) {
+      if (message.sender == device && mustBeStored(message) && !stored.contains(message)) {
+        throw new Violation("P1", message + " was acknowledged, but is not in the outbox");
+      }
+    }
+  }
+
+  private boolean mustBeStored(Message message) {
+    return message.acknowledged
+        && !message.delivered
+        && !message.senderLostData
+        && world.nowMillis / 1000 < message.getExpirySeconds();
+  }
+}

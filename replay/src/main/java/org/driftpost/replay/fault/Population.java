@@ -1,0 +1,140 @@
+package org.driftpost.replay.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+
+/** The devices of one run with their checkers, and the actions of their owners. */
+final class Population {
+  static final List<LinkProperties> LINKS =
+      List.of(new LinkProperties(254, 2500), new LinkProperties(1400, 100_000));
+
+  private static final List<Integer> CAPACITIES_BYTES = List.of(32_000, 32_000, 48_000, 100_000);
+
+  final int siteCount;
+  final NetworkFile network;
+  final List<Device> devices = new ArrayList<>();
+  final List<Device> phones = new ArrayList<>();
+  final HandoffChecker handoffChecker;
+  final List<byte[]> recordedEnvelopes = new ArrayList<>();
+  final Map<String, Message> messagesByText = new LinkedHashMap<>();
+
+  private final World world;
+  private final Map<Device, DeliveryChecker> deliveryCheckers = new LinkedHashMap<>();
+  private final Map<Device, AnnouncementChecker> announcementCheckers = new LinkedHashMap<>();
+
+  Population(World world) {
+    this.world = world;
+    siteCount = world.drawElement(List.of(1, 1, 2, 3));
+    network = Topology.drawNetwork(world, siteCount);
+    handoffChecker = new HandoffChecker(world);
+    for (int i = world.random.nextInt(2, 4); i > 0; i--) {
+      phones.add(addDevice("phone" + phones.size(), Role.PHONE));
+    }
+    if (phones.size() == 2 || world.random.nextBoolean()) {
+      addDevice("relay", Role.RELAY);
+    }
+    for (int i = 0; i < phones.size(); i++) {
+      for (int j = 0; j < i; j++) {
+        connectPhones(phones.get(i), phones.get(j));
+      }
+    }
+  }
+
+  private Device addDevice(String name, Role role) {
+    long capacityBytes = world.drawElement(CAPACITIES_BYTES);
+    Device device =
+        new Device(world, network, name, role, capacityBytes, world.random.nextInt(siteCount));
+    DeliveryChecker deliveryChecker = new DeliveryChecker(world, device, messagesByText);
+    AnnouncementChecker announcementChecker =
+        new AnnouncementChecker(world, name, network.getDesign());
+    deliveryCheckers.put(device, deliveryChecker);
+    announcementCheckers.put(device, announcementChecker);
+    device.observers.add(handoffChecker.addDevice(device));
+    device.observers.add(deliveryChecker);
+    device.observers.add(new OutboxChecker(world, device, messagesByText));
+    device.observers.add(announcementChecker);
+    device.observers.add(LyingPeer.createRecorder(recordedEnvelopes));
+    device.createNode();
+    devices.add(device);
+    return device;
+  }
+
+  private void connectPhones(Device first, Device second) {
+    if (world.drawChance(0.4)) {
+      world.log(() -> first.name + " invites " + second.name);
+      String invitation = first.getNode().getMessenger().createInvitation(second.name);
+      second.getNode().getMessenger().acceptInvitation(first.name, invitation);
+      return;
+    }
+    byte[] secret = world.createRandomSource().nextBytes(32);
+    int firstZone = first.getNode().getStatus().homeZone();
+    int secondZone = second.getNode().getStatus().homeZone();
+    first.getNode().getMessenger().importChannel(second.name, secret, true, secondZone);
+    second.getNode().getMessenger().importChannel(first.name, secret, false, firstZone);
+  }
+
+  /** Returns a running clone of {@code device}, whose announcements count as the original's. */
+  Device startClone(Device device) {
+    Device clone = device.startClone();
+    clone.observers.add(Objects.requireNonNull(announcementCheckers.get(device)));
+    clone.recover();
+    return clone;
+  }
+
+  Device drawOther(List<Device> candidates, Device excluded) {
+    List<Device> others = new ArrayList<>(candidates);
+    others.remove(excluded);
+    return world.drawElement(others);
+  }
+
+  Message sendMessage(Device sender, Device recipient, int ttlSeconds) {
+    String prefix = messagesByText.size() + " ";
+    int paddingLength = world.drawElement(List.of(0, 60, Messenger.MAX_MESSAGE_BYTES - 4));
+    Message message =
+        new Message(sender, recipient, prefix + "x".repeat(paddingLength), ttlSeconds);
+    messagesByText.put(message.text, message);
+    sender.callNode(
+        node -> {
+          try {
+            byte[] text = message.text.getBytes(UTF_8);
+            message.id = node.getMessenger().send(recipient.name, text, ttlSeconds, null);
+            message.acknowledged = true;
+            world.count(Statistic.ACKNOWLEDGED_SENDS);
+            world.log(() -> message + " has ID " + message.id + " and TTL " + ttlSeconds);
+          } catch (RefusedException e) {
+            message.refused = true;
+            world.count(Statistic.REFUSED_SENDS);
+            world.log(() -> message + " is refused: " + e.getMessage());
+          }
+        });
+    return message;
+  }
+
+  void receiveMessages(Device phone) {
+    DeliveryChecker checker = Objects.requireNonNull(deliveryCheckers.get(phone));
+    phone.callNode(
+        node -> {
+          try {
+            node.getMessenger()
+                .receive(world.random.nextInt(1, 5))
+                .forEach(checker::checkHandedOut);
+          } catch (RefusedException e) {
+            world.log(() -> phone.name + " refuses to receive: " + e.getMessage());
+          }
+        });
+  }
+
+  void checkChangedInboxes() {
+    deliveryCheckers.forEach((device, checker) -> device.callNode(checker::checkInboxIfChanged));
+  }
+}

@@ -1,0 +1,83 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.driftpost.replay.engine.NativeCrypto;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs real nodes under random faults and checks promises P1 to P4. A seed and a commit determine a
+ * run. docs/promises.md lists the faults and the checks.
+ */
+public final class Simulator {
+  /** The totals of a set of runs, and why each failed seed failed. */
+  public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
+
+  private final Map<Statistic, Long> statistics = new EnumMap<>(Statistic.class);
+  private final SortedMap<Long, Throwable> failures = new TreeMap<>();
+
+  private Simulator() {}
+
+  /** Runs the seeds from {@code firstSeed} to {@code lastSeed}; {@code log} gets their events. */
+  public static Result runSeeds(
+      long firstSeed, long lastSeed, int threadCount, @Nullable Consumer<String> log)
+      throws InterruptedException {
+    NativeCrypto.install();
+    Simulator simulator = new Simulator();
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    List<Thread> threads = new ArrayList<>();
+    for (int i = 0; i < threadCount; i++) {
+      Thread thread =
+          new Thread(
+              () -> {
+                for (long seed = nextSeed.getAndIncrement();
+                    seed <= lastSeed;
+                    seed = nextSeed.getAndIncrement()) {
+                  simulator.runSeed(seed, log);
+                }
+              });
+      thread.start();
+      threads.add(thread);
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    return new Result(simulator.statistics, simulator.failures);
+  }
+
+  /** Returns the cause of a failure, and the command that reproduces it. */
+  public static String describeFailure(long seed, Throwable failure) {
+    String cause = failure instanceof Violation ? failure.getMessage() : "exception: " + failure;
+    return "seed " + seed + ": " + cause + "\n  ./driftpost simulate --trace --seeds " + seed;
+  }
+
+  private void runSeed(long seed, @Nullable Consumer<String> log) {
+    World world = new World(seed, log);
+    Throwable failure = null;
+    try {
+      Population population = new Population(world);
+      new FaultPhase(world, population).run();
+      new CalmPhase(world, population).run();
+      population.handoffChecker.countHandoffs();
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    }
+    world.count(Statistic.RUNS);
+    addResult(seed, world, failure);
+  }
+
+  private synchronized void addResult(long seed, World world, @Nullable Throwable failure) {
+    for (Statistic statistic : Statistic.values()) {
+      statistics.merge(statistic, world.statistics[statistic.ordinal()], Long::sum);
+    }
+    if (failure != null) {
+      failures.put(seed, failure);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.driftpost.replay.fault;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one run share: true time, the source of every decision, and the log. */
+final class World {
+  /** 2027-01-15T08:00:00Z. */
+  static final long START_MILLIS = 1_800_000_000_000L;
+
+  static final long HOUR_MILLIS = 3_600_000;
+  static final long DAY_MILLIS = 24 * HOUR_MILLIS;
+
+  final SplittableRandom random;
+  final long[] statistics = new long[Statistic.values().length];
+  long nowMillis = START_MILLIS;
+
+  private final @Nullable Consumer<String> log;
+
+  World(long seed, @Nullable Consumer<String> log) {
+    random = new SplittableRandom(seed);
+    this.log = log;
+  }
+
+  boolean drawChance(double probability) {
+    return random.nextDouble() < probability;
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Returns a value in [0, {@code bound}) whose logarithm is uniform. */
+  int drawSkewed(int bound) {
+    return (int) Math.pow(bound + 1.0, random.nextDouble()) - 1;
+  }
+
+  RandomSource createRandomSource() {
+    return random.split()::nextLong;
+  }
+
+  void count(Statistic statistic) {
+    statistics[statistic.ordinal()]++;
+  }
+
+  void log(Supplier<String> message) {
+    if (log != null) {
+      log.accept((nowMillis - START_MILLIS) + " ms: " + message.get());
+    }
+  }
+}
