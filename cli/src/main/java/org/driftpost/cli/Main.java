@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
+import org.driftpost.cli.demo.DemoCommand;
 import org.driftpost.cli.node.BackupCommand;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ExitCode;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       // One subcommand per line, in the order of the help text.
+      DemoCommand.class,
       InitCommand.class,
       RunCommand.class,
       InviteCommand.class,

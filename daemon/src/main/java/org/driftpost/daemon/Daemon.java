@@ -142,6 +142,11 @@ public final class Daemon implements Closeable {
     }
 
     @Override
+    public InetSocketAddress getListenAddress() {
+      return udp.getLocalAddress();
+    }
+
+    @Override
     public void setStaticPeers(List<InetSocketAddress> peers) throws IOException {
       udp.setStaticPeers(peers);
     }

@@ -21,7 +21,10 @@ public final class StatusCommand extends NodeCommand {
     printField(
         "daemon",
         status.path("daemon_running").asBoolean()
-            ? "running, API on " + client.getDirectory().readApiAddress()
+            ? "running on udp://"
+                + status.path("listen_address").asText()
+                + ", API on "
+                + client.getDirectory().readApiAddress()
             : "not running");
     printField(
         "network",

@@ -38,6 +38,8 @@ public final class NodeApi {
   public interface Links {
     Map<String, Long> getGauges();
 
+    InetSocketAddress getListenAddress();
+
     void setStaticPeers(List<InetSocketAddress> peers) throws IOException;
   }
 

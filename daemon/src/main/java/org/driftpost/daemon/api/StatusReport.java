@@ -7,6 +7,7 @@ import org.driftpost.core.NodeStatus;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.host.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 
 /** The node's status for its owner, with a warning for each thing that needs attention. */
@@ -22,6 +23,9 @@ final class StatusReport {
         Json.createObject()
             .put("role", NodeApi.formatName(status.role()))
             .put("daemon_running", links != null)
+            .put(
+                "listen_address",
+                links == null ? null : SocketAddresses.format(links.getListenAddress()))
             .put("ad_hoc_network", status.adHocNetwork())
             .put("design", NodeApi.formatName(node.getNetwork().getDesign()))
             .put("network_serial_number", status.networkSerialNumber())

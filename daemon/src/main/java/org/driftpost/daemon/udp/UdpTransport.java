@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
@@ -100,16 +101,11 @@ public final class UdpTransport implements Transport {
 
   @Override
   public Map<String, Long> getGauges() {
-    List<UdpSession> sessions =
-        getSockets().stream()
-            .flatMap(socket -> socket.getSessions().values().stream())
-            .filter(UdpSession::isAnswered)
-            .toList();
     return Map.of(
         "udp_encounters",
-        (long) sessions.size(),
-        "udp_idle_encounters",
-        sessions.stream().filter(session -> session.getEncounter().isIdle()).count());
+        findEncounters(getSockets()).count(),
+        "udp_idle_dialed_encounters",
+        findEncounters(dialer.getSockets()).filter(Encounter::isIdle).count());
   }
 
   @Override
@@ -120,6 +116,13 @@ public final class UdpTransport implements Transport {
         discovery.close();
       }
     }
+  }
+
+  private static Stream<Encounter> findEncounters(List<UdpSocket> sockets) {
+    return sockets.stream()
+        .flatMap(socket -> socket.getSessions().values().stream())
+        .filter(UdpSession::isAnswered)
+        .map(UdpSession::getEncounter);
   }
 
   private boolean isOwnAddress(InetSocketAddress peer) {

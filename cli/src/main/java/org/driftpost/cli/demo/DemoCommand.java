@@ -1,0 +1,72 @@
+package org.driftpost.cli.demo;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import org.driftpost.core.model.RefusedException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code driftpost demo}. */
+@Command(
+    name = "demo",
+    description = "Run 6 phones and 3 relay boxes locally, and carry a message across 3 zones.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class DemoCommand implements Callable<Integer> {
+  // Claims and copy counts are partly random, so one trip does not always suffice.
+  private static final int MAX_ROUND_TRIPS = 6;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--exit", description = "Stop after the delivery, rather than at Ctrl-C.")
+  private boolean exitAfterDelivery;
+
+  @Override
+  public Integer call() throws IOException {
+    try (DemoNetwork network = new DemoNetwork()) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNetwork(network)));
+      try {
+        runScript(new DemoScript(network, spec.commandLine().getOut()));
+      } catch (IOException | RefusedException e) {
+        // After Ctrl-C, the daemons vanish under the script.
+        if (!network.isClosed()) {
+          throw e;
+        }
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private void runScript(DemoScript script) throws IOException {
+    script.startNodes();
+    script.sendMessage();
+    for (int tripCount = 1; !script.runRoundTrip(); tripCount++) {
+      if (tripCount == MAX_ROUND_TRIPS) {
+        throw new RefusedException("no receipt after " + MAX_ROUND_TRIPS + " round trips");
+      }
+    }
+    script.printChatPages();
+    PrintWriter out = spec.commandLine().getOut();
+    if (exitAfterDelivery) {
+      out.println("\nStopping the nodes. Without --exit, they stay up for you to chat.");
+      return;
+    }
+    out.println("\nThe nodes keep meeting in turns. Chat as nurse and clinic; Ctrl-C stops.");
+    script.stopNarration();
+    while (!out.checkError()) {
+      script.runRoundTrip();
+    }
+  }
+
+  private static void closeNetwork(DemoNetwork network) {
+    try {
+      network.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

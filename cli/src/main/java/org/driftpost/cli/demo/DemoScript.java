@@ -1,0 +1,172 @@
+package org.driftpost.cli.demo;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import org.driftpost.cli.TerminalText;
+import org.driftpost.cli.demo.DemoNetwork.Village;
+import org.driftpost.cli.node.ChatCommand;
+import org.driftpost.core.model.Role;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.Route;
+
+/** Who meets whom in the demo. It controls only links and positions; the nodes do the routing. */
+final class DemoScript {
+  private static final String SENDER = "nurse";
+  private static final String RECIPIENT = "clinic";
+  private static final String DRIVER = "driver";
+  private static final String TEXT = "Please send 20 doses of measles vaccine.";
+
+  private record Device(String name, Role role, Village home) {}
+
+  private static final List<Device> DEVICES =
+      List.of(
+          new Device(SENDER, Role.PHONE, Village.WEST),
+          new Device("farmer", Role.PHONE, Village.WEST),
+          new Device(DRIVER, Role.PHONE, Village.WEST),
+          new Device("west-box", Role.RELAY, Village.WEST),
+          new Device("teacher", Role.PHONE, Village.CENTRE),
+          new Device("trader", Role.PHONE, Village.EAST),
+          new Device(RECIPIENT, Role.PHONE, Village.EAST),
+          new Device("east-box", Role.RELAY, Village.EAST),
+          new Device("centre-box", Role.RELAY, Village.CENTRE));
+
+  private final DemoNetwork network;
+  private PrintWriter out;
+  private boolean received;
+  private boolean confirmed;
+
+  DemoScript(DemoNetwork network, PrintWriter out) {
+    this.network = network;
+    this.out = out;
+  }
+
+  void startNodes() throws IOException {
+    out.println(
+        "Starting a zoned network in " + network.getDirectory() + ", one process per node:");
+    for (Device device : DEVICES) {
+      network.startNode(device.name(), device.role(), device.home());
+    }
+    for (Device device : DEVICES) {
+      DaemonProcess daemon = network.getDaemon(device.name());
+      out.printf(
+          Locale.ROOT,
+          "  %-10s  %s  zone %d  pid %-7d  udp://%s%n",
+          device.name(),
+          device.role().name().toLowerCase(Locale.ROOT),
+          network.getZone(device.home()),
+          daemon.getProcessId(),
+          daemon.getListenAddress());
+    }
+  }
+
+  void sendMessage() throws IOException {
+    JsonNode invitation =
+        network
+            .getDaemon(RECIPIENT)
+            .execute(Route.CREATE_INVITATION, Json.createObject().put("name", SENDER));
+    DaemonProcess sender = network.getDaemon(SENDER);
+    sender.execute(
+        Route.ACCEPT_INVITATION,
+        Json.createObject().put("name", RECIPIENT).put("uri", invitation.path("uri").asText()));
+    sender.execute(Route.SEND_MESSAGE, Json.createObject().put("to", RECIPIENT).put("text", TEXT));
+    out.printf("%n%s has an invitation from %s. The two never meet.%n", SENDER, RECIPIENT);
+    out.printf("%s sends: \"%s\"%n%n", SENDER, TEXT);
+  }
+
+  /** Takes the driver to the east and back. Returns whether the sender has its receipt. */
+  boolean runRoundTrip() throws IOException {
+    setDestination(Village.EAST);
+    meet(SENDER, "farmer");
+    meet("farmer", "west-box");
+    meet("farmer", DRIVER);
+    meet(SENDER, DRIVER);
+    moveDriver(Village.CENTRE);
+    meet(DRIVER, "centre-box");
+    meet(DRIVER, "teacher");
+    moveDriver(Village.EAST);
+    meet(DRIVER, "trader");
+    meet(DRIVER, "east-box");
+    meet("trader", "east-box");
+    meet(RECIPIENT, "east-box");
+    setDestination(Village.WEST);
+    meet(RECIPIENT, "trader");
+    meet("trader", DRIVER);
+    meet(RECIPIENT, DRIVER);
+    moveDriver(Village.CENTRE);
+    meet(DRIVER, "teacher");
+    moveDriver(Village.WEST);
+    meet(DRIVER, "farmer");
+    meet("farmer", "west-box");
+    meet(SENDER, "west-box");
+    meet(SENDER, DRIVER);
+    return confirmed;
+  }
+
+  void printChatPages() throws IOException {
+    out.println("\nChat pages:");
+    for (Device device : DEVICES) {
+      if (device.role() == Role.PHONE) {
+        String url = ChatCommand.formatPageUrl(network.getDaemon(device.name()).getDirectory());
+        out.printf("  %-7s  %s%n", device.name(), url);
+      }
+    }
+  }
+
+  void stopNarration() {
+    out = new PrintWriter(Writer.nullWriter());
+  }
+
+  private void setDestination(Village village) throws IOException {
+    int zone = network.getZone(village);
+    String until = Instant.now().plus(Duration.ofDays(1)).toString();
+    network
+        .getDaemon(DRIVER)
+        .execute(Route.SET_TRIP, Json.createObject().put("zone", zone).put("until", until));
+    out.printf(Locale.ROOT, "%s plans a trip to zone %d%n", DRIVER, zone);
+  }
+
+  private void moveDriver(Village village) throws IOException {
+    network
+        .getDaemon(DRIVER)
+        .execute(
+            Route.SET_POSITION,
+            Json.createObject().put("latitude", 0).put("longitude", village.longitude));
+    out.printf(Locale.ROOT, "%s arrives in zone %d%n", DRIVER, network.getZone(village));
+  }
+
+  private void meet(String firstName, String secondName) throws IOException {
+    DaemonProcess first = network.getDaemon(firstName);
+    DaemonProcess second = network.getDaemon(secondName);
+    first.meetPeer(second.getListenAddress());
+    out.printf(
+        Locale.ROOT,
+        "  %-26s  envelopes held: %d and %d%n",
+        firstName + " meets " + secondName,
+        first.getStatus().path("envelope_count").asInt(),
+        second.getStatus().path("envelope_count").asInt());
+    reportProgress();
+  }
+
+  private void reportProgress() throws IOException {
+    if (!received) {
+      for (JsonNode message :
+          network.getDaemon(RECIPIENT).execute(Route.LIST_INBOX, Json.createObject())) {
+        String line = message.path("from").asText() + ": \"" + message.path("text").asText() + "\"";
+        out.println("\n" + RECIPIENT + " received from " + TerminalText.escape(line) + "\n");
+        received = true;
+      }
+    } else if (!confirmed) {
+      JsonNode outbox = network.getDaemon(SENDER).execute(Route.LIST_OUTBOX, Json.createObject());
+      confirmed = outbox.path(0).path("state").asText().equals("delivered");
+      if (confirmed) {
+        out.println("\nThe receipt is back: the outbox of " + SENDER + " shows delivered.\n");
+      }
+    }
+  }
+}

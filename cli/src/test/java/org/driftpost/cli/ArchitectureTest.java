@@ -1,0 +1,90 @@
+package org.driftpost.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final String CORE = "org.driftpost.core..";
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("-tests.jar"))
+          .importPackages("org.driftpost");
+
+  @Test
+  void daemonAndReplayUseOnlyCore() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("core")
+        .definedBy(CORE)
+        .layer("daemon")
+        .definedBy("org.driftpost.daemon..")
+        .layer("replay")
+        .definedBy("org.driftpost.replay..")
+        .layer("cli")
+        .definedBy("org.driftpost.cli..")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
+        .whereLayer("daemon")
+        .mayOnlyBeAccessedByLayers("cli")
+        .whereLayer("replay")
+        .mayOnlyBeAccessedByLayers("cli")
+        .check(CLASSES);
+  }
+
+  @Test
+  void corePerformsNoIo() {
+    checkCoreAvoids(
+        "java\\.(net|nio\\.file|nio\\.channels|util\\.logging)\\..*",
+        "java\\.io\\.(File|RandomAccessFile|Console).*",
+        "java\\.lang\\.(Process|Runtime\\.).*",
+        "java\\.lang\\.System\\.(in|out|err|getenv.*|getProperty.*|exit.*)");
+  }
+
+  @Test
+  void coreStartsNoThread() {
+    checkCoreAvoids(
+        "java\\.lang\\.Thread\\..*",
+        "java\\.util\\.Timer.*",
+        "java\\.util\\.concurrent\\.(.*Executor|ForkJoin|CompletableFuture).*",
+        "java\\.util\\..*\\.parallel.*");
+  }
+
+  @Test
+  void coreReadsNoClock() {
+    checkCoreAvoids(
+        "java\\.lang\\.System\\.(currentTimeMillis|nanoTime).*",
+        "java\\.time\\.(Clock\\..*|.*\\.now\\(.*)",
+        "java\\.util\\.(Date|Calendar).*");
+  }
+
+  @Test
+  void coreDrawsNoRandomnessOfItsOwn() {
+    checkCoreAvoids(
+        "java\\.util\\.(Random|SplittableRandom|UUID|concurrent\\.ThreadLocalRandom)\\..*",
+        "java\\.security\\.SecureRandom\\..*",
+        "java\\.lang\\.(Strict)?Math\\.random.*");
+  }
+
+  /** Fails if core uses a field, method or constructor whose full name matches a pattern. */
+  private static void checkCoreAvoids(String... patterns) {
+    Pattern forbidden = Pattern.compile(String.join("|", patterns));
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the target matches " + forbidden,
+                access -> forbidden.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,112 @@
+package org.driftpost.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.driftpost.cli.Main;
+import org.driftpost.cli.demo.DaemonProcess;
+import org.driftpost.daemon.Daemon;
+import org.driftpost.daemon.DaemonSettings;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.daemon.storage.SecretSource;
+
+/** A data directory, on which a test runs commands in its own process. */
+record TestNode(Path directory) {
+  private static final long TIMEOUT_MILLIS = 120_000;
+
+  record Result(int exitStatus, String out, String err) {}
+
+  static TestNode create(Path parent, String name, String... initOptions) {
+    TestNode node = new TestNode(parent.resolve(name));
+    List<String> arguments = new ArrayList<>(List.of("init"));
+    arguments.addAll(List.of(initOptions));
+    node.run(arguments.toArray(String[]::new));
+    return node;
+  }
+
+  /** Runs a command with exactly these arguments. */
+  static Result execute(String... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exitStatus = Main.execute(new PrintWriter(out), new PrintWriter(err), arguments);
+    return new Result(exitStatus, out.toString(), err.toString());
+  }
+
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    RetryTimer timer = new RetryTimer(TIMEOUT_MILLIS);
+    while (!condition.call()) {
+      assertThat(timer.awaitRetry()).as(description).isTrue();
+    }
+  }
+
+  String getName() {
+    return String.valueOf(directory.getFileName());
+  }
+
+  Path getLogFile() {
+    return directory.resolveSibling(getName() + ".log");
+  }
+
+  Result tryRun(String... arguments) {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add("--data-dir=" + directory);
+    return execute(all.toArray(String[]::new));
+  }
+
+  /** Runs a command that must succeed, and returns its output. */
+  String run(String... arguments) {
+    Result result = tryRun(arguments);
+    assertThat(result.exitStatus()).as(result.err()).isZero();
+    return result.out().strip();
+  }
+
+  List<JsonNode> runJson(String... arguments) throws IOException {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add("--json");
+    List<JsonNode> records = new ArrayList<>();
+    for (String line : run(all.toArray(String[]::new)).lines().toList()) {
+      records.add(Json.getMapper().readTree(line));
+    }
+    return records;
+  }
+
+  /** Returns one field of each record that a command prints. */
+  List<String> listField(String field, String... arguments) throws IOException {
+    return runJson(arguments).stream().map(record -> record.path(field).asText()).toList();
+  }
+
+  /** Accepts an invitation of {@code inviter}. Each knows the other by its directory's name. */
+  void connectTo(TestNode inviter) {
+    run("invite", "accept", inviter.getName(), inviter.run("invite", "create", getName()));
+  }
+
+  DaemonProcess startProcess(String... runOptions) throws IOException {
+    return new DaemonProcess(directory, getLogFile(), runOptions);
+  }
+
+  /** Starts a daemon in this process, which keeps meeting {@code peers}. */
+  Daemon startDaemon(Daemon... peers) throws IOException {
+    InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    List<InetSocketAddress> addresses =
+        List.of(peers).stream().map(Daemon::getListenAddress).toList();
+    return new Daemon(
+        DataDirectory.find(directory),
+        SecretSource.NONE,
+        new DaemonSettings(loopback, addresses, 0, loopback),
+        List.of(),
+        new DaemonLog(new PrintWriter(Writer.nullWriter())));
+  }
+}
