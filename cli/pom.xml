@@ -70,4 +70,75 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- mvn -Pdeb package writes cli/target/driftpost_VERSION_all.deb. -->
+      <id>deb</id>
+      <properties>
+        <debian.directory>${project.basedir}/../packaging/debian</debian.directory>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.vafer</groupId>
+            <artifactId>jdeb</artifactId>
+            <version>1.15</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>jdeb</goal>
+                </goals>
+                <configuration>
+                  <deb>${project.build.directory}/driftpost_${project.version}_all.deb</deb>
+                  <controlDir>${debian.directory}/control</controlDir>
+                  <dataSet>
+                    <data>
+                      <type>file</type>
+                      <src>${project.build.directory}/driftpost.jar</src>
+                      <dst>/usr/share/driftpost/driftpost.jar</dst>
+                    </data>
+                    <data>
+                      <type>file</type>
+                      <src>${debian.directory}/driftpost</src>
+                      <dst>/usr/bin/driftpost</dst>
+                      <mapper>
+                        <type>perm</type>
+                        <filemode>755</filemode>
+                      </mapper>
+                    </data>
+                    <data>
+                      <type>file</type>
+                      <src>${debian.directory}/driftpost.service</src>
+                      <dst>/lib/systemd/system/driftpost.service</dst>
+                    </data>
+                    <data>
+                      <type>file</type>
+                      <src>${debian.directory}/driftpost.toml</src>
+                      <dst>/etc/driftpost/driftpost.toml</dst>
+                      <conffile>true</conffile>
+                    </data>
+                    <data>
+                      <type>file</type>
+                      <src>${project.basedir}/../LICENSE</src>
+                      <dst>/usr/share/doc/driftpost/copyright</dst>
+                    </data>
+                    <data>
+                      <type>directory</type>
+                      <src>${project.basedir}/../docs</src>
+                      <mapper>
+                        <type>perm</type>
+                        <prefix>/usr/share/doc/driftpost</prefix>
+                      </mapper>
+                    </data>
+                  </dataSet>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -21,6 +21,8 @@ import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SendCommand;
 import org.driftpost.cli.node.StatusCommand;
 import org.driftpost.cli.node.TripCommand;
+import org.driftpost.cli.operator.NetworkCommand;
+import org.driftpost.cli.operator.RelayCommand;
 import org.driftpost.cli.replay.ReplayCommand;
 import org.driftpost.cli.replay.WorkerCommand;
 import picocli.CommandLine;
@@ -31,7 +33,7 @@ import picocli.CommandLine.ExitCode;
 @Command(
     name = "driftpost",
     description = "A delay-tolerant, end-to-end encrypted messenger.",
-    version = "driftpost 0.1.0",
+    version = "driftpost " + Main.VERSION,
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
@@ -51,6 +53,8 @@ import picocli.CommandLine.ExitCode;
       TripCommand.class,
       ClockCommand.class,
       BackupCommand.class,
+      NetworkCommand.class,
+      RelayCommand.class,
       ScenarioCommand.class,
       ReplayCommand.class,
       WorkerCommand.class,
@@ -58,6 +62,8 @@ import picocli.CommandLine.ExitCode;
       CommandLine.HelpCommand.class,
     })
 public final class Main {
+  public static final String VERSION = "0.1.0";
+
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   private Main() {}

@@ -93,9 +93,9 @@ public final class InitCommand implements Callable<Integer> {
     }
   }
 
-  private static NetworkFile readNetwork(Path file) throws IOException {
+  public static NetworkFile readNetwork(Path file) throws IOException {
     if (Files.isDirectory(file)) {
-      throw new MalformedDataException("--network " + file + " is a directory; name the file");
+      throw new MalformedDataException(file + " is a directory; name the network.dpn in it");
     }
     try (InputStream input = Files.newInputStream(file)) {
       return NetworkFile.decode(input.readNBytes(NetworkFile.MAX_BYTES + 1));

@@ -60,12 +60,12 @@ public final class NodeOptions {
   }
 
   /** Returns whether a passphrase or key is at hand without a prompt. */
-  boolean isSecretGiven() {
+  public boolean isSecretGiven() {
     return keyFile != null || passphraseFile != null || System.getenv(PASSPHRASE_VARIABLE) != null;
   }
 
   /** Returns the passphrase or key. A prompt for a {@code newSecret} asks twice. */
-  byte[] loadSecret(boolean newSecret) throws IOException {
+  public byte[] loadSecret(boolean newSecret) throws IOException {
     if (secret == null) {
       secret = keyFile == null ? encodePassphrase(readPassphrase(newSecret)) : readKey(keyFile);
     }

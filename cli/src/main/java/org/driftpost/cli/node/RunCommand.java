@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.driftpost.cli.Main;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
+import org.driftpost.daemon.health.HealthReporter;
 import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.storage.DataDirectory;
 import org.driftpost.daemon.udp.UdpTransport;
@@ -115,6 +117,7 @@ public final class RunCommand implements Callable<Integer> {
 
   private List<Daemon.Extension> createExtensions() {
     List<Daemon.Extension> extensions = new ArrayList<>();
+    extensions.add(loop -> HealthReporter.attachTo(loop, Main.VERSION));
     InetSocketAddress gpsd = gpsdAddress;
     if (gpsd != null) {
       extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));

@@ -12,7 +12,7 @@ enum Coordinate {
   LONGITUDE(180, "E", "W");
 
   /** No coordinate has thousands, so a comma is always the decimal separator. */
-  private static final String NUMBER = "(\\d+(?:[.,]\\d*)?|[.,]\\d+)";
+  private static final String NUMBER = "((?:\\d+(?:[.,]\\d*)?|[.,]\\d+)(?:E[-+]\\d{1,2})?)";
 
   private static final Pattern DEGREES =
       Pattern.compile(

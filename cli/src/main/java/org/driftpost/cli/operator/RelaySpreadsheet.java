@@ -51,6 +51,10 @@ final class RelaySpreadsheet {
         if (rows.size() == NetworkBuilder.MAX_RELAY_COUNT) {
           throw table.createError("a network has at most " + rows.size() + " relay boxes");
         }
+        if (table.hasFieldsBeyondHeader()) {
+          throw table.createError(
+              "the row has more values than the header; put a value with a comma in quotes");
+        }
         rows.add(
             new RelayRow(
                 readName(table),

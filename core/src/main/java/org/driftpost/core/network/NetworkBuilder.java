@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * of range is a {@link RefusedException}.
  */
 public final class NetworkBuilder {
+  public static final int NETWORK_KEY_BYTES = NetworkKeys.KEY_BYTES;
   public static final int MAX_RELAY_COUNT = 10_000;
   public static final int MAX_POPULATION = 1_000_000_000;
 

@@ -23,7 +23,7 @@ public final class DirectoryLock implements Closeable {
   }
 
   /** Returns null if the directory is in use. */
-  static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
+  public static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
     Path file = directory.toRealPath().resolve("lock");
     if (!LOCKED_FILES.add(file)) {
       return null;

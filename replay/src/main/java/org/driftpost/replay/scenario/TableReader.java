@@ -32,11 +32,15 @@ public final class TableReader implements AutoCloseable {
   /** "1.000" is excluded, since it is one thousand in many countries. */
   private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]0{1,2}$");
 
+  /** Thousands set off by spaces or apostrophes, which are nowhere a decimal separator. */
+  private static final Pattern GROUPED_DIGITS = Pattern.compile("\\d{1,3}([\\h']\\d{3}){1,5}");
+
   private final Path file;
   private final List<String> names;
   private final int[] fieldIndexes;
   private final CloseableIterator<CsvRecord> records;
   private final int headerLine;
+  private final int headerFieldCount;
   private @Nullable CsvRecord current;
 
   private record Header(int line, char separator, List<String> keys) {}
@@ -52,6 +56,7 @@ public final class TableReader implements AutoCloseable {
       Header header = findHeader(file, List.of(names).subList(0, requiredCount));
       fieldIndexes = Arrays.stream(names).mapToInt(name -> findField(header.keys, name)).toArray();
       headerLine = header.line;
+      headerFieldCount = header.keys.size();
       BufferedReader reader = openText(file);
       for (int line = 0; line < headerLine; line++) {
         reader.readLine();
@@ -150,6 +155,12 @@ public final class TableReader implements AutoCloseable {
     }
   }
 
+  /** Returns whether the row has a value right of the header, as an unquoted separator causes. */
+  public boolean hasFieldsBeyondHeader() {
+    return current != null
+        && current.getFields().stream().skip(headerFieldCount).anyMatch(field -> !field.isBlank());
+  }
+
   /** Returns the trimmed value, or "" if the row or the file lacks the column. */
   public String getText(int column) {
     int field = fieldIndexes[column];
@@ -169,7 +180,10 @@ public final class TableReader implements AutoCloseable {
       boolean hasFraction = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
       value = Long.parseLong(hasFraction ? ZERO_FRACTION.matcher(text).replaceFirst("") : text);
     } catch (NumberFormatException e) {
-      throw createError(column, "an integer without separators");
+      if (!GROUPED_DIGITS.matcher(text).matches()) {
+        throw createError(column, "an integer without separators");
+      }
+      value = Long.parseLong(text.replaceAll("\\D", ""));
     }
     if (value < minimum || value > maximum) {
       throw createError(column, "from " + minimum + " to " + maximum);

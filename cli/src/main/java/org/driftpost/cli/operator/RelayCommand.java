@@ -1,0 +1,16 @@
+package org.driftpost.cli.operator;
+
+import picocli.CommandLine.Command;
+
+/** {@code driftpost relay}. */
+@Command(
+    name = "relay",
+    description = "Provision, install and revoke relay boxes.",
+    subcommands = {
+      RelayProvisionCommand.class,
+      RelayInstallCommand.class,
+      RelayRevokeCommand.class,
+    })
+public final class RelayCommand {
+  private RelayCommand() {}
+}
