@@ -7,6 +7,7 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.routing.CountScaler;
 
 /**
  * The count arithmetic of the four-step handoff, in protocol order. Each open handoff locks its
@@ -82,6 +83,23 @@ public final class HandoffLedger {
   /** Receiver: no confirmation came, so the provisional copies become ordinary ones. */
   public void releaseProvisional(Handoff handoff) {
     unlock(handoff, getAdjustmentBound(handoff.givenCount()));
+  }
+
+  /** Stages the counts after a change of zone. It skips open handoffs and removes no envelope. */
+  public void rescaleCounts(CountScaler scaler) {
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      long state = index.getState(slot);
+      int count = EnvelopeState.getCount(state);
+      if (!index.isLive(slot) || count == 0 || envelopes.isLocked(slot)) {
+        continue;
+      }
+      int change =
+          Math.min(COUNT_CAP, scaler.scaleCount(EnvelopeState.getZone(state), count)) - count;
+      if (change != 0) {
+        envelopes.changeCount(slot, change);
+        listener.onHandoffStep(0, index.getAddress(slot), HandoffStep.RESCALE, 0, change);
+      }
+    }
   }
 
   /** Returns a value of mean 0 in [-{@code bound}, {@code bound}]. */

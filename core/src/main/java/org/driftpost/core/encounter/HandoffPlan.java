@@ -23,7 +23,7 @@ final class HandoffPlan {
   /** An older envelope is likely in the box already, beyond the end of its announcement. */
   private static final long MAX_DEPOSIT_AGE_SECONDS = 12 * 3600;
 
-  private static final float DEPOSIT_PRIORITY = 1;
+  private static final float DEPOSIT_PRIORITY = Float.MAX_VALUE;
 
   private final NodeContext node;
   private final HandoffPolicy policy;
@@ -54,32 +54,21 @@ final class HandoffPlan {
 
   private void fillQueues() {
     EnvelopeIndex index = node.index;
-    float[] priorities = new float[node.network.getZoneMap().getZoneCount()];
-    Arrays.fill(priorities, Float.NaN);
     for (int slot = 0; slot < index.getSlotCount(); slot++) {
       long state = index.getState(slot);
-      int zone = EnvelopeState.getZone(state);
-      if (!index.isLive(slot) || zone >= priorities.length) {
-        continue;
-      }
-      if (Float.isNaN(priorities[zone])) {
-        priorities[zone] = getPriority(zone);
-      }
-      if (priorities[zone] > 0
-          && getGivenCount(slot, EnvelopeState.getCount(state)) != NOT_OFFERED) {
-        long key = (long) Float.floatToIntBits(priorities[zone]) << 32 | index.getHandle(slot);
+      int count = EnvelopeState.getCount(state);
+      if (index.isLive(slot) && getGivenCount(slot, count) != NOT_OFFERED) {
+        int zone = EnvelopeState.getZone(state);
+        float priority =
+            phoneToRelay && isLocal(zone)
+                ? DEPOSIT_PRIORITY
+                : policy.getPriority(zone, count, index.getExpirySeconds(slot) - nowSeconds);
+        long key = (long) Float.floatToIntBits(priority) << 32 | index.getHandle(slot);
         (isLocal(zone) ? localQueue : transitQueue).add(key);
       }
     }
     Arrays.sort(transitQueue.buffer, 0, transitQueue.size());
     Arrays.sort(localQueue.buffer, 0, localQueue.size());
-  }
-
-  private float getPriority(int zone) {
-    if (phoneToRelay && isLocal(zone)) {
-      return DEPOSIT_PRIORITY;
-    }
-    return phoneToRelay && !isolated ? 0 : (float) policy.getPriority(zone);
   }
 
   boolean isLocal(int zone) {
@@ -94,16 +83,16 @@ final class HandoffPlan {
       return NOT_OFFERED;
     }
     int zone = EnvelopeState.getZone(state);
-    long heldSeconds = EnvelopeState.getHeldSeconds(state, nowSeconds);
     if (phoneToRelay) {
-      if (!mayShowToRelay(state, heldSeconds)) {
+      long heldSeconds = EnvelopeState.getHeldSeconds(state, nowSeconds);
+      if (!mayShowToRelay(state, heldSeconds) || (!isolated && !isLocal(zone))) {
         return NOT_OFFERED;
       }
       if (isLocal(zone) && (!isolated || count == 1)) {
         return isolated || heldSeconds < MAX_DEPOSIT_AGE_SECONDS ? DEPOSIT : NOT_OFFERED;
       }
     }
-    int givenCount = policy.getCopiesToGive(zone, count, heldSeconds, remainingSeconds);
+    int givenCount = policy.getCopiesToGive(zone, count, remainingSeconds);
     return givenCount > 0
         ? Math.min(givenCount, Math.min(count, HandoffLedger.COUNT_CAP))
         : NOT_OFFERED;

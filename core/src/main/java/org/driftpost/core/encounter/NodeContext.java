@@ -17,6 +17,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.routing.CountScaler;
 import org.driftpost.core.routing.Router;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
@@ -87,6 +88,10 @@ public final class NodeContext implements Carrier {
   public void runDueTasks() {
     int previousChangeCount = changeCount;
     envelopes.removeExpired();
+    CountScaler scaler = router.pollCountScaler();
+    if (scaler != null) {
+      ledger.rescaleCounts(scaler);
+    }
     endpoint.runDueTasks();
     if (changeCount != previousChangeCount) {
       records.commit();

@@ -28,13 +28,7 @@ final class Round {
     }
 
     @Override
-    public double getPriority(int destinationZone) {
-      return 1;
-    }
-
-    @Override
-    public int getCopiesToGive(
-        int destinationZone, int count, long heldSeconds, long remainingSeconds) {
+    public int getCopiesToGive(int destinationZone, int count, long remainingSeconds) {
       return destinationZone == currentZone || count > 1 ? count / 2 : count;
     }
   }

@@ -38,8 +38,32 @@ public enum Setting {
 
   // Routing.
 
-  /** The copies with which an envelope starts. */
+  /** The copies with which an envelope starts in the baseline design, or with one zone. */
   INITIAL_COPIES(16, 1, 255),
+
+  /** The initial copies for the sender's zone, and the most that a carrier brings into a zone. */
+  LOCAL_COPIES(32, 1, 255),
+
+  /** The initial copies for another zone. */
+  TRANSIT_COPIES(52, 1, 255),
+
+  /** Scales the initial copies of a receipt or a zone update. */
+  CONTROL_COPY_SHARE(0.4, 0, 1),
+
+  /** In its destination zone, a resident stops spraying an envelope at this count. */
+  WAIT_COPIES(2, 1, 127),
+
+  /** In transit, a count up to this goes to a better carrier undivided. */
+  CUSTODY_COPIES(12, 1, 255),
+
+  /** In transit, a count above this is also split with a carrier that is no better. */
+  SPREAD_COPIES(14, 1, 255),
+
+  /** The exponential growth of a count per unit of route cost covered; 0 conserves counts. */
+  COPY_GROWTH_RATE(0.33, 0, 1),
+
+  /** A stay this long away from home makes that zone the phone's second receiving zone. */
+  LONG_STAY_HOURS(7, 1, 24),
 
   /** The UTC hour at which workers are asleep. A phone's zone at this hour becomes its home. */
   NIGHT_HOUR_UTC(2, 0, 23),

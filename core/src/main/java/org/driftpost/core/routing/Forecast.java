@@ -1,79 +1,70 @@
 package org.driftpost.core.routing;
 
-import static org.driftpost.core.routing.MovementHistory.DAY_SECONDS;
-import static org.driftpost.core.routing.Router.NO_ZONE;
-
-import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.routing.MovementHistory.Visit;
 
-/** A phone's private estimate of which adjoining zone it enters next. */
-final class Forecast {
-  private static final int MOVING_SECONDS = 2400;
-  private static final double[] LEVEL_SCORES = {0, 0.3, 0.55, 1};
+/**
+ * A phone's private estimate of where it goes next. The probabilities sum to at most 1, and the
+ * rest is the probability that it stays.
+ */
+record Forecast(List<Path> paths, Departure departure) {
+  static final Forecast STAY = new Forecast(List.of(), Departure.LATER);
 
-  private final int[] neighbors;
-  private final double[] scores;
+  /** The utility per unit of route cost that a path saves after its first zone. */
+  private static final float ONWARD_WEIGHT = 0.25f;
 
-  Forecast(MovementHistory history, RouteTable routes, long nowSeconds) {
-    int zone = history.getCurrentZone();
-    neighbors = routes.getNeighbors(zone);
-    scores = new double[neighbors.length];
-    int trip = history.getStatedTripZone(nowSeconds);
-    int target = trip == NO_ZONE ? history.getHomeZone() : trip;
-    int previous = history.getPreviousZone();
-    boolean away = zone != target;
-    boolean moving = nowSeconds - history.getArrivalSeconds() < MOVING_SECONDS;
-    int homeward = routes.getNextHop(zone, target);
-    if (away) {
-      boolean outbound =
-          moving
-              && previous != NO_ZONE
-              && routes.getCost(previous, target) < routes.getCost(zone, target);
-      addScore(homeward, outbound ? 0.5 : 1);
+  /** Caps the onward cost, so that a phone still shares its copies with a surer carrier. */
+  private static final float MAX_ONWARD_COST = 4;
+
+  /** The zones that the phone may enter, in order. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Path(int[] zones, float probability) {}
+
+  /** Returns the forecast of a phone that does what {@code claim} says. */
+  static Forecast fromClaim(Claim claim) {
+    if (claim.zone() == Router.NO_ZONE) {
+      return STAY;
     }
-    long dayCount = (nowSeconds - history.getVisits().get(0).startSeconds()) / DAY_SECONDS;
-    List<Visit> visits = history.getVisits();
-    for (int i = 1; i < visits.size() && (!away || moving); i++) {
-      Visit visit = visits.get(i);
-      if (visits.get(i - 1).zone() == zone
-          && visit.zone() != homeward
-          && nowSeconds - visit.startSeconds() > DAY_SECONDS / 2) {
-        addScore(visit.zone(), (away ? 1.4 : 0.8) / (dayCount + 1));
+    Path path = new Path(new int[] {claim.zone()}, claim.likelihood().probability);
+    return new Forecast(List.of(path), claim.departure());
+  }
+
+  /** Returns the claim of the most probable zone that adjoins {@code currentZone}. */
+  Claim createClaim(RouteTable routes, int currentZone) {
+    int bestZone = Router.NO_ZONE;
+    float bestProbability = 0;
+    for (Path path : paths) {
+      int zone = path.zones()[0];
+      float probability = 0;
+      for (Path other : paths) {
+        probability += other.zones()[0] == zone ? other.probability() : 0;
+      }
+      if (probability > bestProbability && routes.isAdjoining(currentZone, zone)) {
+        bestZone = zone;
+        bestProbability = probability;
       }
     }
+    Likelihood likelihood = Likelihood.fromProbability(bestProbability);
+    return likelihood == Likelihood.NONE ? Claim.STAY : new Claim(bestZone, likelihood, departure);
   }
 
-  static double getLevelScore(int level) {
-    return LEVEL_SCORES[level];
-  }
-
-  private void addScore(int zone, double score) {
-    int index = Arrays.binarySearch(neighbors, zone);
-    if (index >= 0) {
-      scores[index] += score;
-    }
-  }
-
-  double getScore(int zone) {
-    int index = Arrays.binarySearch(neighbors, zone);
-    return index < 0 ? 0 : scores[index];
-  }
-
-  /** Draws one likely zone, with a probability proportional to its score. */
-  Claim drawClaim(RandomSource random) {
-    double total = 0;
-    for (double score : scores) {
-      total += score;
-    }
-    double draw = random.nextDouble() * total;
-    for (int i = 0; i < scores.length; i++) {
-      draw -= scores[i];
-      if (draw < 0 && scores[i] > 0.2) {
-        return new Claim(neighbors[i], scores[i] > 0.75 ? 3 : scores[i] > 0.42 ? 2 : 1);
+  /** Returns the phone's value as a carrier, on the scale of {@link Claim#getUtility}. */
+  float getUtility(RouteTable routes, int currentZone, int destination) {
+    float utility = 0;
+    for (Path path : paths) {
+      int[] zones = path.zones();
+      float progress = routes.getRelativeProgress(currentZone, zones[0], destination);
+      if (progress <= 0) {
+        utility -= path.probability() * departure.penalty;
+        continue;
       }
+      float firstCost = routes.getCost(zones[0], destination);
+      float leastCost = firstCost;
+      for (int zone : zones) {
+        leastCost = Math.min(leastCost, routes.getCost(zone, destination));
+      }
+      float onward = ONWARD_WEIGHT * Math.min(MAX_ONWARD_COST, firstCost - leastCost);
+      utility += path.probability() * departure.reward * (progress + onward);
     }
-    return Claim.STAY;
+    return utility;
   }
 }

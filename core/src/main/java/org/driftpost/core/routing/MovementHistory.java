@@ -15,14 +15,14 @@ final class MovementHistory {
 
   private static final int VERSION = 1;
   private static final int MAX_VISITS = 128;
-  private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 4 * Long.BYTES + 1;
+  private static final int HEADER_BYTES = 1 + 4 * Integer.BYTES + 3 * Long.BYTES + 1;
   private static final int VISIT_BYTES = Short.BYTES + Integer.BYTES;
 
   /** A stay this long that includes a night is a relocation: a traveller moves on sooner. */
   private static final int RELOCATION_SECONDS = 20 * HOUR_SECONDS;
 
-  /** How long a zone stays the second receiving zone after a night there. */
-  private static final int OVERNIGHT_ZONE_SECONDS = 3 * DAY_SECONDS;
+  /** How long a zone stays the second receiving zone after a night or a long stay there. */
+  private static final int SECOND_ZONE_SECONDS = 3 * DAY_SECONDS;
 
   /** An entry into {@code zone}; the visit lasts until the next one starts. */
   record Visit(int zone, long startSeconds) {}
@@ -30,22 +30,21 @@ final class MovementHistory {
   private final List<Visit> visits = new ArrayList<>();
   private int homeZone = NO_ZONE;
   private int lastNightZone = NO_ZONE;
-  private int overnightZone = NO_ZONE;
+  private int secondZone = NO_ZONE;
   private int tripZone = NO_ZONE;
-  private long overnightUntilSeconds;
+  private long secondZoneUntilSeconds;
   private long tripUntilSeconds;
-  private long firstFixSeconds;
   private long lastFixSeconds;
 
   /**
    * Records a position fix, and returns whether the history must be stored again.
    *
    * @param nightSeconds the second of the UTC day at which workers are asleep
+   * @param longStaySeconds the stay that makes a zone the second receiving zone
    */
-  boolean recordFix(int zone, long nowSeconds, int nightSeconds) {
+  boolean recordFix(int zone, long nowSeconds, int nightSeconds, int longStaySeconds) {
     if (visits.isEmpty()) {
       homeZone = homeZone == NO_ZONE ? zone : homeZone;
-      firstFixSeconds = nowSeconds;
       lastFixSeconds = nowSeconds;
       visits.add(new Visit(zone, nowSeconds));
       return true;
@@ -62,29 +61,43 @@ final class MovementHistory {
     if (zone != getCurrentZone()) {
       visits.add(new Visit(zone, nowSeconds));
       changed = true;
-    } else if (zone != homeZone
-        && zone == lastNightZone
-        && nowSeconds - getArrivalSeconds() >= RELOCATION_SECONDS
-        && zone != getStatedTripZone(nowSeconds)) {
-      setHomeZone(zone);
-      changed = true;
+    } else if (zone != homeZone && zone != getStatedTripZone(nowSeconds)) {
+      changed |= recordStayAway(zone, nowSeconds, longStaySeconds);
     }
     lastFixSeconds = nowSeconds;
     long oldestSeconds = nowSeconds - RETENTION_DAYS * DAY_SECONDS;
     while (visits.size() > MAX_VISITS
         || (visits.size() > 1 && visits.get(1).startSeconds() < oldestSeconds)) {
       visits.remove(0);
-      firstFixSeconds = visits.get(0).startSeconds();
     }
     return changed;
+  }
+
+  private boolean recordStayAway(int zone, long nowSeconds, int longStaySeconds) {
+    long staySeconds = nowSeconds - getArrivalSeconds();
+    if (zone == lastNightZone && staySeconds >= RELOCATION_SECONDS) {
+      setHomeZone(zone);
+      return true;
+    }
+    // Renewal waits half a day, so that a long stay does not write a record at each fix.
+    boolean recent = secondZoneUntilSeconds - nowSeconds > SECOND_ZONE_SECONDS - DAY_SECONDS / 2;
+    if (staySeconds < longStaySeconds || (zone == secondZone && recent)) {
+      return false;
+    }
+    setSecondZone(zone, nowSeconds);
+    return true;
+  }
+
+  private void setSecondZone(int zone, long nowSeconds) {
+    secondZone = zone;
+    secondZoneUntilSeconds = nowSeconds + SECOND_ZONE_SECONDS;
   }
 
   /** Keeps the visits in order after the clock was set back. */
   private void shiftTimes(long offsetSeconds) {
     visits.replaceAll(visit -> new Visit(visit.zone(), visit.startSeconds() + offsetSeconds));
-    firstFixSeconds += offsetSeconds;
     lastFixSeconds += offsetSeconds;
-    overnightUntilSeconds += offsetSeconds;
+    secondZoneUntilSeconds += offsetSeconds;
   }
 
   private void recordNight(int zone, long nowSeconds) {
@@ -92,8 +105,7 @@ final class MovementHistory {
       if (zone == lastNightZone) {
         setHomeZone(zone);
       } else {
-        overnightZone = zone;
-        overnightUntilSeconds = nowSeconds + OVERNIGHT_ZONE_SECONDS;
+        setSecondZone(zone, nowSeconds);
       }
     }
     lastNightZone = zone;
@@ -101,7 +113,7 @@ final class MovementHistory {
 
   private void setHomeZone(int zone) {
     homeZone = zone;
-    overnightZone = NO_ZONE;
+    secondZone = NO_ZONE;
   }
 
   void setTrip(int zone, long untilSeconds) {
@@ -113,10 +125,10 @@ final class MovementHistory {
     return nowSeconds < tripUntilSeconds ? tripZone : NO_ZONE;
   }
 
-  /** Returns the zone of a stated trip, or else of a recent night away from home. */
+  /** Returns the zone of a stated trip, or else of a recent night or long stay away from home. */
   int getSecondZone(long nowSeconds) {
     int zone = getStatedTripZone(nowSeconds);
-    return zone == NO_ZONE && nowSeconds < overnightUntilSeconds ? overnightZone : zone;
+    return zone == NO_ZONE && nowSeconds < secondZoneUntilSeconds ? secondZone : zone;
   }
 
   int getHomeZone() {
@@ -135,10 +147,6 @@ final class MovementHistory {
     return visits.get(visits.size() - 1).startSeconds();
   }
 
-  long getFirstFixSeconds() {
-    return firstFixSeconds;
-  }
-
   /** Returns the visits, oldest first. The caller must not change the list. */
   List<Visit> getVisits() {
     return visits;
@@ -147,9 +155,9 @@ final class MovementHistory {
   byte[] encode() {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + visits.size() * VISIT_BYTES);
     buffer.put((byte) VERSION);
-    buffer.putInt(homeZone).putInt(lastNightZone).putInt(overnightZone).putInt(tripZone);
-    buffer.putLong(overnightUntilSeconds).putLong(tripUntilSeconds);
-    buffer.putLong(firstFixSeconds).putLong(lastFixSeconds).put((byte) visits.size());
+    buffer.putInt(homeZone).putInt(lastNightZone).putInt(secondZone).putInt(tripZone);
+    buffer.putLong(secondZoneUntilSeconds).putLong(tripUntilSeconds);
+    buffer.putLong(lastFixSeconds).put((byte) visits.size());
     for (Visit visit : visits) {
       long ageSeconds = Math.min(Integer.MAX_VALUE, lastFixSeconds - visit.startSeconds());
       buffer.putShort((short) visit.zone()).putInt((int) ageSeconds);
@@ -157,8 +165,8 @@ final class MovementHistory {
     return buffer.array();
   }
 
-  /** Decodes a record, and drops every zone that a network of {@code zoneCount} zones lacks. */
-  static MovementHistory decode(byte[] bytes, int offset, int length, int zoneCount) {
+  /** Decodes a record, and replaces the zones that the network has since retired. */
+  static MovementHistory decode(byte[] bytes, int offset, int length, RouteTable routes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
     if (length < HEADER_BYTES
         || buffer.get() != VERSION
@@ -166,26 +174,24 @@ final class MovementHistory {
       throw new MalformedDataException("unsupported movement record of " + length + " bytes");
     }
     MovementHistory history = new MovementHistory();
-    history.homeZone = readZone(buffer, zoneCount);
-    history.lastNightZone = readZone(buffer, zoneCount);
-    history.overnightZone = readZone(buffer, zoneCount);
-    history.tripZone = readZone(buffer, zoneCount);
-    history.overnightUntilSeconds = buffer.getLong();
+    history.homeZone = resolveZone(buffer.getInt(), routes);
+    history.lastNightZone = resolveZone(buffer.getInt(), routes);
+    history.secondZone = resolveZone(buffer.getInt(), routes);
+    history.tripZone = resolveZone(buffer.getInt(), routes);
+    history.secondZoneUntilSeconds = buffer.getLong();
     history.tripUntilSeconds = buffer.getLong();
-    history.firstFixSeconds = buffer.getLong();
     history.lastFixSeconds = buffer.getLong();
     for (int visitCount = buffer.get() & 0xff; visitCount > 0; visitCount--) {
-      int zone = buffer.getShort() & 0xffff;
+      int zone = resolveZone(buffer.getShort() & 0xffff, routes);
       long startSeconds = history.lastFixSeconds - buffer.getInt();
-      if (zone < zoneCount && history.homeZone != NO_ZONE) {
+      if (zone != NO_ZONE && zone != history.getCurrentZone() && history.homeZone != NO_ZONE) {
         history.visits.add(new Visit(zone, startSeconds));
       }
     }
     return history;
   }
 
-  private static int readZone(ByteBuffer buffer, int zoneCount) {
-    int zone = buffer.getInt();
-    return zone >= 0 && zone < zoneCount ? zone : NO_ZONE;
+  private static int resolveZone(int zone, RouteTable routes) {
+    return zone >= 0 && zone < routes.getZoneCount() ? routes.resolveZone(zone) : NO_ZONE;
   }
 }

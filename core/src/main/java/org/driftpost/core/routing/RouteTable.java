@@ -16,26 +16,40 @@ final class RouteTable {
   static final float UNREACHABLE = 1e6f;
 
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
-  private static final float BREAK_EVEN_TRIPS = 100;
+  private static final float BREAK_EVEN_TRIPS = 200;
 
   private static final Map<ZoneMap, RouteTable> TABLES = new WeakHashMap<>();
 
   // The zone map is not referenced, so that its cache entry can be collected.
   private final int[][] neighbors;
+  private final int[][] dailyTrips;
   private final float[][] edgeCosts;
+  private final int[] resolvedZones;
   private final AtomicReferenceArray<float[]> costsByDestination;
 
   private RouteTable(ZoneMap zones) {
     int zoneCount = zones.getZoneCount();
     neighbors = new int[zoneCount][];
+    dailyTrips = new int[zoneCount][];
     edgeCosts = new float[zoneCount][];
+    resolvedZones = new int[zoneCount];
     costsByDestination = new AtomicReferenceArray<>(zoneCount);
+    int maxTrips = 1;
     for (int zone = 0; zone < zoneCount; zone++) {
+      resolvedZones[zone] = zones.resolveZone(zone);
       neighbors[zone] = zones.getNeighbors(zone);
+      dailyTrips[zone] = new int[neighbors[zone].length];
+      for (int i = 0; i < neighbors[zone].length; i++) {
+        dailyTrips[zone][i] = Math.max(1, zones.getDailyTrips(zone, neighbors[zone][i]));
+        maxTrips = Math.max(maxTrips, dailyTrips[zone][i]);
+      }
+    }
+    // Without estimates every link has one trip a day, and the cost is then twice the hop count.
+    float breakEvenTrips = Math.min(BREAK_EVEN_TRIPS, maxTrips);
+    for (int zone = 0; zone < zoneCount; zone++) {
       edgeCosts[zone] = new float[neighbors[zone].length];
       for (int i = 0; i < neighbors[zone].length; i++) {
-        int trips = Math.max(1, zones.getDailyTrips(zone, neighbors[zone][i]));
-        edgeCosts[zone][i] = 1 + BREAK_EVEN_TRIPS / trips;
+        edgeCosts[zone][i] = 1 + breakEvenTrips / dailyTrips[zone][i];
       }
     }
   }
@@ -56,6 +70,31 @@ final class RouteTable {
 
   boolean isAdjoining(int zone, int other) {
     return Arrays.binarySearch(neighbors[zone], other) >= 0;
+  }
+
+  /** Returns the trips a day between two zones, or 0 unless they adjoin. */
+  int getDailyTrips(int zone, int other) {
+    int index = Arrays.binarySearch(neighbors[zone], other);
+    return index < 0 ? 0 : dailyTrips[zone][index];
+  }
+
+  /** Returns {@code zone}, or its successor if it is retired. */
+  int resolveZone(int zone) {
+    return resolvedZones[zone];
+  }
+
+  /**
+   * Returns the cost that a move to {@code nextZone} saves, from 0 to 1 times the cost that the
+   * next hop of the cheapest route saves. Every move that saves cost is thus a usable path.
+   */
+  float getRelativeProgress(int zone, int nextZone, int destination) {
+    float[] costs = getCosts(destination);
+    float progress = costs[zone] - costs[nextZone];
+    if (progress <= 0) {
+      return 0;
+    }
+    float bestProgress = costs[zone] - costs[getNextHop(zone, destination)];
+    return progress >= bestProgress ? 1 : progress / bestProgress;
   }
 
   float getCost(int zone, int destination) {

@@ -7,9 +7,11 @@ import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.routing.ZonedPolicy.Holder;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the node's own movement privately, and decides which copies go to which peer. Changes are
@@ -29,6 +31,9 @@ public final class Router {
   private MovementHistory history = new MovementHistory();
   private int recordId = NO_RECORD;
 
+  /** The zone for which the carried counts were last scaled. */
+  private int scaledZone;
+
   public Router(
       NetworkFile network, Role role, RecordStore store, NodeClock clock, RandomSource random) {
     this.network = network;
@@ -41,8 +46,9 @@ public final class Router {
         RecordType.MOVEMENT,
         (id, buffer, offset, length) -> {
           recordId = id;
-          history = MovementHistory.decode(buffer, offset, length, routes.getZoneCount());
+          history = MovementHistory.decode(buffer, offset, length, routes);
         });
+    scaledZone = history.getCurrentZone();
   }
 
   /** Records that the node is now in {@code zone}. The first zone is also the first home zone. */
@@ -55,7 +61,9 @@ public final class Router {
       history = new MovementHistory();
     }
     int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * MovementHistory.HOUR_SECONDS;
-    if (history.recordFix(zone, clock.getNowSeconds(), nightSeconds)) {
+    int longStaySeconds = network.getInt(Setting.LONG_STAY_HOURS) * MovementHistory.HOUR_SECONDS;
+    if (history.recordFix(
+        routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds, longStaySeconds)) {
       storeHistory();
     }
   }
@@ -65,7 +73,7 @@ public final class Router {
     if (zone != NO_ZONE) {
       checkZone(zone);
     }
-    history.setTrip(zone, untilSeconds);
+    history.setTrip(zone == NO_ZONE ? zone : routes.resolveZone(zone), untilSeconds);
     storeHistory();
   }
 
@@ -79,7 +87,7 @@ public final class Router {
     return hasOneZone() ? 0 : history.getHomeZone();
   }
 
-  /** Returns the second receiving zone: a stated trip, a recent night away, or {@link #NO_ZONE}. */
+  /** Returns the second receiving zone: a stated trip, a recent long stay, or {@link #NO_ZONE}. */
   public int getTripZone() {
     int zone = history.getSecondZone(clock.getNowSeconds());
     return zone == getHomeZone() ? NO_ZONE : zone;
@@ -87,7 +95,14 @@ public final class Router {
 
   /** Returns the unadjusted count of a new envelope; {@code control} if it holds no message. */
   public int getInitialCopies(int destinationZone, boolean control) {
-    return network.getInt(Setting.INITIAL_COPIES);
+    if (!isRoutingByZone()) {
+      return network.getInt(Setting.INITIAL_COPIES);
+    }
+    boolean local = destinationZone == getCurrentZone();
+    double copies = network.get(local ? Setting.LOCAL_COPIES : Setting.TRANSIT_COPIES);
+    copies *= control ? network.get(Setting.CONTROL_COPY_SHARE) : 1;
+    // An envelope must be able to leave its author, which keeps up to the wait count.
+    return (int) Math.max(2 * network.get(Setting.WAIT_COPIES), Math.rint(copies));
   }
 
   /** Returns what this node tells a peer about its next move, in at most 16 bytes. */
@@ -97,25 +112,51 @@ public final class Router {
     }
     int[] neighbors = routes.getNeighbors(getCurrentZone());
     if (neighbors.length > 0 && random.nextDouble() < network.get(Setting.RANDOM_CLAIM_SHARE)) {
-      return new Claim(neighbors[random.nextInt(neighbors.length)], 1).encode();
+      int zone = neighbors[random.nextInt(neighbors.length)];
+      if (routes.resolveZone(zone) == zone) {
+        return Claim.createRandom(zone, random).encode();
+      }
     }
-    return new Forecast(history, routes, clock.getNowSeconds()).drawClaim(random).encode();
+    return predictMoves().createClaim(routes, getCurrentZone()).encode();
   }
 
   /** Throws {@link MalformedDataException} if {@code peerClaim} is invalid. */
   public HandoffPolicy createPolicy(byte[] ownClaim, Role peerRole, byte[] peerClaim) {
-    Claim claim = Claim.decode(peerClaim);
+    Claim claim = Claim.decode(peerClaim, routes.getZoneCount());
     if (!isRoutingByZone()) {
       return SprayPolicy.INSTANCE;
     }
     int zone = getCurrentZone();
+    Forecast forecast = predictMoves();
+    boolean resident =
+        zone == getHomeZone() || zone == history.getStatedTripZone(clock.getNowSeconds());
+    Claim sentClaim = Claim.decode(ownClaim, routes.getZoneCount());
+    if (!sentClaim.equals(forecast.createClaim(routes, zone))) {
+      // After a decoy claim the phone offers what a real traveller with that claim would.
+      forecast = Forecast.fromClaim(sentClaim);
+      resident = sentClaim.isStaying();
+    }
     return new ZonedPolicy(
+        network,
         routes,
-        zone,
-        zone == getHomeZone(),
-        role == Role.RELAY ? null : new Forecast(history, routes, clock.getNowSeconds()),
-        claim,
-        peerRole == Role.RELAY);
+        new Holder(role, zone, getHomeZone(), resident, forecast),
+        peerRole,
+        claim);
+  }
+
+  /** Returns the scaler for the carried counts if the zone changed since the last call, or null. */
+  public @Nullable CountScaler pollCountScaler() {
+    int fromZone = scaledZone;
+    scaledZone = history.getCurrentZone();
+    return fromZone == scaledZone || fromZone == NO_ZONE || !isRoutingByZone()
+        ? null
+        : new CountScaler(network, routes, random, fromZone, scaledZone, getHomeZone());
+  }
+
+  private Forecast predictMoves() {
+    return role == Role.RELAY
+        ? Forecast.STAY
+        : Forecaster.predict(history, routes, clock.getNowSeconds());
   }
 
   private boolean hasOneZone() {

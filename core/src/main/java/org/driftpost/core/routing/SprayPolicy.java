@@ -7,13 +7,7 @@ final class SprayPolicy implements HandoffPolicy {
   private SprayPolicy() {}
 
   @Override
-  public double getPriority(int destinationZone) {
-    return 1;
-  }
-
-  @Override
-  public int getCopiesToGive(
-      int destinationZone, int count, long heldSeconds, long remainingSeconds) {
+  public int getCopiesToGive(int destinationZone, int count, long remainingSeconds) {
     return count / 2;
   }
 }
