@@ -13,6 +13,8 @@ import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
 import org.driftpost.daemon.health.HealthReporter;
 import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.daemon.serial.RadioSettings;
+import org.driftpost.daemon.serial.SerialTransport;
 import org.driftpost.daemon.storage.DataDirectory;
 import org.driftpost.daemon.udp.UdpTransport;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,8 @@ public final class RunCommand implements Callable<Integer> {
       description = "Take positions from gpsd, which usually listens on 127.0.0.1:2947.")
   private @Nullable InetSocketAddress gpsdAddress;
 
+  @Mixin private final RadioOptions radioOptions = new RadioOptions();
+
   @Option(
       names = "--exit-with-stdin",
       description = "Stop when standard input closes, and so when the parent process dies.")
@@ -121,6 +125,11 @@ public final class RunCommand implements Callable<Integer> {
     InetSocketAddress gpsd = gpsdAddress;
     if (gpsd != null) {
       extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));
+    }
+    RadioSettings radio = radioOptions.createSettings();
+    if (radio != null) {
+      extensions.add(
+          loop -> loop.addTransport(new SerialTransport(loop, radio, options.getPath())));
     }
     return extensions;
   }

@@ -14,7 +14,11 @@ final class RoundTimer {
   /** The rounds that a peer may start beyond one per {@link #MIN_INTERVAL_MILLIS}. */
   private static final int BURST_ROUND_COUNT = 8;
 
+  /** About what a round takes besides its announcements, in both directions. */
+  private static final int ROUND_OVERHEAD_BYTES = 500;
+
   private final int bytesPerSecond;
+  private final double dutyCycle;
   private long roundStartMillis;
   private long rateLimitMillis = Long.MIN_VALUE;
   private long idleIntervalMillis = MIN_INTERVAL_MILLIS;
@@ -22,6 +26,7 @@ final class RoundTimer {
 
   RoundTimer(LinkProperties link) {
     bytesPerSecond = Math.max(1, link.bytesPerSecond());
+    dutyCycle = link.dutyCycle();
   }
 
   void handleRoundStarted(long nowMillis, boolean afterChange) {
@@ -46,6 +51,13 @@ final class RoundTimer {
    */
   long getDeadlineMillis(boolean changed) {
     long airtimeMillis = roundBytes * 1000 / bytesPerSecond * AIRTIME_DIVISOR;
+    if (dutyCycle < 1) {
+      // Rounds that may find nothing must not use up the allowance that later encounters need.
+      double allowanceMillis =
+          (roundBytes + ROUND_OVERHEAD_BYTES) * 1000.0 / bytesPerSecond / dutyCycle;
+      airtimeMillis =
+          Math.max(airtimeMillis, (long) allowanceMillis * (changed ? 1 : AIRTIME_DIVISOR));
+    }
     return roundStartMillis
         + Math.max(airtimeMillis, changed ? MIN_INTERVAL_MILLIS : idleIntervalMillis);
   }

@@ -68,7 +68,9 @@ final class RadioChannel {
     access = new ChannelAccess(modulation, random);
     frameMillis = modulation.getAirtimeMillis(RadioSettings.MTU_BYTES);
     int mtuBytes = RadioSettings.MTU_BYTES - RadioLink.ID_BYTES;
-    properties = new LinkProperties(mtuBytes, Math.max(1, 1000 * mtuBytes / frameMillis));
+    double dutyCycle = Math.min(1, ledger.getLimitMillis() / 3_600_000.0);
+    properties =
+        new LinkProperties(mtuBytes, Math.max(1, 1000 * mtuBytes / frameMillis), dutyCycle);
     handshakeMillis = BASE_HANDSHAKE_MILLIS + (long) HANDSHAKE_FRAMES * frameMillis;
     long intervalPerAirtime =
         Math.max(

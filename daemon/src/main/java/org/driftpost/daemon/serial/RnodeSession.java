@@ -48,7 +48,7 @@ final class RnodeSession implements ModemSession {
   private final Queue<Request> setupRequests = new ArrayDeque<>();
   private final long replyTimeoutMillis;
   private @Nullable Request openRequest;
-  private boolean queueHasSpace = true;
+  private boolean queueHasSpace;
   private long statePollMillis;
 
   /** The timeout of the open request, or else the time of the next one. */

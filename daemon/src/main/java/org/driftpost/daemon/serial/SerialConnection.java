@@ -31,6 +31,7 @@ final class SerialConnection implements ModemSession.Output {
   private volatile @Nullable SerialPort port;
   private volatile @Nullable String failure;
   private volatile boolean closed;
+  private volatile boolean reading;
 
   /** Starts to open the device. {@code wakeUp} runs whenever there is something new to poll. */
   SerialConnection(Path device, int baudRate, Runnable wakeUp) {
@@ -70,6 +71,11 @@ final class SerialConnection implements ModemSession.Output {
     pendingWrites.add(new byte[0]);
   }
 
+  /** Returns whether a read is still pending, which would take bytes from a new connection. */
+  boolean isReading() {
+    return reading;
+  }
+
   /** Waits a short time for {@link #close} to take effect. */
   void awaitClosed() {
     try {
@@ -84,6 +90,7 @@ final class SerialConnection implements ModemSession.Output {
       SerialPort opened = openPort(device, baudRate);
       try {
         port = opened;
+        reading = true;
         startThread("driftpost-serial-reader", () -> runReader(opened));
         while (!closed || !pendingWrites.isEmpty()) {
           wakeUp.run();
@@ -122,6 +129,19 @@ final class SerialConnection implements ModemSession.Output {
   }
 
   private void runReader(SerialPort opened) {
+    try {
+      readFrames(opened);
+      if (closed) {
+        awaitClosed();
+        // Also releases a writer that a stuck device has blocked.
+        opened.closePort();
+      }
+    } finally {
+      reading = false;
+    }
+  }
+
+  private void readFrames(SerialPort opened) {
     // A full queue drops the frame, which the link repairs like any other loss.
     KissCodec codec =
         new KissCodec(

@@ -14,6 +14,7 @@ final class SerialModem {
   private final DaemonLog log;
   private final Runnable wakeUp;
   private @Nullable SerialConnection connection;
+  private @Nullable SerialConnection previousConnection;
   private @Nullable ModemSession session;
   private long retryMillis = Long.MIN_VALUE;
   private long retryIntervalMillis = FIRST_RETRY_MILLIS;
@@ -31,6 +32,9 @@ final class SerialModem {
     if (connection == null) {
       if (nowMillis < retryMillis) {
         return retryMillis;
+      }
+      if (previousConnection != null && previousConnection.isReading()) {
+        return nowMillis + FIRST_RETRY_MILLIS;
       }
       connection = new SerialConnection(settings.device(), settings.baudRate(), wakeUp);
     }
@@ -89,10 +93,9 @@ final class SerialModem {
   }
 
   void close() {
-    SerialConnection closing = connection;
     closeConnection();
-    if (closing != null) {
-      closing.awaitClosed();
+    if (previousConnection != null) {
+      previousConnection.awaitClosed();
     }
   }
 
@@ -106,6 +109,7 @@ final class SerialModem {
   private void closeConnection() {
     if (connection != null) {
       connection.close(session == null ? new byte[0] : session.encodeShutdown());
+      previousConnection = connection;
     }
     connection = null;
     session = null;
