@@ -46,8 +46,8 @@ final class Maintenance {
     }
     inbox.markAllRead();
     long nowSeconds = services.getNowSeconds();
-    identity.finishRestore();
     for (Channel channel : channels.getAll()) {
+      services.commitIfStagingIsFull();
       recoverChannel(channel);
       for (PendingHandshake handshake : channel.handshakes) {
         if (handshake.kind == ReceiveChain.Kind.INVITATION) {
@@ -57,6 +57,8 @@ final class Maintenance {
       }
       channels.save(channel);
     }
+    // Last, so that a crash between the commits above repeats the restore.
+    identity.finishRestore();
     return true;
   }
 
@@ -76,11 +78,15 @@ final class Maintenance {
     }
     boolean erased = identity.erasurePending;
     for (Channel channel : channels.getAll()) {
+      services.commitIfStagingIsFull();
       erased |= advanceChannel(channel, oldestEpoch);
+      if (erased) {
+        // A crash before the erasure ends must not cancel it.
+        identity.requestErasure();
+      }
     }
     if (erased) {
-      // A crash during the erasure must not cancel it.
-      identity.requestErasure();
+
       services.store().eraseDeadRecords();
     }
     identity.erasurePending = false;

@@ -60,6 +60,13 @@ record Services(
     }
   }
 
+  /** Splits a change of every channel into commits that fit beside a full store. */
+  void commitIfStagingIsFull() {
+    if (!store.canStage(2 * CHANNEL_GROWTH_BYTES)) {
+      store.commit();
+    }
+  }
+
   /** Returns the body of a record, positioned after its version byte. */
   ByteBuffer readRecord(int recordId, int version) {
     byte[] body = new byte[store.getLength(recordId)];

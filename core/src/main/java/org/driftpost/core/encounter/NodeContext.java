@@ -104,7 +104,9 @@ public final class NodeContext implements Carrier {
 
   @Override
   public boolean reserveSpace(int recordBytes) {
-    return records.hasDiskSpace() && eviction.reserveForOwner(recordBytes);
+    return records.hasDiskSpace()
+        && eviction.reserveForOwner(recordBytes)
+        && records.canStage(recordBytes);
   }
 
   @Override

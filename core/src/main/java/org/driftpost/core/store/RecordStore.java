@@ -29,6 +29,9 @@ public final class RecordStore {
   /** The largest read buffer that an idle store keeps, in bytes. */
   private static final int RETAINED_BUFFER_BYTES = 512;
 
+  /** What {@link #canStage} leaves for the clock, the histories and the identity, in bytes. */
+  private static final int SMALL_RECORDS_BYTES = 2000;
+
   private final Storage storage;
   private final NodeListener listener;
   private final SpaceBudget budget;
@@ -194,6 +197,15 @@ public final class RecordStore {
     stageBody(change, Arrays.copyOfRange(body, offset, offset + length));
     liveIds.set(id);
     return id;
+  }
+
+  /**
+   * Returns whether bodies that count {@code recordBytes}, and a few small ones, can join the next
+   * commit. A staged removal frees no room for them, because its record is on disk until then.
+   */
+  public boolean canStage(int recordBytes) {
+    long stagedBytes = staged == null ? 0 : staged.bodyBytes;
+    return fitsInCommit(stagedBytes + recordBytes + SMALL_RECORDS_BYTES);
   }
 
   /** Returns false if the disk is so full that what is left must be kept for removals. */
@@ -396,8 +408,7 @@ public final class RecordStore {
     long liveBytes = getLiveBytes() + chargedBytes - freedLiveBytes;
     long stagedBytes = (staged == null ? 0 : staged.bodyBytes) + chargedBytes - freedStagedBytes;
     if ((chargedBytes > freedLiveBytes && liveBytes > budget.liveLimitBytes)
-        || index.getChargedBytes() + stagedBytes
-            > budget.liveLimitBytes + budget.commitReserveBytes) {
+        || !fitsInCommit(stagedBytes)) {
       throw new RefusedException(
           "The store is full: a record of "
               + length
@@ -405,6 +416,11 @@ public final class RecordStore {
               + budget.capacityBytes
               + " bytes");
     }
+  }
+
+  private boolean fitsInCommit(long stagedBodyBytes) {
+    return index.getChargedBytes() + stagedBodyBytes
+        <= budget.liveLimitBytes + budget.commitReserveBytes;
   }
 
   private int readCommitted(RecordReader recordReader, int id, boolean inBulk) {

@@ -15,6 +15,9 @@ final class SpaceBudget {
   private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
 
+  /** Room for a send or a delivery with its channel record, in the smallest store. */
+  private static final int MIN_COMMIT_BYTES = 8000;
+
   /** An upper bound on the markers that one compaction leaves in the log, in bytes. */
   private static final int COMPACTION_OVERHEAD_BYTES = 64;
 
@@ -48,7 +51,7 @@ final class SpaceBudget {
             Math.min(Math.max(capacityBytes / 64, smallStoreSegmentBytes), MAX_SEGMENT_BYTES));
     minSegmentBytes = Math.min(maxSegmentBytes, PREFERRED_SEGMENT_BYTES);
     markerReserveBytes = COMPACTION_OVERHEAD_BYTES * (2 * capacityBytes / minSegmentBytes + 2);
-    commitReserveBytes = Math.max(maxSegmentBytes, capacityBytes / 64);
+    commitReserveBytes = Math.max(Math.max(maxSegmentBytes, capacityBytes / 64), MIN_COMMIT_BYTES);
     liveLimitBytes = capacityBytes - maxSegmentBytes - commitReserveBytes - 2 * markerReserveBytes;
     mirrorGapBytes = capacityBytes >= 1_000_000 ? BLOCK_BYTES : SECTOR_BYTES;
   }

@@ -76,7 +76,8 @@ public final class NodeClock {
     wallMillis = clock.getWallMillis();
     long elapsedMillis = Math.max(0, monotonicMillis - previousMonotonicMillis);
     if (!everTrusted && isWallClockInRange()) {
-      acceptWallClock();
+      // A time that replaces a damaged record is unverified, so any correction is accepted once.
+      acceptWallClock(store.isRollbackPossible() ? wallMillis : 0);
       return;
     }
     long estimatedMillis = confirmedMillis + elapsedMillis;
@@ -84,7 +85,7 @@ public final class NodeClock {
     trusted =
         isWallClockInRange() && wallMillis >= estimatedMillis - toleranceMillis - revocableMillis;
     if (trusted && wallMillis < estimatedMillis - toleranceMillis) {
-      acceptWallClock();
+      acceptWallClock(0);
       return;
     }
     if (trusted && wallMillis <= estimatedMillis + JITTER_MILLIS) {
@@ -125,17 +126,17 @@ public final class NodeClock {
       throw new RefusedException(
           "The wall clock shows Unix time " + wallMillis / 1000 + ", outside the years 2025-2099");
     }
-    acceptWallClock();
+    acceptWallClock(0);
   }
 
   private boolean isWallClockInRange() {
     return wallMillis >= EARLIEST_SECONDS * 1000 && wallMillis < LATEST_SECONDS * 1000;
   }
 
-  private void acceptWallClock() {
+  private void acceptWallClock(long newRevocableMillis) {
     confirmedMillis = wallMillis;
     leadMillis = 0;
-    revocableMillis = 0;
+    revocableMillis = newRevocableMillis;
     trusted = true;
     everTrusted = true;
     stageRecordIfOlderThan(0);

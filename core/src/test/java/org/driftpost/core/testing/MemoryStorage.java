@@ -22,6 +22,7 @@ public final class MemoryStorage implements Storage {
   private Map<String, File> syncedFiles = new TreeMap<>();
   private long limitBytes = Long.MAX_VALUE;
   private long remainingOperationCount = Long.MAX_VALUE;
+  private long tearBytes = Long.MAX_VALUE;
   private boolean nextSyncFails;
   private long peakBytes;
   private long writtenBytes;
@@ -52,6 +53,11 @@ public final class MemoryStorage implements Storage {
   /** Lets {@code operationCount} more modifying calls succeed, and fails all later ones. */
   public void failAfter(long operationCount) {
     remainingOperationCount = operationCount;
+  }
+
+  /** Stops the append that passes {@code totalBytes} there, and fails it and every later call. */
+  public void tearAppendAt(long totalBytes) {
+    tearBytes = totalBytes;
   }
 
   /** Makes the next {@link #sync} fail, and no other call. */
@@ -112,7 +118,8 @@ public final class MemoryStorage implements Storage {
     countOperation();
     File file = files.computeIfAbsent(name, unused -> new File());
     long totalBytes = getTotalBytes();
-    int acceptedLength = (int) Math.max(0, Math.min(length, limitBytes - totalBytes));
+    int acceptedLength =
+        (int) Math.max(0, Math.min(length, Math.min(limitBytes, tearBytes) - totalBytes));
     if (file.size + acceptedLength > file.bytes.length) {
       file.bytes = Arrays.copyOf(file.bytes, 2 * (file.size + acceptedLength));
     }
@@ -120,6 +127,10 @@ public final class MemoryStorage implements Storage {
     file.size += acceptedLength;
     writtenBytes += acceptedLength;
     peakBytes = Math.max(peakBytes, totalBytes + acceptedLength);
+    if (totalBytes + length > tearBytes) {
+      failAfter(0);
+      throw new IOException("Injected torn write");
+    }
     if (acceptedLength < length) {
       throw new IOException("No space left on device: limit " + limitBytes + " bytes");
     }

@@ -26,8 +26,7 @@ final class CalmPhase {
       device.clock.setError(0, 0);
       device.cyclePower();
       if (!device.getNode().getStatus().clockTrusted()) {
-        world.count(Statistic.CLOCKS_CONFIRMED_BY_OWNER);
-        device.getNode().confirmWallClock();
+        throw new Violation("liveness", device.name + " does not trust its corrected clock");
       }
       device.moveTo(device.homeSite);
       population.receiveMessages(device);

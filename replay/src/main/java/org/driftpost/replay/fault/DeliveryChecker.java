@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.time.NodeClock;
 
 /** P3: a message is delivered and handed out at most once, intact, and before its expiry. */
 final class DeliveryChecker implements Device.Observer {
@@ -34,7 +35,10 @@ final class DeliveryChecker implements Device.Observer {
   public void onMessageDelivered(long messageId) {
     world.log(() -> device.name + " delivers " + messageId);
     long wallMillis = device.clock.getWallMillis();
-    if (wallMillis < World.START_MILLIS - World.HOUR_MILLIS) {
+    // A damaged clock record leaves the node only its build date to compare with.
+    long earliestMillis =
+        device.damaged ? NodeClock.EARLIEST_SECONDS * 1000 : World.START_MILLIS - World.HOUR_MILLIS;
+    if (wallMillis < earliestMillis) {
       throw new Violation("P3", device.name + " delivers with a clock from before its creation");
     }
     boolean repeated =

@@ -1,0 +1,194 @@
+package org.driftpost.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Storage faults that users of other mesh messengers reported, on whole nodes. */
+class StorageFaultTest {
+  private static final int CAPACITY_BYTES = 64_000;
+
+  private final TestNetwork network = new TestNetwork(NetworkFile.getAdHoc(), 1);
+  private final TestDevice alice =
+      network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
+  private final TestDevice bob = network.addPhone(0);
+
+  @Test
+  void acknowledgedMessagesSurviveATornWriteAtEveryByte() {
+    network.connect(alice, "alice", bob, "bob");
+    long firstId = alice.send("bob", "first");
+    long startBytes = alice.storage.getTotalBytes();
+    MemoryStorage before = alice.storage.copy();
+    alice.send("bob", "second");
+    for (long sizeBytes = startBytes; sizeBytes <= alice.storage.getTotalBytes(); sizeBytes++) {
+      MemoryStorage storage = before.copy();
+      storage.tearAppendAt(sizeBytes);
+      List<Long> acknowledgedIds = new ArrayList<>(List.of(firstId));
+      sendUntilFailure(open(storage), 1, acknowledgedIds);
+      assertThat(listOutboxIds(open(storage.copy()))).containsAll(acknowledgedIds);
+    }
+  }
+
+  @Test
+  void acknowledgedMessagesSurvivePowerLossAtEveryWriteAndSync() {
+    network.connect(alice, "alice", bob, "bob");
+    List<Long> acknowledgedIds = new ArrayList<>();
+    for (int operationCount = 0; acknowledgedIds.size() < 30; operationCount++) {
+      MemoryStorage storage = alice.storage.copy();
+      Node node = open(storage);
+      storage.failAfter(operationCount);
+      acknowledgedIds.clear();
+      sendUntilFailure(node, 30, acknowledgedIds);
+      storage.losePower();
+      assertThat(listOutboxIds(open(storage))).containsAll(acknowledgedIds);
+    }
+  }
+
+  @Test
+  void repeatedCrashesDuringRecoveryChangeNothing() throws IOException {
+    alice
+        .node
+        .getMessenger()
+        .acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
+    long id = alice.send("bob", "kept");
+    List<Contact> contacts = alice.node.getMessenger().listContacts();
+    List<String> names = alice.storage.listFiles();
+    alice.storage.append(names.get(names.size() - 1), network.random.nextBytes(100), 0, 100);
+    alice.storage.sync(names.get(names.size() - 1));
+    for (int attempt = 0; attempt < 12; attempt++) {
+      alice.storage.failAfter(attempt / 6);
+      assertThatThrownBy(() -> open(alice.storage)).isInstanceOf(StorageException.class);
+      alice.storage.losePower();
+    }
+    Node node = open(alice.storage);
+    assertThat(node.getMessenger().listContacts()).isEqualTo(contacts);
+    assertThat(listOutboxIds(node)).containsExactly(id);
+    assertThat(node.getStatus().damagedRegionCount()).isZero();
+  }
+
+  @Test
+  @Timeout(120)
+  void nodeStartsWithAnyRegionDamagedAndReportsTheLoss() throws IOException {
+    network.connect(alice, "alice", bob, "bob");
+    List<Long> ids = new ArrayList<>();
+    sendUntilFailure(alice.node, 20, ids);
+    for (String name : alice.storage.listFiles()) {
+      for (int start = 0; start + 64 < alice.storage.getSize(name); start += 32) {
+        MemoryStorage storage = alice.storage.copy();
+        for (int position = start; position < start + 32; position++) {
+          storage.corruptByte(name, position);
+        }
+        Node node = open(storage);
+        assertThat(node.getStatus().damagedRegionCount()).isPositive();
+        assertThat(listOutboxIds(node)).isSubsetOf(ids).hasSizeGreaterThanOrEqualTo(19);
+      }
+    }
+  }
+
+  @Test
+  void ownerAddsContactsAndSendsBeforeTheHandshakeInAStoreFullOfStrangersEnvelopes() {
+    fillWithStrangersEnvelopes(alice);
+    for (int i = 0; i < 20; i++) {
+      alice.node.getMessenger().createInvitation("contact" + i);
+    }
+    alice
+        .node
+        .getMessenger()
+        .acceptInvitation("bob", bob.node.getMessenger().createInvitation("alice"));
+    alice.send("bob", "early");
+    new TestLink(alice, bob, TestLink.WIFI).runFor(30, false).close();
+    assertThat(bob.receiveTexts()).containsExactly("early");
+    assertThat(alice.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+  }
+
+  @Test
+  void dailyRewriteOfEveryChannelAndARestoreFitInAFullStore() {
+    for (int i = 0; i < 70; i++) {
+      alice.node.getMessenger().importChannel("contact" + i, network.random.nextBytes(32), true, 0);
+    }
+    network.connect(alice, "alice", bob, "bob");
+    fillWithStrangersEnvelopes(alice);
+    network.clock.advanceSeconds(24 * 3600);
+    network.meet(alice, bob);
+    alice.node.handleRestore();
+    alice.restartAfterPowerLoss();
+    assertThat(alice.node.getMessenger().listContacts()).hasSize(71);
+  }
+
+  @Test
+  void usedBytesEqualARecountAfterRandomOperationsAndCrashes() {
+    network.connect(alice, "alice", bob, "bob");
+    for (int round = 0; round < 60; round++) {
+      bob.send("alice", "message " + round);
+      alice.storage.failAfter(network.random.nextInt(30));
+      try {
+        alice.send("bob", "reply " + round);
+        network.meet(alice, bob);
+        alice.receiveTexts();
+      } catch (StorageException e) {
+        bob.node.close();
+        alice.restartAfterPowerLoss();
+      }
+      alice.storage.failAfter(Long.MAX_VALUE);
+      network.clock.advanceSeconds(network.random.nextInt(8 * 3600));
+      long usedBytes = alice.node.getStatus().usedBytes();
+      alice.node.close();
+      RecordStore recounted = RecordStore.open(alice.storage.copy(), NodeListener.NONE);
+      assertThat(usedBytes).isEqualTo(recounted.getLiveBytes());
+      alice.restartAfterPowerLoss();
+    }
+  }
+
+  @Test
+  void emptyStorageIsAnErrorAndGetsNoIdentity() {
+    MemoryStorage storage = new MemoryStorage();
+    assertThatThrownBy(() -> open(storage)).isInstanceOf(StorageException.class);
+    assertThat(storage.listFiles()).isEmpty();
+  }
+
+  private void fillWithStrangersEnvelopes(TestDevice device) {
+    for (int visit = 0; visit < 12; visit++) {
+      new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+          .offer(network.createEnvelopes(24, 2, 0), 1)
+          .visit(device);
+    }
+    assertThat(device.node.getCounters().get(Counter.ENVELOPES_DECLINED)).isPositive();
+  }
+
+  private Node open(MemoryStorage storage) {
+    return Node.open(new Platform(storage, network.clock, network.random, NodeListener.NONE));
+  }
+
+  private static void sendUntilFailure(Node node, int maxCount, List<Long> acknowledgedIds) {
+    try {
+      for (int i = 0; i < maxCount; i++) {
+        acknowledgedIds.add(node.getMessenger().send("bob", new byte[100], 3600, null));
+      }
+    } catch (StorageException e) {
+      assertThat(e).hasMessageContaining("Injected");
+    }
+  }
+
+  private static List<Long> listOutboxIds(Node node) {
+    return node.getMessenger().listOutbox(null, 1000).stream().map(SentMessage::id).toList();
+  }
+}
