@@ -1,9 +1,8 @@
 package org.driftpost.core.channel;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the outstanding addresses of all channels by the value of testing them.
@@ -16,15 +15,34 @@ final class AddressRanking {
   /** The baseline design tests this many addresses in each of a channel's four live epochs. */
   static final int BASELINE_WINDOW = 16;
 
+  /** How long an envelope typically waits in the zone before an announcement shows it. */
+  private static final int FETCH_SECONDS = 4 * Epochs.HOUR_SECONDS;
+
+  private static final double UNKNOWN_DELAY_WEIGHT = 0.4;
+  private static final double MIN_WEIGHT = 0.05;
+  private static final int BUCKET_SHIFT = 20;
+
+  /** No value exceeds 1. */
+  private static final int BUCKET_COUNT = (Float.floatToRawIntBits(1f) >>> BUCKET_SHIFT) + 1;
+
   /** A sequence of indexes in one window. */
-  private static final class Cursor implements Comparable<Cursor> {
+  private static final class Cursor {
     final ReceiveWindow window;
     final boolean gaps;
     final float firstValue;
     final float decay;
-    final IntArrayList positions = new IntArrayList();
+    int count;
+
+    /**
+     * The rank of the latest address; {@link AddressList#addresses} links it to the previous one.
+     */
+    int lastRank;
+
     int index;
     float value;
+
+    /** The next cursor in the same bucket. */
+    @Nullable Cursor next;
 
     Cursor(ReceiveWindow window, boolean gaps, int index, double firstValue, double decay) {
       this.window = window;
@@ -38,23 +56,26 @@ final class AddressRanking {
     /** Moves to the next index, and returns whether there is one. */
     boolean advance() {
       index = gaps ? window.findGapBelow(index) : index + 1;
-      float distance = 1 + decay * positions.size();
+      float distance = 1 + decay * count;
       value = firstValue / (distance * distance * distance);
       return index >= 0 && index < SendChain.MAX_INDEX_COUNT;
     }
 
-    @Override
-    public int compareTo(Cursor other) {
-      return Float.compare(other.value, value);
+    /** The leading bits of a positive float are its logarithm, in steps of about 9%. */
+    int getBucket() {
+      return Float.floatToRawIntBits(value) >>> BUCKET_SHIFT;
     }
   }
 
   private final List<Cursor> cursors = new ArrayList<>();
-  private final long nowSeconds;
+
+  /** The middle of the time for which the ranking is used. */
+  private final long middleSeconds;
+
   private final boolean baseline;
 
-  private AddressRanking(long nowSeconds, boolean baseline) {
-    this.nowSeconds = nowSeconds;
+  private AddressRanking(long middleSeconds, boolean baseline) {
+    this.middleSeconds = middleSeconds;
     this.baseline = baseline;
   }
 
@@ -63,16 +84,21 @@ final class AddressRanking {
    * none among them. The first {@code testedCount} become each window's tested range.
    */
   static AddressList rank(
-      List<Channel> channels, long nowSeconds, boolean baseline, int testedCount, int rankedCount) {
-    AddressRanking ranking = new AddressRanking(nowSeconds, baseline);
+      Services services,
+      List<Channel> channels,
+      long untilSeconds,
+      int testedCount,
+      int rankedCount) {
+    long nowSeconds = services.getNowSeconds();
+    AddressRanking ranking =
+        new AddressRanking((nowSeconds + untilSeconds) / 2, !services.hasZones());
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
-    int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (Channel channel : channels) {
-      for (ReceiveChain chain : channel.receiveChains) {
-        for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
-          ReceiveWindow window = chain.getWindow(epoch);
-          if (window != null) {
-            ranking.addCursors(window);
+      for (int zone : services.getReceivingZones(channel).toArray()) {
+        for (ReceiveChain chain : channel.receiveChains) {
+          for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+            ranking.addCursors(chain.getWindow(epoch, zone));
           }
         }
       }
@@ -80,7 +106,10 @@ final class AddressRanking {
     return ranking.merge(testedCount, rankedCount);
   }
 
-  private void addCursors(ReceiveWindow window) {
+  private void addCursors(@Nullable ReceiveWindow window) {
+    if (window == null) {
+      return;
+    }
     int knownCount = window.getKnownCount();
     window.testedStart = knownCount;
     window.testedEnd = knownCount;
@@ -95,8 +124,8 @@ final class AddressRanking {
     ReceiveChain chain = window.chain;
     // Traffic comes in bursts, and an epoch that has begun shows that the contact is active.
     double rate = Math.max(chain.channel.envelopeRate, knownCount);
-    double probability = (rate + 0.3) / (rate + 3);
-    double decay = 0.12 + 0.5 / (rate + 1.5);
+    double probability = (rate + 0.6) / (rate + 3);
+    double decay = 0.18 + 0.75 / (rate + 1.5);
     if (chain.kind == ReceiveChain.Kind.RECOVERY || window.isComplete()) {
       probability = baseline && window.isComplete() ? 1 : 1e-5;
       decay = 1;
@@ -109,41 +138,49 @@ final class AddressRanking {
     cursors.add(new Cursor(window, false, knownCount, weight * probability, decay));
   }
 
-  /** Returns how likely the window's envelopes are to arrive now, from 0 to 1. */
+  /** Returns the share of the window's envelopes that reach this node's zone around now. */
   private double getArrivalWeight(ReceiveWindow window) {
-    double typicalSeconds = window.chain.channel.delaySeconds;
-    long startSeconds = (long) window.epoch * Epochs.EPOCH_SECONDS;
-    if (startSeconds > nowSeconds) {
-      return 0.01;
-    }
-    if (typicalSeconds == 0) {
-      return 0.5;
-    }
-    double oldestAge = (double) (nowSeconds - startSeconds);
-    double youngestAge = oldestAge - Epochs.EPOCH_SECONDS;
-    double distance =
-        Math.max(0, Math.max(typicalSeconds - oldestAge, youngestAge - typicalSeconds));
-    double ratio = distance / (typicalSeconds / 2 + 12 * Epochs.HOUR_SECONDS);
-    return 1 / (1 + ratio * ratio);
+    int delaySeconds = window.chain.channel.delaySeconds;
+    long oldestAge = middleSeconds - (long) window.getEpoch() * Epochs.EPOCH_SECONDS;
+    long youngestAge = oldestAge - Epochs.EPOCH_SECONDS - FETCH_SECONDS;
+    double share =
+        delaySeconds == 0
+            ? (oldestAge > 0 ? UNKNOWN_DELAY_WEIGHT : 0)
+            : getArrivedShare(oldestAge, delaySeconds) - getArrivedShare(youngestAge, delaySeconds);
+    return Math.max(MIN_WEIGHT, share);
+  }
+
+  /** A log-logistic distribution of delays, with {@code medianSeconds} as its median. */
+  private static double getArrivedShare(long ageSeconds, int medianSeconds) {
+    double ratio = (double) Math.max(0, ageSeconds) / medianSeconds;
+    return ratio * ratio / (1 + ratio * ratio);
   }
 
   private AddressList merge(int testedCount, int rankedCount) {
-    AddressList list = new AddressList(cursors.isEmpty() ? 0 : rankedCount);
-    PriorityQueue<Cursor> queue = new PriorityQueue<>(cursors);
-    while (list.size < rankedCount && !queue.isEmpty()) {
-      Cursor cursor = queue.remove();
+    AddressList list =
+        new AddressList(cursors.isEmpty() ? 0 : rankedCount + cursors.size() * 3 / 4);
+    // A bucket queue: values only fall, and their order within a bucket does not matter.
+    @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
+    cursors.forEach(cursor -> enqueue(cursor, buckets));
+    for (int bucket = BUCKET_COUNT - 1; bucket >= 0 && list.size < rankedCount; ) {
+      Cursor cursor = buckets[bucket];
+      if (cursor == null) {
+        bucket--;
+        continue;
+      }
+      buckets[bucket] = cursor.next;
       if (list.size < testedCount) {
         cursor.window.testedStart = Math.min(cursor.window.testedStart, cursor.index);
         cursor.window.testedEnd = Math.max(cursor.window.testedEnd, cursor.index + 1);
       }
       if (append(cursor, list)) {
-        queue.add(cursor);
+        enqueue(cursor, buckets);
       }
     }
     long[] buffer = new long[Math.max(2, rankedCount)];
     for (Cursor cursor : cursors) {
       // A second address lets a rarely tested window survive the loss of its first envelope.
-      if (cursor.positions.isEmpty()
+      if (cursor.count == 0
           && append(cursor, list)
           && cursor.window.chain.kind != ReceiveChain.Kind.RECOVERY
           && !cursor.window.isComplete()) {
@@ -154,21 +191,34 @@ final class AddressRanking {
     return list;
   }
 
+  private static void enqueue(Cursor cursor, @Nullable Cursor[] buckets) {
+    cursor.next = buckets[cursor.getBucket()];
+    buckets[cursor.getBucket()] = cursor;
+  }
+
   private static boolean append(Cursor cursor, AddressList list) {
-    cursor.positions.add(list.size);
-    list.add(0, cursor.window, cursor.index);
+    list.add(cursor.lastRank, cursor.window, cursor.index);
+    cursor.lastRank = list.size - 1;
+    cursor.count++;
     return cursor.advance();
   }
 
-  /** Fills in the addresses of one cursor in one batch, which needs one key schedule. */
+  /** Replaces the links of one cursor by addresses, in one batch with one key schedule. */
   private static void computeAddresses(Cursor cursor, AddressList list, long[] buffer) {
-    int count = cursor.positions.size();
-    for (int i = 0; i < count; i++) {
-      buffer[i] = list.indexes[cursor.positions.get(i)];
+    ReceiveWindow window = cursor.window;
+    if (cursor.count == 1) {
+      list.addresses[cursor.lastRank] = window.computeAddress(list.indexes[cursor.lastRank]);
+      return;
     }
-    cursor.window.getAddressPrf().apply(buffer, 0, count, buffer, 0);
-    for (int i = 0; i < count; i++) {
-      list.addresses[cursor.positions.get(i)] = buffer[i];
+    for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
+      buffer[i] = AddressSpace.getPrfInput(window.space, list.indexes[rank]);
+      rank = (int) list.addresses[rank];
+    }
+    window.getAddressPrf().apply(buffer, 0, cursor.count, buffer, 0);
+    for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
+      int previousRank = (int) list.addresses[rank];
+      list.addresses[rank] = buffer[i];
+      rank = previousRank;
     }
   }
 }

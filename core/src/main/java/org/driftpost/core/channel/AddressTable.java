@@ -15,16 +15,22 @@ final class AddressTable {
   record Match(long address, ReceiveWindow window, int index) {}
 
   /** Divides the day, so that a new epoch always starts a new ranking. */
-  private static final int RANKING_PERIOD_SECONDS = Epochs.CLOCK_SKEW_SECONDS;
+  private static final int RANKING_PERIOD_SECONDS = 6 * Epochs.HOUR_SECONDS;
 
-  /** One part in this many of a budget cycles through the addresses that do not fit in it. */
-  private static final int ROTATING_DIVISOR = 8;
+  /** The tests per channel that override the settings' limit on a node with very many channels. */
+  private static final int MIN_TESTS_PER_CHANNEL = 5;
+
+  /** A box announces most of its zone's envelopes, so it is worth more tests than a phone. */
+  private static final int RELAY_FACTOR = 2;
+
+  /** The depth of the ranking. Rare tests of deep indexes find what a run of losses hides. */
+  private static final int RANKED_PER_CHANNEL = 22;
 
   /** The budget of a node without channels; each channel adds to it, up to the settings. */
   private static final int MIN_BUDGET = 256;
 
-  /** How many indexes on each side of a match become part of every test. */
-  private static final int FOLLOWING_COUNT = 12;
+  /** The most indexes on each side of a match that become part of every test. */
+  private static final int MAX_FOLLOWING_COUNT = 16;
 
   private final Services services;
   private final Channels channels;
@@ -37,9 +43,11 @@ final class AddressTable {
   private AddressList direct = new AddressList(0);
   private long rankingPeriod = -1;
   private int rankingKeyVersion;
+  private int rankingZones;
   private long directPeriod = -1;
   private int directKeyVersion;
-  private int rotation;
+  private int frequentOffset;
+  private int rareOffset;
 
   AddressTable(Services services, Channels channels) {
     this.services = services;
@@ -49,22 +57,36 @@ final class AddressTable {
   void collectExpected(Role announcer, LongArrayList addresses) {
     if (rankingPeriod != getPeriod()
         || rankingKeyVersion != channels.getKeyVersion()
-        || following.size > getBudget(Role.PHONE) / 2) {
+        || rankingZones != services.getOwnZones()
+        || following.size > getBudget(Role.PHONE) / 3) {
       rank();
     }
     int budget = getBudget(announcer);
-    int fixedCount = Math.min(ranked.size, getFixedCount(budget));
-    int rotatingSize = ranked.size - fixedCount;
-    int rotatingCount = Math.min(rotatingSize, budget - fixedCount);
     addresses.add(following.addresses, 0, following.size);
-    addresses.add(ranked.addresses, 0, fixedCount);
-    if (rotatingCount > 0) {
-      rotation %= rotatingSize;
-      int beforeWrapCount = Math.min(rotatingCount, rotatingSize - rotation);
-      addresses.add(ranked.addresses, fixedCount + rotation, beforeWrapCount);
-      addresses.add(ranked.addresses, fixedCount, rotatingCount - beforeWrapCount);
-      rotation += rotatingCount;
+    // Three tiers: every time, about every third time, and as often as the rest of the budget
+    // allows.
+    int fixedEnd = Math.min(ranked.size, getFixedCount(budget));
+    int frequentEnd = Math.min(ranked.size, fixedEnd + budget);
+    int spareCount = Math.max(budget / 5, budget - fixedEnd - following.size);
+    int rareCount = Math.min(spareCount / 3, ranked.size - frequentEnd);
+    addresses.add(ranked.addresses, 0, fixedEnd);
+    frequentOffset =
+        addRotating(fixedEnd, frequentEnd, frequentOffset, spareCount - rareCount, addresses);
+    rareOffset = addRotating(frequentEnd, ranked.size, rareOffset, rareCount, addresses);
+  }
+
+  /** Appends a cyclic run of the ranks in [{@code start}, {@code end}); returns the next offset. */
+  private int addRotating(int start, int end, int offset, int maxCount, LongArrayList addresses) {
+    int size = end - start;
+    if (size == 0) {
+      return offset;
     }
+    int count = Math.min(maxCount, size);
+    int first = offset % size;
+    int beforeWrapCount = Math.min(count, size - first);
+    addresses.add(ranked.addresses, start + first, beforeWrapCount);
+    addresses.add(ranked.addresses, start, count - beforeWrapCount);
+    return first + count;
   }
 
   void collectFollowing(long address, LongArrayList addresses) {
@@ -91,7 +113,7 @@ final class AddressTable {
   /** Retires an index. The caller saves the channel. */
   void retire(ReceiveWindow window, int index) {
     window.retire(index);
-    long address = window.getAddressPrf().apply(index);
+    long address = window.computeAddress(index);
     ranked.remove(address);
     following.remove(address);
     extendTestedRange(window, index);
@@ -102,12 +124,13 @@ final class AddressTable {
     if (rankingPeriod < 0 || following.size > SendChain.MAX_INDEX_COUNT) {
       return;
     }
-    int start = Math.max(0, index - FOLLOWING_COUNT);
+    int count = Math.min(MAX_FOLLOWING_COUNT, getBudget(Role.PHONE) / channels.getAll().size() + 1);
+    int start = Math.max(0, index - count);
     int limit = window.isComplete() ? window.getKnownCount() : SendChain.MAX_INDEX_COUNT;
-    int end = Math.min(index + 1 + FOLLOWING_COUNT, limit);
+    int end = Math.min(index + 1 + count, limit);
     for (int next = start; next < end; next++) {
       if ((next < window.testedStart || next >= window.testedEnd) && !window.isRetired(next)) {
-        following.add(window.getAddressPrf().apply(next), window, next);
+        following.add(window.computeAddress(next), window, next);
       }
     }
     boolean adjoins = start <= window.testedEnd && end >= window.testedStart;
@@ -117,8 +140,9 @@ final class AddressTable {
 
   /** Returns the direct address of every chain, for each epoch that a contact may be in now. */
   AddressList getDirectAddresses() {
-    if (directPeriod != getPeriod() || directKeyVersion != channels.getKeyVersion()) {
-      directPeriod = getPeriod();
+    long period = services.getNowSeconds() / Epochs.CLOCK_SKEW_SECONDS;
+    if (directPeriod != period || directKeyVersion != channels.getKeyVersion()) {
+      directPeriod = period;
       directKeyVersion = channels.getKeyVersion();
       direct = new AddressList(2 * channels.getAll().size());
       channels.getAll().forEach(channel -> addDirectAddresses(channel, direct));
@@ -130,9 +154,11 @@ final class AddressTable {
     long nowSeconds = services.getNowSeconds();
     int firstEpoch = Epochs.getEpoch(nowSeconds - Epochs.CLOCK_SKEW_SECONDS);
     int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    // Any zone's window has the epoch's direct address; the home zone's is already cached.
+    int zone = services.hasZones() ? Zones.getHome(services.getOwnZones()) : 0;
     for (ReceiveChain chain : channel.receiveChains) {
       for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
-        ReceiveWindow window = chain.getWindow(epoch);
+        ReceiveWindow window = chain.getWindow(epoch, zone);
         if (window != null) {
           list.add(window.getDirectAddress(), window, 0);
         }
@@ -152,17 +178,19 @@ final class AddressTable {
   private void rank() {
     rankingPeriod = getPeriod();
     rankingKeyVersion = channels.getKeyVersion();
+    rankingZones = services.getOwnZones();
     previousFollowing = following;
     following = new AddressList(0);
     ranked =
         AddressRanking.rank(
+            services,
             channels.getAll(),
-            services.getNowSeconds(),
-            !services.hasZones(),
+            (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1,
             getFixedCount(getBudget(Role.PHONE)),
-            Math.max(getBudget(Role.PHONE), getBudget(Role.RELAY)));
+            Math.max(getBudget(Role.RELAY), RANKED_PER_CHANNEL * channels.getAll().size()));
     // A random start keeps a node that restarts often from testing the same part each time.
-    rotation = services.random().nextInt(ranked.size + 1);
+    frequentOffset = services.random().nextInt(ranked.size + 1);
+    rareOffset = frequentOffset;
   }
 
   private int getBudget(Role announcer) {
@@ -173,14 +201,13 @@ final class AddressTable {
     }
     long budget =
         MIN_BUDGET + (long) channelCount * network.getInt(Setting.ADDRESS_TESTS_PER_CHANNEL);
-    return (int)
-        (announcer == Role.RELAY
-            ? Math.min(budget * 3 / 2, network.getInt(Setting.MAX_ADDRESS_TESTS_RELAY))
-            : Math.min(budget, network.getInt(Setting.MAX_ADDRESS_TESTS_PHONE)));
+    int limit =
+        Math.max(network.getInt(Setting.MAX_ADDRESS_TESTS), MIN_TESTS_PER_CHANNEL * channelCount);
+    return (int) Math.min(budget, limit) * (announcer == Role.RELAY ? RELAY_FACTOR : 1);
   }
 
-  private static int getFixedCount(int budget) {
-    return budget - budget / ROTATING_DIVISOR;
+  private int getFixedCount(int budget) {
+    return services.hasZones() ? budget * 3 / 5 : budget - budget / 5;
   }
 
   private long getPeriod() {

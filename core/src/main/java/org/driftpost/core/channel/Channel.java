@@ -131,6 +131,13 @@ final class Channel {
     return null;
   }
 
+  /**
+   * Returns whether the send chain is the early or the final one of {@code chainId}'s handshake.
+   */
+  boolean hasSession(long chainId) {
+    return sendChain != null && chainId >>> 1 == sendChainId >>> 1;
+  }
+
   boolean owesReceipt() {
     return replyOwed || !pendingReceipts.isEmpty();
   }

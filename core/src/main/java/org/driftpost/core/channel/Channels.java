@@ -12,8 +12,8 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's channels and their records. A record's state word holds the latest epoch and count of
- * the send chain, so that a send does not rewrite the record.
+ * The node's channels and their records. A record's state word holds the latest address space and
+ * count of the send chain, so that a send does not rewrite the record.
  */
 final class Channels {
   static final int MAX_NAME_BYTES = 64;
@@ -106,11 +106,11 @@ final class Channels {
     }
   }
 
-  /** Stages a change of nothing but the send chain's count for {@code epoch}. */
-  void saveSendCount(Channel channel, int epoch, int count) {
+  /** Stages a change of nothing but the send chain's count for {@code space}. */
+  void saveSendCount(Channel channel, int space, int count) {
     long state = services.store().getState(channel.recordId);
-    if (state == 0 || state >>> Integer.SIZE == epoch) {
-      services.store().setState(channel.recordId, (long) epoch << Integer.SIZE | count);
+    if (state == 0 || (int) (state >>> Integer.SIZE) == space) {
+      services.store().setState(channel.recordId, (long) space << Integer.SIZE | count);
     } else {
       save(channel);
     }

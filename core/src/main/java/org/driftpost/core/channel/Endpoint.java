@@ -11,7 +11,7 @@ import org.driftpost.core.time.NodeClock;
 
 /** The end-to-end layer, as the node and its encounters see it. Not thread-safe. */
 public final class Endpoint {
-  private final Parts parts;
+  private final Components components;
   private final Messenger messenger;
 
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
@@ -24,9 +24,10 @@ public final class Endpoint {
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-    parts =
-        new Parts(new Services(network, store, clock, random, listener, counters, carrier), create);
-    messenger = new StoredMessenger(parts);
+    components =
+        new Components(
+            new Services(network, store, clock, random, listener, counters, carrier), create);
+    messenger = new StoredMessenger(components);
   }
 
   public Messenger getMessenger() {
@@ -35,29 +36,30 @@ public final class Endpoint {
 
   /** Appends the addresses to test against one announcement, the likeliest first. */
   public void collectExpectedAddresses(Role announcer, LongArrayList addresses) {
-    if (parts.maintenance.finishRestore()) {
-      parts.addresses.collectExpected(announcer, addresses);
+    if (components.maintenance.finishRestore()) {
+      components.addresses.collectExpected(announcer, addresses);
     }
   }
 
   /** Appends the further addresses that are worth a test because {@code address} matched. */
   public void collectFollowingAddresses(long address, LongArrayList addresses) {
-    parts.addresses.collectFollowing(address, addresses);
+    components.addresses.collectFollowing(address, addresses);
   }
 
   /** Stages the delivery of an envelope, and returns whether it was authentic and stored. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
-    return parts.maintenance.finishRestore() && parts.receiver.acceptEnvelope(buffer, offset);
+    return components.maintenance.finishRestore()
+        && components.receiver.acceptEnvelope(buffer, offset);
   }
 
   /** Stages that another device took or fetched this node's envelope at {@code address}. */
   public void handleEnvelopeSent(long address) {
-    parts.outbox.markSent(address);
+    components.outbox.markSent(address);
   }
 
   /** The salts are secret to the link and the round; the peer passes them swapped. */
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt) {
-    return new DirectSession(parts, ownSalt, peerSalt);
+    return new DirectSession(components, ownSalt, peerSalt);
   }
 
   /**
@@ -65,19 +67,19 @@ public final class Endpoint {
    * day it erases old keys, which commits.
    */
   public void runDueTasks() {
-    if (parts.maintenance.finishRestore()) {
-      parts.maintenance.runDailyTasks();
-      parts.scheduler.runDueTasks();
+    if (components.maintenance.finishRestore()) {
+      components.maintenance.runDailyTasks();
+      components.scheduler.runDueTasks();
     }
   }
 
   /** Stages the recovery from an old or damaged disk. */
   public void handleRestore() {
-    parts.maintenance.handleRestore();
+    components.maintenance.handleRestore();
   }
 
   public int getChannelCount() {
-    return parts.channels.getAll().size();
+    return components.channels.getAll().size();
   }
 
   /**
@@ -85,6 +87,6 @@ public final class Endpoint {
    * before the change may hold further envelopes for this node.
    */
   public int getKeyVersion() {
-    return parts.channels.getKeyVersion();
+    return components.channels.getKeyVersion();
   }
 }

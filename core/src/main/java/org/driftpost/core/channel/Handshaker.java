@@ -41,6 +41,7 @@ final class Handshaker {
   void awaitInitiation(Channel channel, Invitation invitation) {
     channel.staticPrivateKey = identity.getPrivateKey();
     channel.invitationSecret = invitation.secret;
+    channel.announcedZones = services.getOwnZones();
     channel.addReceiveChain(Kind.INVITATION, 0, invitation.createKeyChain());
     channels.markRekeyed();
   }
@@ -53,7 +54,11 @@ final class Handshaker {
     channel.peerZones = Zones.pack(invitation.zone, -1);
     channel.acceptedInvitationHash = Fields.hash64(invitation.secret);
     byte[] earlySecret =
-        initiate(channel, Kind.INVITATION, invitation.secret, invitation.createKeyChain());
+        initiate(
+            channel,
+            Kind.INVITATION,
+            invitation.secret,
+            new SendChain(invitation.createKeyChain()));
     setRecoveryKey(channel, earlySecret, true);
   }
 
@@ -77,13 +82,11 @@ final class Handshaker {
     }
     PendingHandshake previous = channel.findHandshake(Kind.RECOVERY);
     channel.handshakes.removeIf(handshake -> handshake.kind != Kind.INVITATION);
-    KeyChain keys = createRecoveryChain(recoveryKey, channel.firstInitiator);
-    initiate(channel, Kind.RECOVERY, deriveRecoverySecret(recoveryKey), keys);
-    if (previous != null) {
-      int epoch = Epochs.getEpoch(services.getNowSeconds());
-      SendChain chain = channel.handshakes.get(channel.handshakes.size() - 1).chain;
-      chain.setCount(epoch, previous.chain.getCount(epoch));
-    }
+    SendChain chain =
+        previous != null
+            ? previous.chain
+            : new SendChain(createRecoveryChain(recoveryKey, channel.firstInitiator));
+    initiate(channel, Kind.RECOVERY, deriveRecoverySecret(recoveryKey), chain);
   }
 
   /** Handles a Noise message that arrived on {@code chain}; returns whether it was accepted. */
@@ -109,7 +112,7 @@ final class Handshaker {
   }
 
   /** Queues message 1, switches to the early chain, and returns the early secret. */
-  private byte[] initiate(Channel channel, Kind kind, byte[] presharedKey, KeyChain keys) {
+  private byte[] initiate(Channel channel, Kind kind, byte[] presharedKey, SendChain chain) {
     byte[] earlySecret = services.random().nextBytes(Fields.KEY_BYTES);
     int epoch = getFirstEpoch();
     byte[] secrets =
@@ -121,7 +124,7 @@ final class Handshaker {
             .array();
     byte[] message = createInitiator(channel, secrets).writeMessage(getPayload(secrets));
     long sessionId = getSessionId(message);
-    queue(channel, new PendingHandshake(kind, sessionId, new SendChain(keys), message, secrets));
+    queue(channel, new PendingHandshake(kind, sessionId, chain, message, secrets));
     channel.setSendChain(createEarlyChain(earlySecret, epoch), sessionId, false);
     channel.addReceiveChain(Kind.REPLY, sessionId, createReplyChain(earlySecret, epoch));
     channels.markRekeyed();

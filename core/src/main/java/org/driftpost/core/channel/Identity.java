@@ -79,7 +79,7 @@ final class Identity {
 
   /** Stages the end of a restore, and the refusal of every message created so far. */
   void finishRestore() {
-    restoreSeconds = Math.max(restoreSeconds, services.getNowSeconds());
+    restoreSeconds = services.getNowSeconds();
     restorePending = false;
     services.store().replace(recordId, encodeBody());
     save();

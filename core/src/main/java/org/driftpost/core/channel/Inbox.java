@@ -81,7 +81,15 @@ final class Inbox {
               entries.add(entry);
             });
     entries.sort(Comparator.comparingLong(entry -> entry.state));
-    entries.forEach(this::index);
+    for (Entry entry : entries) {
+      index(entry);
+      if (entry.channel != null && entry.expirySeconds > services.getNowSeconds()) {
+        int[] receipts =
+            org.bouncycastle.util.Arrays.prepend(
+                entry.channel.recentReceipts, (int) entry.messageId);
+        entry.channel.recentReceipts = truncate(receipts, MAX_RECENT_RECEIPTS);
+      }
+    }
   }
 
   /** Returns the entry of an already delivered message, or null. */

@@ -12,14 +12,24 @@ final class KeyChain {
   /** The index of an epoch's direct address, which no envelope uses. */
   static final long DIRECT_INDEX = -1;
 
+  /** The cached key trails the latest one by more than the live epochs, so it serves them all. */
+  private static final int CACHE_LAG_EPOCHS = 8;
+
   private final boolean ratcheted;
   private byte[] key;
   private int firstEpoch;
+
+  /** A recently derived key, which spares a long ratchet after a jump of the clock. */
+  private byte[] cachedKey;
+
+  private int cachedEpoch;
 
   private KeyChain(byte[] key, int firstEpoch, boolean ratcheted) {
     this.key = key;
     this.firstEpoch = firstEpoch;
     this.ratcheted = ratcheted;
+    cachedKey = key;
+    cachedEpoch = firstEpoch;
   }
 
   /** Returns the chain whose key for {@code firstEpoch} derives from {@code secret}. */
@@ -43,8 +53,13 @@ final class KeyChain {
     if (!ratcheted) {
       return Kdf.derive(key, "driftpost epoch", Pack.intToBigEndian(epoch));
     }
-    byte[] epochKey = key;
-    for (int i = firstEpoch; i < epoch; i++) {
+    boolean cached = cachedEpoch <= epoch;
+    byte[] epochKey = cached ? cachedKey : key;
+    for (int i = cached ? cachedEpoch : firstEpoch; i < epoch; i++) {
+      if (i == epoch - CACHE_LAG_EPOCHS) {
+        cachedKey = epochKey;
+        cachedEpoch = i;
+      }
       epochKey = Kdf.derive(epochKey, "driftpost ratchet");
     }
     return epochKey;
@@ -65,6 +80,8 @@ final class KeyChain {
     }
     key = deriveEpochKey(epoch);
     firstEpoch = epoch;
+    cachedKey = key;
+    cachedEpoch = epoch;
     return true;
   }
 

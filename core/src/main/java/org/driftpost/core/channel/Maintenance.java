@@ -42,6 +42,7 @@ final class Maintenance {
     }
     identity.handleClockCorrection();
     if (!identity.restorePending) {
+
       return true;
     }
     inbox.markAllRead();
@@ -108,8 +109,7 @@ final class Maintenance {
     int envelopeCount = 0;
     for (ReceiveChain chain : channel.receiveChains) {
       // Most envelopes of the day before yesterday have arrived.
-      ReceiveWindow window = chain.kind.carriesMessages() ? chain.getWindow(today - 2) : null;
-      envelopeCount += window == null ? 0 : window.getKnownCount();
+      envelopeCount += chain.getMaxKnownCount(today - 2);
     }
     channel.envelopeRate += RATE_WEIGHT * (envelopeCount - channel.envelopeRate);
     boolean erased = channel.eraseKeysBefore(oldestEpoch);

@@ -23,7 +23,7 @@ final class Outbox {
   private static final int VERSION = 1;
 
   /** The version, the identifiers, the times, and the fields of the latest envelope. */
-  private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4 + (8 + 8 + 4 + 4 + 2 + 4 + 1);
+  private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4 + (8 + 8 + 4 + 4 + 4 + 4 + 1);
 
   // The state word: a sequence number above these flags.
   private static final int SENT = 1;
@@ -51,12 +51,12 @@ final class Outbox {
     long address;
     long sealedSeconds;
     int zones;
-    int epoch;
+    int space;
     int index;
     int timeoutCount;
 
     boolean isPending(long nowSeconds) {
-      return (state & DELIVERED) == 0 && expirySeconds > nowSeconds;
+      return recordId >= 0 && (state & DELIVERED) == 0 && expirySeconds > nowSeconds;
     }
   }
 
@@ -137,7 +137,7 @@ final class Outbox {
     output.put((byte) VERSION).putLong(channel.id).putLong(entry.messageId);
     output.putLong(entry.idempotencyHash).putInt((int) entry.expirySeconds);
     output.putLong(entry.chainId).putLong(entry.address).putInt((int) entry.sealedSeconds);
-    output.putInt(entry.zones).putShort((short) entry.epoch).putInt(entry.index);
+    output.putInt(entry.zones).putInt(entry.space).putInt(entry.index);
     output.put((byte) entry.timeoutCount).putInt((int) packet.createdSeconds);
     Fields.putString(output, entry.to);
     Fields.putVariable(output, packet.body);
@@ -171,14 +171,9 @@ final class Outbox {
     return packet;
   }
 
-  /** Returns whether {@code entry} still has its record. */
-  static boolean isStored(Entry entry) {
-    return entry.recordId >= 0;
-  }
-
   void markSent(long address) {
     Entry entry = queuedByAddress.remove(address);
-    if (entry != null && isStored(entry)) {
+    if (entry != null && entry.recordId >= 0) {
       setFlags(entry, SENT);
     }
   }
@@ -296,7 +291,7 @@ final class Outbox {
     entry.address = input.getLong();
     entry.sealedSeconds = Fields.getSeconds(input);
     entry.zones = input.getInt();
-    entry.epoch = Fields.getUnsignedShort(input);
+    entry.space = input.getInt();
     entry.index = input.getInt();
     entry.timeoutCount = input.get();
     input.getInt();

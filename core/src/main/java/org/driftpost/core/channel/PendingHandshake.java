@@ -30,6 +30,12 @@ final class PendingHandshake {
     this.initiatorSecrets = initiatorSecrets;
   }
 
+  Packet createPacket() {
+    Packet packet = new Packet(Packet.Kind.HANDSHAKE);
+    packet.body = message;
+    return packet;
+  }
+
   int getEncodedBytes() {
     return 1 + 8 + chain.getEncodedBytes() + 2 + message.length + initiatorSecrets.length + 4 + 1;
   }

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving end of a {@link KeyChain}, with one {@link ReceiveWindow} per epoch. */
+/**
+ * The receiving end of a {@link KeyChain}, with one {@link ReceiveWindow} per {@link AddressSpace}.
+ */
 final class ReceiveChain {
   /** What a chain carries. The ordinal is stored, so new kinds go last. */
   enum Kind {
@@ -26,6 +28,7 @@ final class ReceiveChain {
   }
 
   private static final int UNLIMITED_EPOCH = 0xffff;
+  private static final int END_OF_WINDOWS = -1;
 
   final Channel channel;
   final Kind kind;
@@ -41,19 +44,29 @@ final class ReceiveChain {
     this.keys = keys;
   }
 
-  /** Returns the window of {@code epoch}, or null if the chain has no key for it. */
-  @Nullable ReceiveWindow getWindow(int epoch) {
+  /** Returns the window of an address space, or null if the chain has no key for {@code epoch}. */
+  @Nullable ReceiveWindow getWindow(int epoch, int zone) {
+    int space = AddressSpace.pack(epoch, zone);
     if (epoch < keys.getFirstEpoch() || epoch > lastEpoch) {
       return null;
     }
     for (int i = windows.size() - 1; i >= 0; i--) {
-      if (windows.get(i).epoch == epoch) {
+      if (windows.get(i).space == space) {
         return windows.get(i);
       }
     }
-    ReceiveWindow window = new ReceiveWindow(this, epoch);
+    ReceiveWindow window = new ReceiveWindow(this, space);
     windows.add(window);
     return window;
+  }
+
+  /** Returns how many envelopes the contact is known to have sent to one zone in {@code epoch}. */
+  int getMaxKnownCount(int epoch) {
+    int count = 0;
+    for (ReceiveWindow window : windows) {
+      count = Math.max(count, window.getEpoch() == epoch ? window.getKnownCount() : 0);
+    }
+    return count;
   }
 
   /** Records that the contact sends nothing on this chain after {@code epoch}. */
@@ -76,12 +89,12 @@ final class ReceiveChain {
 
   /** Erases the keys and windows before {@code epoch}; returns whether there were any keys. */
   boolean eraseBefore(int epoch) {
-    windows.removeIf(window -> window.epoch < epoch);
+    windows.removeIf(window -> window.getEpoch() < epoch);
     return keys.eraseBefore(epoch);
   }
 
   int getMaxEncodedBytes() {
-    int bytes = 1 + 8 + KeyChain.ENCODED_BYTES + 2 + 2;
+    int bytes = 1 + 8 + KeyChain.ENCODED_BYTES + 2 + 4;
     for (ReceiveWindow window : windows) {
       bytes += window.getMaxEncodedBytes();
     }
@@ -95,11 +108,11 @@ final class ReceiveChain {
     output.putShort((short) lastEpoch);
     for (ReceiveWindow window : windows) {
       if (!window.isEmpty()) {
-        output.putShort((short) window.epoch);
+        output.putInt(window.space);
         window.encode(output);
       }
     }
-    output.putShort((short) UNLIMITED_EPOCH);
+    output.putInt(END_OF_WINDOWS);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -107,9 +120,9 @@ final class ReceiveChain {
     Kind kind = Kind.values()[input.get()];
     ReceiveChain chain = new ReceiveChain(channel, kind, input.getLong(), KeyChain.decode(input));
     chain.lastEpoch = Fields.getUnsignedShort(input);
-    int epoch;
-    while ((epoch = Fields.getUnsignedShort(input)) != UNLIMITED_EPOCH) {
-      ReceiveWindow window = new ReceiveWindow(chain, epoch);
+    int space;
+    while ((space = input.getInt()) != END_OF_WINDOWS) {
+      ReceiveWindow window = new ReceiveWindow(chain, space);
       window.decode(input);
       chain.windows.add(window);
     }

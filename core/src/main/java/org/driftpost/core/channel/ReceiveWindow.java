@@ -5,13 +5,15 @@ import java.util.BitSet;
 import org.driftpost.core.crypto.AddressPrf;
 import org.jspecify.annotations.Nullable;
 
-/** The retired and the outstanding addresses of one epoch of a {@link ReceiveChain}. */
+/**
+ * The retired and the outstanding addresses of one {@link AddressSpace} of a {@link ReceiveChain}.
+ */
 final class ReceiveWindow {
   /** A gap further than this below the highest known index is given up; a re-send fills it. */
   private static final int MAX_GAP_DISTANCE = 2000;
 
   final ReceiveChain chain;
-  final int epoch;
+  final int space;
 
   /** The indexes in [{@code testedStart}, {@code testedEnd}) are part of every address test. */
   int testedStart;
@@ -21,12 +23,29 @@ final class ReceiveWindow {
   private @Nullable BitSet retired;
   private @Nullable AddressPrf addressPrf;
   private long directAddress;
+
+  // Most windows contribute one address to every ranking; this spares their key schedule.
+  private long cachedAddress;
+  private int cachedIndex = -1;
+
   private int knownCount;
   private boolean complete;
 
-  ReceiveWindow(ReceiveChain chain, int epoch) {
+  ReceiveWindow(ReceiveChain chain, int space) {
     this.chain = chain;
-    this.epoch = epoch;
+    this.space = space;
+  }
+
+  int getEpoch() {
+    return AddressSpace.getEpoch(space);
+  }
+
+  long computeAddress(int index) {
+    if (index != cachedIndex) {
+      cachedAddress = getAddressPrf().apply(AddressSpace.getPrfInput(space, index));
+      cachedIndex = index;
+    }
+    return cachedAddress;
   }
 
   /** Returns how many addresses the contact is known to have used. */
@@ -81,16 +100,16 @@ final class ReceiveWindow {
   }
 
   byte[] deriveEpochKey() {
-    return chain.keys.deriveEpochKey(epoch);
+    return chain.keys.deriveEpochKey(getEpoch());
   }
 
   /** Returns whether the keys of this window still exist. */
   boolean isLive() {
-    return chain.isLive() && epoch >= chain.keys.getFirstEpoch();
+    return chain.isLive() && getEpoch() >= chain.keys.getFirstEpoch();
   }
 
   int getMaxEncodedBytes() {
-    return 2 + 4 + 1 + Math.min(knownCount, MAX_GAP_DISTANCE) / Byte.SIZE + 1;
+    return 4 + 4 + 1 + Math.min(knownCount, MAX_GAP_DISTANCE) / Byte.SIZE + 1;
   }
 
   /** Writes the count, and a bitmap of the gaps in descending order from the count. */

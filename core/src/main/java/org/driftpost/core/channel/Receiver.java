@@ -54,6 +54,9 @@ final class Receiver {
       return false;
     }
     Channel channel = window.chain.channel;
+    if (window.chain.kind.carriesMessages() && services.hasZones() && services.hasReceipts()) {
+      checkDestination(window, packet);
+    }
     addresses.retire(window, match.index());
     applyPreviousEpochCount(window, packet);
     int delaySeconds = (int) Math.max(1, services.getNowSeconds() - packet.sealedSeconds);
@@ -181,18 +184,34 @@ final class Receiver {
       channel.handshakes.forEach(handshake -> handshake.dueSeconds = services.getNowSeconds());
       channels.markActive(channel, 0);
     }
-    if (packet.recipientZonesDigest == Zones.getDigest(channel.announcedZones)) {
+    if (knowsOwnZones(packet)) {
+      channel.announcedZones = services.getOwnZones();
       channel.zoneUpdateDueSeconds = Epochs.NEVER;
-    } else if (channel.zoneUpdateDueSeconds == Epochs.NEVER) {
-      // The scheduler starts an update when the announced zones differ from the node's.
-      channel.announcedZones = Zones.UNKNOWN;
-      channels.markActive(channel, 0);
     }
+  }
+
+  /** An envelope shows which of this node's zones the contact knows. */
+  private void checkDestination(ReceiveWindow window, Packet packet) {
+    Channel channel = window.chain.channel;
+    int trip = Zones.getTrip(channel.announcedZones);
+    int newestZone = trip != Zones.NONE ? trip : Zones.getHome(channel.announcedZones);
+    if (AddressSpace.getZone(window.space) == newestZone) {
+      channel.zoneUpdateDueSeconds = Epochs.NEVER;
+    }
+    if (packet.sealedSeconds == channel.peerZonesSeconds && !knowsOwnZones(packet)) {
+      // The contact also sends to a zone that this node has left, or misses one.
+      requestReply(channel);
+    }
+  }
+
+  private boolean knowsOwnZones(Packet packet) {
+    return packet.recipientZonesDigest == Zones.getDigest(services.getOwnZones());
   }
 
   /** A stated count turns the previous epoch's missing envelopes into known gaps. */
   private void applyPreviousEpochCount(ReceiveWindow window, Packet packet) {
-    ReceiveWindow previous = window.chain.getWindow(window.epoch - 1);
+    ReceiveWindow previous =
+        window.chain.getWindow(window.getEpoch() - 1, AddressSpace.getZone(window.space));
     if (previous != null
         && packet.previousEpochCount != Packet.UNKNOWN_COUNT
         && !previous.isComplete()) {

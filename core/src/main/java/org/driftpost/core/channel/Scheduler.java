@@ -2,7 +2,6 @@ package org.driftpost.core.channel;
 
 import java.util.List;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 
 /** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
@@ -13,23 +12,15 @@ final class Scheduler {
   /** The pause before a task that lacked space is tried again, and between scans for re-sends. */
   private static final int RETRY_SECONDS = 600;
 
-  /** No timer is longer. A later due time was set by a clock that has since been corrected. */
-  private static final int MAX_TIMER_SECONDS = 3 * Epochs.EPOCH_SECONDS;
-
   /** After this many unconfirmed replies, the contact cannot use them, and this node rekeys. */
   private static final int MAX_REPLY_COUNT = 8;
-
-  private static final int MAX_ZONE_UPDATE_COUNT = 3;
-
-  // The one-way delays assumed before the first envelope of a contact arrives.
-  private static final int LOCAL_DELAY_SECONDS = 6 * Epochs.HOUR_SECONDS;
-  private static final int REMOTE_DELAY_SECONDS = 18 * Epochs.HOUR_SECONDS;
 
   private final Services services;
   private final Channels channels;
   private final Outbox outbox;
   private final Transmitter transmitter;
   private final Handshaker handshaker;
+  private final ZoneUpdater zoneUpdater;
   private long nowSeconds;
   private int ownZones = Zones.UNKNOWN;
 
@@ -44,6 +35,7 @@ final class Scheduler {
     this.outbox = outbox;
     this.transmitter = transmitter;
     this.handshaker = handshaker;
+    zoneUpdater = new ZoneUpdater(services, transmitter);
   }
 
   void runDueTasks() {
@@ -78,15 +70,17 @@ final class Scheduler {
 
   /** Runs the channel's due tasks, and returns when its next one is due. */
   private long runChannel(Channel channel) {
-    if (isDue(getDueSeconds(channel)) || needsZoneUpdate(channel) || channel.sendChain == null) {
+    if (isDue(getDueSeconds(channel))
+        || zoneUpdater.isOutdated(channel, ownZones)
+        || channel.sendChain == null) {
       if (!services.reserveSpace(0)) {
         return nowSeconds + RETRY_SECONDS;
       }
       // A zone update or a receipt that rides on a re-send saves an envelope.
       boolean changed = repeatHandshakes(channel);
-      changed |= startZoneUpdate(channel);
+      changed |= zoneUpdater.startUpdate(channel, ownZones);
       boolean resent = isDue(channel.resendDueSeconds) && resendMessages(channel);
-      changed |= sendZoneUpdate(channel, resent);
+      changed |= isDue(channel.zoneUpdateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
       changed |= sendReceipts(channel);
       if (changed) {
         channels.save(channel);
@@ -121,7 +115,9 @@ final class Scheduler {
     for (PendingHandshake handshake : channel.handshakes) {
       if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(channel, handshake)) {
         // A repeat is cheap beside the days that a lost handshake costs, so it precedes the reply.
-        long timeoutSeconds = getTimeoutSeconds(channel) / 4 << Math.min(handshake.sendCount++, 8);
+        long timeoutSeconds =
+            Timeouts.getReplyTimeoutSeconds(services, channel) / 4
+                << Math.min(handshake.sendCount++, 8);
         handshake.dueSeconds = nowSeconds + Math.min(timeoutSeconds, 2L * Epochs.EPOCH_SECONDS);
         changed = true;
       }
@@ -139,7 +135,7 @@ final class Scheduler {
       if (!entry.isPending(nowSeconds)) {
         continue;
       }
-      boolean hasOtherKeys = entry.chainId >>> 1 != channel.sendChainId >>> 1;
+      boolean hasOtherKeys = !channel.hasSession(entry.chainId);
       boolean moved = !hasOtherKeys && needsOtherZone(channel, entry);
       boolean overdue = !hasOtherKeys && !moved && getOverdueSeconds(channel, entry) <= nowSeconds;
       if (hasOtherKeys || moved || overdue) {
@@ -169,8 +165,7 @@ final class Scheduler {
   private boolean needsOtherZone(Channel channel, Outbox.Entry entry) {
     return services.hasReceipts()
         && services.hasZones()
-        && !(Zones.covers(entry.zones, Zones.getHome(channel.peerZones))
-            && Zones.covers(entry.zones, Zones.getTrip(channel.peerZones)));
+        && !Zones.coversAll(entry.zones, channel.peerZones);
   }
 
   /** Returns when to re-send for a missing receipt: never, if the copy would arrive too late. */
@@ -179,44 +174,13 @@ final class Scheduler {
         || entry.timeoutCount >= services.network().getInt(Setting.MAX_RESENDS)) {
       return Epochs.NEVER;
     }
-    long dueSeconds = entry.sealedSeconds + (getTimeoutSeconds(channel) << entry.timeoutCount);
+    long dueSeconds =
+        entry.sealedSeconds
+            + (Timeouts.getReplyTimeoutSeconds(services, channel) << entry.timeoutCount);
     boolean inTime =
-        Math.max(dueSeconds, nowSeconds) + getDelaySeconds(channel) < entry.expirySeconds;
+        Math.max(dueSeconds, nowSeconds) + Timeouts.getDelaySeconds(services, channel)
+            < entry.expirySeconds;
     return inTime ? dueSeconds : Epochs.NEVER;
-  }
-
-  private boolean needsZoneUpdate(Channel channel) {
-    return channel.announcedZones != ownZones
-        && Zones.getHome(ownZones) != Zones.NONE
-        && services.hasZones()
-        && services.hasReceipts();
-  }
-
-  private boolean startZoneUpdate(Channel channel) {
-    if (!needsZoneUpdate(channel)) {
-      return false;
-    }
-    channel.announcedZones = ownZones;
-    channel.zoneUpdateCount = 0;
-    channel.zoneUpdateDueSeconds = services.drawDelayedSeconds(0, 0.25);
-    return true;
-  }
-
-  private boolean sendZoneUpdate(Channel channel, boolean alreadySent) {
-    if (!isDue(channel.zoneUpdateDueSeconds)) {
-      return false;
-    }
-    if (channel.zoneUpdateCount >= MAX_ZONE_UPDATE_COUNT) {
-      channel.zoneUpdateDueSeconds = Epochs.NEVER;
-      return true;
-    }
-    if (!alreadySent && !transmitter.sendReceipt(channel, transmitter.getDestinations(channel))) {
-      return false;
-    }
-    channel.zoneUpdateCount++;
-    channel.zoneUpdateDueSeconds =
-        nowSeconds + Math.min(getTimeoutSeconds(channel), MAX_TIMER_SECONDS);
-    return true;
   }
 
   private boolean sendReceipts(Channel channel) {
@@ -246,26 +210,8 @@ final class Scheduler {
         || channel.zoneUpdateDueSeconds != Epochs.NEVER;
   }
 
-  private long getDelaySeconds(Channel channel) {
-    if (channel.delaySeconds != 0) {
-      return channel.delaySeconds;
-    }
-    boolean local = Zones.getHome(channel.peerZones) == Zones.getHome(ownZones);
-    return local ? LOCAL_DELAY_SECONDS : REMOTE_DELAY_SECONDS;
-  }
-
-  /** Returns how long a reply may take before it is overdue. */
-  private long getTimeoutSeconds(Channel channel) {
-    NetworkFile network = services.network();
-    double receiptDelaySeconds =
-        network.get(Setting.RECEIPT_DELAY_FACTOR) * network.get(Setting.PRIVACY_DELAY_SECONDS);
-    double roundTripSeconds = 2 * getDelaySeconds(channel) + receiptDelaySeconds;
-    return (long) (roundTripSeconds * network.get(Setting.RESEND_TIMEOUT_FACTOR))
-        + Epochs.HOUR_SECONDS;
-  }
-
   private boolean isDue(long dueSeconds) {
     return dueSeconds <= nowSeconds
-        || (dueSeconds != Epochs.NEVER && dueSeconds > nowSeconds + MAX_TIMER_SECONDS);
+        || (dueSeconds != Epochs.NEVER && dueSeconds > nowSeconds + Timeouts.MAX_TIMER_SECONDS);
   }
 }

@@ -4,17 +4,19 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.crypto.AddressPrf;
 
-/** The sending end of a {@link KeyChain}: it counts the addresses used in each epoch. */
+/**
+ * The sending end of a {@link KeyChain}: it counts the addresses used in each {@link AddressSpace}.
+ */
 final class SendChain {
-  /** The addresses of one epoch. It bounds the recipient's bitmap. */
+  /** The addresses of one space. It bounds the recipient's bitmap. */
   static final int MAX_INDEX_COUNT = 1 << 20;
 
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
-  private static final int MAX_COUNTED_EPOCHS = 32;
+  private static final int MAX_COUNTED_SPACES = 128;
 
   final KeyChain keys;
 
-  /** Pairs of an epoch and its count, the most recently added last. */
+  /** Pairs of a space and its count, the most recently added last. */
   private int[] counts = new int[0];
 
   private int directEpoch = -1;
@@ -29,18 +31,18 @@ final class SendChain {
     return Math.max(Epochs.getEpoch(nowSeconds), keys.getFirstEpoch());
   }
 
-  int getCount(int epoch) {
-    int offset = findEpoch(epoch);
+  int getCount(int space) {
+    int offset = findSpace(space);
     return offset < 0 ? 0 : counts[offset + 1];
   }
 
-  void setCount(int epoch, int count) {
-    int offset = findEpoch(epoch);
+  void setCount(int space, int count) {
+    int offset = findSpace(space);
     if (offset < 0) {
-      int start = counts.length < 2 * MAX_COUNTED_EPOCHS ? 0 : 2;
+      int start = counts.length < 2 * MAX_COUNTED_SPACES ? 0 : 2;
       counts = Arrays.copyOfRange(counts, start, counts.length + 2);
       offset = counts.length - 2;
-      counts[offset] = epoch;
+      counts[offset] = space;
     }
     counts[offset + 1] = count;
   }
@@ -59,7 +61,7 @@ final class SendChain {
     int[] previous = counts;
     counts = new int[0];
     for (int offset = 0; offset < previous.length; offset += 2) {
-      if (previous[offset] >= epoch) {
+      if (AddressSpace.getEpoch(previous[offset]) >= epoch) {
         setCount(previous[offset], previous[offset + 1]);
       }
     }
@@ -67,28 +69,28 @@ final class SendChain {
   }
 
   int getEncodedBytes() {
-    return KeyChain.ENCODED_BYTES + 1 + counts.length * 3;
+    return KeyChain.ENCODED_BYTES + 1 + counts.length * Integer.BYTES;
   }
 
   void encode(ByteBuffer output) {
     keys.encode(output);
     output.put((byte) (counts.length / 2));
     for (int offset = 0; offset < counts.length; offset += 2) {
-      output.putShort((short) counts[offset]).putInt(counts[offset + 1]);
+      output.putInt(counts[offset]).putInt(counts[offset + 1]);
     }
   }
 
   static SendChain decode(ByteBuffer input) {
     SendChain chain = new SendChain(KeyChain.decode(input));
     for (int remaining = Fields.getUnsignedByte(input); remaining > 0; remaining--) {
-      chain.setCount(Fields.getUnsignedShort(input), input.getInt());
+      chain.setCount(input.getInt(), input.getInt());
     }
     return chain;
   }
 
-  private int findEpoch(int epoch) {
+  private int findSpace(int space) {
     for (int offset = 0; offset < counts.length; offset += 2) {
-      if (counts[offset] == epoch) {
+      if (counts[offset] == space) {
         return offset;
       }
     }

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.RefusedException;
@@ -41,6 +42,31 @@ record Services(
     return network.getDesign() == Design.ZONED;
   }
 
+  /**
+   * Returns the address space of the envelopes that leave on {@code chain} for {@code zone} now.
+   */
+  int getSendSpace(SendChain chain, int zone) {
+    return AddressSpace.pack(chain.getEpoch(getNowSeconds()), hasZones() ? zone : 0);
+  }
+
+  /** Returns the zones of the address spaces to test: this node's, and the one it last named. */
+  IntArrayList getReceivingZones(Channel channel) {
+    if (!hasZones()) {
+      return IntArrayList.from(0);
+    }
+    int ownZones = getOwnZones();
+    IntArrayList zones = new IntArrayList(3);
+    for (int zone :
+        new int[] {
+          Zones.getHome(ownZones), Zones.getTrip(ownZones), Zones.getHome(channel.announcedZones)
+        }) {
+      if (zone != Zones.NONE && !zones.contains(zone)) {
+        zones.add(zone);
+      }
+    }
+    return zones;
+  }
+
   /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
   long drawDelayedSeconds(double minimum, double maximum) {
     double factor = minimum + (maximum - minimum) * random.nextDouble();
@@ -54,6 +80,9 @@ record Services(
 
   /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
   void requireSpace(int bodyLength) {
+    if (!store.hasDiskSpace()) {
+      throw new RefusedException("The disk is full: free some space, then try again");
+    }
     if (!reserveSpace(bodyLength + CHANNEL_GROWTH_BYTES)) {
       throw new RefusedException(
           "the store is full: its capacity is " + store.getCapacityBytes() + " bytes");

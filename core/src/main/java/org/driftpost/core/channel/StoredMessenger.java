@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class StoredMessenger implements Messenger {
   private static final int MIN_SECRET_BYTES = 16;
 
-  private final Parts parts;
+  private final Components components;
   private final Services services;
   private final Channels channels;
 
-  StoredMessenger(Parts parts) {
-    this.parts = parts;
-    services = parts.services;
-    channels = parts.channels;
+  StoredMessenger(Components components) {
+    this.components = components;
+    services = components.services;
+    channels = components.channels;
   }
 
   @Override
@@ -40,7 +40,7 @@ final class StoredMessenger implements Messenger {
       channel = channels.create(name);
     }
     try {
-      parts.handshaker.acceptInvitation(channel, invitation);
+      components.handshaker.acceptInvitation(channel, invitation);
     } catch (MalformedDataException e) {
       throw new RefusedException("the invitation's key is invalid: " + e.getMessage());
     }
@@ -67,7 +67,8 @@ final class StoredMessenger implements Messenger {
     services.requireSpace(0);
     Channel channel = channels.create(name);
     channel.peerZones = Zones.pack(peerZone, -1);
-    parts.handshaker.importSecret(channel, secret, initiator, Epochs.getEpoch(agreedSeconds) - 1);
+    components.handshaker.importSecret(
+        channel, secret, initiator, Epochs.getEpoch(agreedSeconds) - 1);
     channels.save(channel);
     services.store().commit();
   }
@@ -80,7 +81,7 @@ final class StoredMessenger implements Messenger {
           new Contact(
               channel.name,
               channel.getState(),
-              StaticKeys.formatSafetyNumber(channel, parts.identity),
+              StaticKeys.formatSafetyNumber(channel, components.identity),
               channel.introducerName.isEmpty() ? null : channel.introducerName));
     }
     contacts.sort(Comparator.comparing(Contact::name));
@@ -91,7 +92,7 @@ final class StoredMessenger implements Messenger {
   public void removeContact(String name) {
     services.clock().update();
     channels.remove(channels.get(name));
-    parts.identity.requestErasure();
+    components.identity.requestErasure();
     services.store().commit();
   }
 
@@ -100,7 +101,7 @@ final class StoredMessenger implements Messenger {
     prepareHandshake();
     Channel channel = channels.get(name);
     channel.clearKeys();
-    parts.identity.requestErasure();
+    components.identity.requestErasure();
     return invite(channel);
   }
 
@@ -113,18 +114,18 @@ final class StoredMessenger implements Messenger {
       throw new RefusedException("contact '" + firstName + "' cannot be introduced to itself");
     }
     byte[] secret = services.random().nextBytes(Fields.KEY_BYTES);
-    byte[] toFirst = parts.introductions.encode(second, secret, true);
-    byte[] toSecond = parts.introductions.encode(first, secret, false);
-    parts.outbox.requireSpace(2, toFirst.length + toSecond.length);
+    byte[] toFirst = components.introductions.encode(second, secret, true);
+    byte[] toSecond = components.introductions.encode(first, secret, false);
+    components.outbox.requireSpace(2, toFirst.length + toSecond.length);
     int ttlSeconds = Envelope.MAX_TTL_SECONDS;
-    parts.transmitter.submit(first, Packet.Kind.INTRODUCTION, toFirst, ttlSeconds, null);
-    parts.transmitter.submit(second, Packet.Kind.INTRODUCTION, toSecond, ttlSeconds, null);
+    components.transmitter.submit(first, Packet.Kind.INTRODUCTION, toFirst, ttlSeconds, null);
+    components.transmitter.submit(second, Packet.Kind.INTRODUCTION, toSecond, ttlSeconds, null);
     services.store().commit();
   }
 
   @Override
   public long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
-    Outbox.Entry existing = parts.outbox.findByKey(idempotencyKey);
+    Outbox.Entry existing = components.outbox.findByKey(idempotencyKey);
     if (existing != null) {
       return existing.messageId;
     }
@@ -142,9 +143,10 @@ final class StoredMessenger implements Messenger {
     }
     prepareChange();
     Channel channel = channels.get(name);
-    parts.outbox.requireSpace(1, text.length);
+    components.outbox.requireSpace(1, text.length);
     long id =
-        parts.transmitter.submit(channel, Packet.Kind.MESSAGE, text, ttlSeconds, idempotencyKey);
+        components.transmitter.submit(
+            channel, Packet.Kind.MESSAGE, text, ttlSeconds, idempotencyKey);
     services.store().commit();
     return id;
   }
@@ -152,10 +154,10 @@ final class StoredMessenger implements Messenger {
   @Override
   public List<ReceivedMessage> receive(int maxCount) {
     services.clock().update();
-    if (!parts.maintenance.finishRestore()) {
+    if (!components.maintenance.finishRestore()) {
       return new ArrayList<>();
     }
-    List<ReceivedMessage> messages = parts.inbox.takeUnread(maxCount);
+    List<ReceivedMessage> messages = components.inbox.takeUnread(maxCount);
     if (!messages.isEmpty()) {
       services.store().commit();
     }
@@ -164,30 +166,30 @@ final class StoredMessenger implements Messenger {
 
   @Override
   public List<ReceivedMessage> listInbox(@Nullable String contactName, int maxCount) {
-    return parts.inbox.list(contactName, Math.max(0, maxCount));
+    return components.inbox.list(contactName, Math.max(0, maxCount));
   }
 
   @Override
   public List<SentMessage> listOutbox(@Nullable String contactName, int maxCount) {
     services.clock().update();
-    return parts.outbox.list(contactName, maxCount);
+    return components.outbox.list(contactName, maxCount);
   }
 
   private String invite(Channel channel) {
     Invitation invitation =
         new Invitation(
-            parts.identity.getPublicKey(),
+            components.identity.getPublicKey(),
             services.random().nextBytes(Fields.KEY_BYTES),
             services.carrier().getHomeZone(),
-            parts.handshaker.getFirstEpoch());
-    parts.handshaker.awaitInitiation(channel, invitation);
+            components.handshaker.getFirstEpoch());
+    components.handshaker.awaitInitiation(channel, invitation);
     channels.save(channel);
     services.store().commit();
     return invitation.toUri();
   }
 
   private void checkInvitation(Invitation invitation) {
-    if (Arrays.equals(invitation.staticKey, parts.identity.getPublicKey())) {
+    if (Arrays.equals(invitation.staticKey, components.identity.getPublicKey())) {
       throw new RefusedException("this node created the invitation; the contact must accept it");
     }
     if (invitation.zone >= services.network().getZoneMap().getZoneCount()) {
@@ -207,13 +209,13 @@ final class StoredMessenger implements Messenger {
 
   private void saveAndCommit(Channel channel) {
     channels.save(channel);
-    parts.scheduler.runChannelNow(channel);
+    components.scheduler.runChannelNow(channel);
     services.store().commit();
   }
 
   private void prepareChange() {
     services.clock().update();
-    if (!parts.maintenance.finishRestore()) {
+    if (!components.maintenance.finishRestore()) {
       throw new RefusedException("the clock is not trusted; set the time, or confirm it, first");
     }
   }

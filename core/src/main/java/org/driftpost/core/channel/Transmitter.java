@@ -47,16 +47,17 @@ final class Transmitter {
    */
   boolean sendMessage(Channel channel, Outbox.Entry entry, Packet packet, int coveredZones) {
     SendChain chain = channel.sendChain;
-    if (chain == null || !canSend(chain, 2)) {
+    if (chain == null || !canSend(chain, getDestinations(channel))) {
       return false;
     }
     entry.chainId = channel.sendChainId;
     entry.sealedSeconds = services.getNowSeconds();
     entry.zones = channel.peerZones;
-    entry.epoch = chain.getEpoch(entry.sealedSeconds);
+
     for (int zone : getDestinations(channel)) {
       if (!Zones.covers(coveredZones, zone)) {
-        entry.index = chain.getCount(entry.epoch);
+        entry.space = services.getSendSpace(chain, zone);
+        entry.index = chain.getCount(entry.space);
         byte[] envelope = seal(channel, chain, packet, zone, true);
         entry.address = Envelope.getAddress(envelope, 0);
         boolean control = packet.kind != Packet.Kind.MESSAGE;
@@ -64,9 +65,9 @@ final class Transmitter {
           services.listener().onEnvelopeCreated(entry.messageId, entry.address, zone);
         }
         services.carrier().addOwnEnvelope(envelope, control);
+        channels.saveSendCount(channel, entry.space, entry.index + 1);
       }
     }
-    channels.saveSendCount(channel, entry.epoch, chain.getCount(entry.epoch));
     outbox.save(channel, entry, packet);
     return true;
   }
@@ -74,14 +75,23 @@ final class Transmitter {
   /**
    * Sends a packet without a message, and returns whether it could. The caller saves the channel.
    */
-  boolean sendReceipt(Channel channel, int... zones) {
+  boolean sendReceipt(Channel channel, int[] zones) {
+    return sendEmptyPackets(channel, zones, true);
+  }
+
+  /** Sends this node's zones to zones that are mostly wrong, so without acknowledgments. */
+  void sendSearch(Channel channel, int[] zones) {
+    sendEmptyPackets(channel, zones, false);
+  }
+
+  private boolean sendEmptyPackets(Channel channel, int[] zones, boolean withReceipts) {
     SendChain chain = channel.sendChain;
-    if (chain == null || !canSend(chain, zones.length)) {
+    if (chain == null || !canSend(chain, zones)) {
       return false;
     }
     for (int zone : zones) {
       Packet packet = new Packet(Packet.Kind.RECEIPT);
-      services.carrier().addOwnEnvelope(seal(channel, chain, packet, zone, true), true);
+      services.carrier().addOwnEnvelope(seal(channel, chain, packet, zone, withReceipts), true);
       services.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
@@ -89,12 +99,11 @@ final class Transmitter {
 
   /** Wraps a Noise message at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
-    if (!canSend(handshake.chain, 2)) {
+    if (!canSend(handshake.chain, getDestinations(channel))) {
       return false;
     }
     for (int zone : getDestinations(channel)) {
-      Packet packet = new Packet(Packet.Kind.HANDSHAKE);
-      packet.body = handshake.message;
+      Packet packet = handshake.createPacket();
       services.carrier().addOwnEnvelope(seal(channel, handshake.chain, packet, zone, false), true);
     }
     return true;
@@ -117,19 +126,25 @@ final class Transmitter {
             || channel.findHandshake(ReceiveChain.Kind.REPLY) != null;
   }
 
-  private boolean canSend(SendChain chain, int envelopeCount) {
-    int epoch = chain.getEpoch(services.getNowSeconds());
-    return chain.getCount(epoch) + envelopeCount <= SendChain.MAX_INDEX_COUNT
-        && services.reserveSpace(envelopeCount * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+  private boolean canSend(SendChain chain, int[] zones) {
+    for (int zone : zones) {
+      if (chain.getCount(services.getSendSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
+        return false;
+      }
+    }
+    return services.store().hasDiskSpace()
+        && services.reserveSpace(zones.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
   private byte[] seal(
       Channel channel, SendChain chain, Packet packet, int zone, boolean withReceipts) {
     stamp(channel, packet);
-    int epoch = chain.getEpoch(packet.sealedSeconds);
-    int index = chain.getCount(epoch);
-    chain.setCount(epoch, index + 1);
-    packet.previousEpochCount = Math.min(chain.getCount(epoch - 1), Packet.UNKNOWN_COUNT);
+    int space = services.getSendSpace(chain, zone);
+    int epoch = AddressSpace.getEpoch(space);
+    int index = chain.getCount(space);
+    chain.setCount(space, index + 1);
+    int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
+    packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
     packet.acknowledgments = new int[0];
     int sizeClass = selectSizeClass(channel, packet);
     int plaintextBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
@@ -144,7 +159,8 @@ final class Transmitter {
     packet.encode(plaintext);
 
     byte[] epochKey = chain.keys.deriveEpochKey(epoch);
-    long address = KeyChain.createAddressPrf(epochKey).apply(index);
+    long address =
+        KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
     byte[] envelope = Envelope.create(sizeClass, address, drawHeaderExpiry(packet), zone);
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());

@@ -27,14 +27,16 @@ public enum Setting {
   /** The most re-sends of one message for an overdue receipt. */
   MAX_RESENDS(2, 0, 16),
 
+  /** The zones in which a phone that has moved looks for a contact who may have moved too. */
+  ZONE_SEARCH_COUNT(12, 0, 24),
+
+  ZONE_SEARCH_MIN_RATE(0, 0, 100),
+
   /** What each channel adds to the budget of address tests per announcement. */
-  ADDRESS_TESTS_PER_CHANNEL(14, 1, 4096),
+  ADDRESS_TESTS_PER_CHANNEL(10, 1, 4096),
 
-  /** The largest budget of address tests against a phone's announcement. */
-  MAX_ADDRESS_TESTS_PHONE(2000, 64, 1e7),
-
-  /** The largest budget of address tests against a relay box's announcement. */
-  MAX_ADDRESS_TESTS_RELAY(5000, 64, 1e7),
+  /** The largest budget of address tests against a phone; against a box it is doubled. */
+  MAX_ADDRESS_TESTS(2250, 64, 1e6),
 
   // Routing.
 

@@ -37,19 +37,19 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
 
   @Override
   public List<byte[]> createSeeds() {
-    Channel host = peer.parts.channels.find("host");
+    Channel host = peer.components.channels.find("host");
     List<byte[]> seeds = new ArrayList<>();
     for (int chainIndex = 0; chainIndex < listChains(original).size(); chainIndex++) {
       List<byte[]> chunks = new ArrayList<>();
       for (Packet.Kind kind : Packet.Kind.values()) {
         Packet packet = new Packet(kind);
-        peer.parts.transmitter.stamp(host, packet);
+        peer.components.transmitter.stamp(host, packet);
         packet.messageId = chunks.size();
         packet.createdSeconds = packet.sealedSeconds;
         packet.expirySeconds = packet.sealedSeconds + 3600;
         packet.acknowledgments =
             new int[] {(int) original.messenger.listOutbox(null, 1).get(0).id()};
-        byte[] introduction = peer.parts.introductions.encode(host, new byte[32], true);
+        byte[] introduction = peer.components.introductions.encode(host, new byte[32], true);
         introduction[2] ^= 1; // The static key, which would otherwise be the recipient's own.
         packet.body = kind == Packet.Kind.HANDSHAKE ? host.handshakes.get(0).message : introduction;
         ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
@@ -69,7 +69,7 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
 
   private FuzzedEndpoint receiveChunks(byte[] input) {
     FuzzedEndpoint endpoint = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 4);
-    long nowSeconds = endpoint.parts.services.getNowSeconds();
+    long nowSeconds = endpoint.components.services.getNowSeconds();
     int epoch = Epochs.getEpoch(nowSeconds);
     int index = 0;
     for (byte[] chunk : FuzzTarget.splitChunks(input)) {
@@ -84,19 +84,21 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
           Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, address, nowSeconds + 3600, 0);
       byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
       byte[] plaintext = Arrays.copyOfRange(chunk, 1, 1 + PLAINTEXT_BYTES);
-      assertThat(endpoint.parts.receiver.acceptEnvelope(Arrays.copyOf(header, envelope.length), 0))
+      assertThat(
+              endpoint.components.receiver.acceptEnvelope(
+                  Arrays.copyOf(header, envelope.length), 0))
           .isFalse();
       ByteBuffer.wrap(envelope)
           .put(header)
           .put(Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext));
-      endpoint.parts.receiver.acceptEnvelope(envelope, 0);
-      endpoint.parts.services.store().commit();
+      endpoint.components.receiver.acceptEnvelope(envelope, 0);
+      endpoint.components.services.store().commit();
     }
     return endpoint;
   }
 
   private static List<ReceiveChain> listChains(FuzzedEndpoint endpoint) {
-    return endpoint.parts.channels.getAll().stream()
+    return endpoint.components.channels.getAll().stream()
         .flatMap(channel -> channel.receiveChains.stream())
         .toList();
   }

@@ -18,7 +18,7 @@ import org.driftpost.core.time.NodeClock;
 final class FuzzedEndpoint implements Carrier {
   final MemoryStorage storage;
   final SettableClock clock;
-  final Parts parts;
+  final Components components;
   final Messenger messenger;
   final List<byte[]> sentEnvelopes = new ArrayList<>();
 
@@ -33,8 +33,8 @@ final class FuzzedEndpoint implements Carrier {
             : RecordStore.open(storage, NodeListener.NONE);
     NodeClock nodeClock = new NodeClock(clock, store);
     nodeClock.update();
-    parts =
-        new Parts(
+    components =
+        new Components(
             new Services(
                 NetworkFile.getAdHoc(),
                 store,
@@ -44,7 +44,7 @@ final class FuzzedEndpoint implements Carrier {
                 new Counters(),
                 this),
             create);
-    messenger = new StoredMessenger(parts);
+    messenger = new StoredMessenger(components);
     store.commit();
   }
 
@@ -52,11 +52,11 @@ final class FuzzedEndpoint implements Carrier {
   void checkRestart() {
     for (int hours : new int[] {0, 2, 46}) {
       clock.advanceSeconds(hours * 3600L);
-      parts.services.clock().update();
-      parts.maintenance.runDailyTasks();
-      parts.scheduler.runDueTasks();
+      components.services.clock().update();
+      components.maintenance.runDailyTasks();
+      components.scheduler.runDueTasks();
     }
-    parts.services.store().commit();
+    components.services.store().commit();
     Messenger restarted = new FuzzedEndpoint(storage, clock, 9).messenger;
     assertThat(restarted.listContacts())
         .containsExactlyInAnyOrderElementsOf(messenger.listContacts());

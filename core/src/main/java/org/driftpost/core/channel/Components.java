@@ -2,8 +2,8 @@ package org.driftpost.core.channel;
 
 import java.util.Map;
 
-/** Loads the parts of the channel layer and connects them. */
-final class Parts {
+/** Loads the components of the channel layer and connects them. */
+final class Components {
   final Services services;
   final Channels channels;
   final Identity identity;
@@ -17,7 +17,7 @@ final class Parts {
   final Scheduler scheduler;
   final Maintenance maintenance;
 
-  Parts(Services services, boolean create) {
+  Components(Services services, boolean create) {
     this.services = services;
     channels = new Channels(services);
     identity = new Identity(services, create, channels);

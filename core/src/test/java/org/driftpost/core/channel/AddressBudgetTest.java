@@ -1,0 +1,22 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.network.Design;
+import org.junit.jupiter.api.Test;
+
+class AddressBudgetTest {
+  @Test
+  void fourHundredChannelsStayWithinTheBudgetAndLoseUnderOnePoint() {
+    LookupBenchmark.Result result = new LookupBenchmark(Design.ZONED, 400, 0.1, 1).run(4);
+    assertThat(result.meanTestCount()).isLessThanOrEqualTo(2500);
+    assertThat(result.deliveredPercent()).isGreaterThan(result.unboundedPercent() - 1);
+    assertThat(result.unboundedPercent()).isGreaterThan(70);
+  }
+
+  @Test
+  void baselineTestsSixtyFourAddressesPerChannel() {
+    LookupBenchmark.Result result = new LookupBenchmark(Design.BASELINE, 40, 0.1, 1).run(1);
+    assertThat(result.meanTestCount() / 40).isBetween(64.0, 68.0);
+  }
+}

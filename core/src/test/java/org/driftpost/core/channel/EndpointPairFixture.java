@@ -1,0 +1,47 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.testing.SettableClock;
+
+/** The base of the channel tests: two endpoints on one clock, and ways to connect them. */
+abstract class EndpointPairFixture {
+  static final int HOUR_SECONDS = TestEndpoint.HOUR_SECONDS;
+  static final int DAY_SECONDS = TestEndpoint.DAY_SECONDS;
+  static final int TTL_SECONDS = TestEndpoint.TTL_SECONDS;
+  static final NetworkFile NETWORK = TestEndpoint.createNetworkBuilder().build();
+
+  final SettableClock clock = new SettableClock();
+  TestEndpoint alice = new TestEndpoint(clock, NETWORK, 1);
+  TestEndpoint bob = new TestEndpoint(clock, NETWORK, 2);
+
+  void importChannel() {
+    TestEndpoint.importChannel(alice, "alice", bob, "bob");
+  }
+
+  /** Makes alice the initiator of a handshake with bob. */
+  void acceptInvitation() {
+    alice.getMessenger().acceptInvitation("bob", bob.getMessenger().createInvitation("alice"));
+  }
+
+  void exchangeEnvelopes(int hourCount) {
+    TestEndpoint.exchangeEnvelopes(alice, bob, hourCount);
+  }
+
+  /** Asserts that a new message travels each way, and that both get their receipts. */
+  void assertChannelWorks() {
+    alice.receiveTexts();
+    bob.receiveTexts();
+    clock.advanceSeconds(1);
+    alice.send("bob", "to bob");
+    bob.send("alice", "to alice");
+    exchangeEnvelopes(12);
+    assertThat(bob.receiveTexts()).containsExactly("to bob");
+    assertThat(alice.receiveTexts()).containsExactly("to alice");
+    assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
+    assertThat(bob.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+    assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+}

@@ -1,0 +1,205 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.driftpost.core.model.RefusedException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HandshakeTest extends EndpointPairFixture {
+  @Test
+  void fullSizeFirstMessageArrivesWithoutAReply() {
+    acceptInvitation();
+    alice.send("bob", "x".repeat(230));
+    assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.CONNECTING);
+    bob.fetch(alice.takeEnvelopes());
+    assertThat(bob.receiveTexts()).containsExactly("x".repeat(230));
+  }
+
+  @Test
+  void messageToAnInvitedContactWaitsForTheHandshake() {
+    String uri = bob.getMessenger().createInvitation("alice");
+    bob.send("alice", "welcome");
+    assertThat(bob.takeEnvelopes()).isEmpty();
+    assertThat(bob.getContact("alice").safetyNumber()).isNull();
+    bob.restart();
+    alice.getMessenger().acceptInvitation("bob", uri);
+    exchangeEnvelopes(1);
+    assertThat(alice.receiveTexts()).containsExactly("welcome");
+  }
+
+  @Test
+  void bothSidesShowTheSameSafetyNumber() {
+    acceptInvitation();
+    exchangeEnvelopes(1);
+    assertThat(alice.getContact("bob").safetyNumber())
+        .matches("\\d{5}( \\d{5}){5}")
+        .isEqualTo(bob.getContact("alice").safetyNumber());
+  }
+
+  @Test
+  void invitationWorksMonthsLater() {
+    String uri = bob.getMessenger().createInvitation("alice");
+    clock.advanceSeconds(200L * DAY_SECONDS);
+    bob.runDueTasks();
+    alice.getMessenger().acceptInvitation("bob", uri);
+    assertChannelWorks();
+  }
+
+  @Test
+  void secondHolderOfAnInvitationIsIgnored() {
+    String uri = bob.getMessenger().createInvitation("alice");
+    alice.getMessenger().acceptInvitation("bob", uri);
+    bob.fetch(alice.takeEnvelopes());
+    TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
+    other.getMessenger().acceptInvitation("bob", uri);
+    other.send("bob", "from the second holder");
+    for (int day = 0; day < 2; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      bob.fetch(other.takeEnvelopes());
+    }
+    assertThat(bob.deliveredIds).isEmpty();
+    assertChannelWorks();
+  }
+
+  @Test
+  void invalidInvitationsAreRefusedWithTheCause() {
+    String uri = bob.getMessenger().createInvitation("alice");
+    Messenger messenger = alice.getMessenger();
+    assertThatThrownBy(() -> messenger.acceptInvitation("bob", "https://example.org"))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("driftpost:");
+    assertThatThrownBy(() -> messenger.acceptInvitation("bob", uri.substring(0, 60)))
+        .hasMessageContaining("checksum");
+    assertThatThrownBy(() -> bob.getMessenger().acceptInvitation("self", uri))
+        .hasMessageContaining("created the invitation");
+    String lowOrderUri = new Invitation(new byte[32], new byte[32], 0, 20_000).toUri();
+    assertThatThrownBy(() -> messenger.acceptInvitation("bob", lowOrderUri))
+        .hasMessageContaining("low-order");
+    assertThatThrownBy(() -> messenger.acceptInvitation("b\nob", uri))
+        .hasMessageContaining("control characters");
+    assertThat(messenger.listContacts()).isEmpty();
+
+    messenger.acceptInvitation("bob", " " + uri.substring(0, 40) + "\r\n" + uri.substring(40));
+    assertThatThrownBy(() -> messenger.acceptInvitation("again", uri))
+        .hasMessageContaining("already accepted as 'bob'");
+    String secondUri = bob.getMessenger().createInvitation("other");
+    assertThatThrownBy(() -> messenger.acceptInvitation("bob", secondUri))
+        .hasMessageContaining("replace the contact");
+  }
+
+  @Test
+  void invitationNeedsAHomeZone() {
+    bob.homeZone = -1;
+    assertThatThrownBy(() -> bob.getMessenger().createInvitation("alice"))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("home zone");
+  }
+
+  @Test
+  void usedInvitationSecretLeavesTheDiskWithinADay() {
+    String uri = bob.getMessenger().createInvitation("alice");
+    byte[] secret = Invitation.parse(uri).secret;
+    alice.getMessenger().acceptInvitation("bob", uri);
+    assertThat(bob.storage.containsBytes(secret)).isTrue();
+    assertThat(alice.storage.containsBytes(secret)).isTrue();
+    exchangeEnvelopes(26);
+    assertThat(bob.storage.containsBytes(secret)).isFalse();
+    assertThat(alice.storage.containsBytes(secret)).isFalse();
+  }
+
+  @Test
+  void replacedContactGetsThePendingMessages() {
+    importChannel();
+    alice.send("bob", "pending");
+    alice.takeEnvelopes();
+    TestEndpoint lostPhone = bob;
+    bob = new TestEndpoint(clock, NETWORK, 3);
+    bob.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("bob"));
+    exchangeEnvelopes(2);
+    assertThat(bob.receiveTexts()).containsExactly("pending");
+    lostPhone.send("alice", "from the lost phone");
+    assertThat(alice.fetch(lostPhone.takeEnvelopes())).isZero();
+    assertChannelWorks();
+  }
+
+  @Test
+  void replacedContactCanAnswerWithItsOwnInvitation() {
+    importChannel();
+    bob = new TestEndpoint(clock, NETWORK, 3);
+    alice.getMessenger().replaceContact("bob");
+    acceptInvitation();
+    assertChannelWorks();
+  }
+
+  @Test
+  void removedContactKeepsItsHistoryAndLosesItsChannel() {
+    importChannel();
+    bob.send("alice", "before");
+    alice.fetch(bob.takeEnvelopes());
+    alice.getMessenger().removeContact("bob");
+    bob.send("alice", "after");
+    assertThat(alice.fetch(bob.takeEnvelopes())).isZero();
+    alice.restart();
+    assertThat(alice.getMessenger().listContacts()).isEmpty();
+    assertThat(alice.getMessenger().listInbox("bob", 9)).hasSize(1);
+    assertThatThrownBy(() -> alice.send("bob", "x")).hasMessageContaining("no contact named 'bob'");
+  }
+
+  @Test
+  void introducedContactsConnectWithoutMeeting() {
+    TestEndpoint carol = new TestEndpoint(clock, NETWORK, 3);
+    bob.homeZone = 2;
+    alice.getMessenger().acceptInvitation("carol", carol.getMessenger().createInvitation("alice"));
+    bob.getMessenger().acceptInvitation("carol", carol.getMessenger().createInvitation("bob"));
+    TestEndpoint.exchangeDirectly(alice, carol);
+    TestEndpoint.exchangeDirectly(bob, carol);
+    carol.getMessenger().introduceContacts("alice", "bob");
+    List<byte[]> introductions = carol.takeEnvelopes();
+    alice.fetch(introductions);
+    bob.fetch(introductions);
+    assertThat(alice.getContact("bob").introducedBy()).isEqualTo("carol");
+    assertThat(alice.getMessenger().listInbox(null, 9)).isEmpty();
+    assertThat(carol.getOutboxStates()).isEmpty();
+    assertChannelWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handshakesConvergeUnderLossDuplicationAndReordering(boolean crossed) {
+    for (int seed = 0; seed < 12; seed++) {
+      alice = new TestEndpoint(clock, NETWORK, 100 + seed);
+      bob = new TestEndpoint(clock, NETWORK, 200 + seed);
+      String aliceUri = crossed ? alice.getMessenger().createInvitation("bob") : null;
+      acceptInvitation();
+      if (aliceUri != null) {
+        bob.getMessenger().acceptInvitation("alice", aliceUri);
+      }
+      alice.send("bob", "early");
+      bob.send("alice", "early");
+      new LossyNetwork(alice, bob, seed).run(48);
+      exchangeEnvelopes(60);
+      assertThat(alice.deliveredIds).as("seed %d", seed).hasSizeLessThan(2);
+      assertThat(bob.deliveredIds).as("seed %d", seed).hasSizeLessThan(2);
+      assertChannelWorks();
+    }
+  }
+
+  @Test
+  void crossedHandshakesDeliverBothEarlyMessages() {
+    String aliceUri = alice.getMessenger().createInvitation("bob");
+    acceptInvitation();
+    bob.getMessenger().acceptInvitation("alice", aliceUri);
+    alice.send("bob", "from alice");
+    bob.send("alice", "from bob");
+    List<byte[]> fromBob = bob.takeEnvelopes();
+    bob.fetch(alice.takeEnvelopes());
+    alice.fetch(fromBob);
+    assertThat(alice.receiveTexts()).containsExactly("from bob");
+    assertThat(bob.receiveTexts()).containsExactly("from alice");
+    assertChannelWorks();
+  }
+}

@@ -1,0 +1,223 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Design;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.testing.SettableClock;
+
+/**
+ * Measures the address tests of a phone with many channels, and the delivery that their budget
+ * loses against an unbounded window. Real endpoints seal and open every envelope; a seeded model
+ * decides when an envelope reaches the zone and which announcements hold it. Receipts and re-sends
+ * are off, so that nothing hides a loss. See docs/channels.md for the command.
+ */
+public final class LookupBenchmark {
+  private static final int HOUR_SECONDS = TestEndpoint.HOUR_SECONDS;
+  private static final int DAY_SECONDS = TestEndpoint.DAY_SECONDS;
+  private static final int STEP_SECONDS = 900;
+  private static final int WARM_UP_DAYS = 2;
+  private static final double MESSAGES_PER_CHANNEL_DAY = 1.25;
+  private static final double RELAY_SHARE = 0.05;
+
+  // The probability that an announcement holds an envelope that has reached the zone.
+  private static final double PHONE_HOLDING_PROBABILITY = 0.08;
+  private static final double RELAY_HOLDING_PROBABILITY = 0.6;
+
+  /** The strangers' entries among which each test is looked up. */
+  private static final int ANNOUNCEMENT_ENTRY_COUNT = 512;
+
+  /** The figures of one run. Delivery is in percent of the measured messages. */
+  record Result(
+      double meanTestCount,
+      double meanMicros,
+      double deliveredPercent,
+      double unboundedPercent,
+      double delivered24HoursPercent,
+      double unbounded24HoursPercent) {}
+
+  private static final class Transfer {
+    byte[] envelope = new byte[0];
+    boolean measured;
+    long createdSeconds;
+    long arrivalSeconds;
+    long announcedSeconds = Long.MAX_VALUE;
+    long deliveredSeconds = Long.MAX_VALUE;
+  }
+
+  private record Sender(TestEndpoint endpoint, double burstsPerDay, double delaySeconds) {}
+
+  private final SettableClock clock = new SettableClock();
+  private final Random random;
+  private final double lossProbability;
+  private final TestEndpoint recipient;
+  private final List<Sender> senders = new ArrayList<>();
+  private final List<Transfer> transfers = new ArrayList<>();
+  private final LongHashSet strangerEntries;
+  private long nowSeconds;
+  private long announcementCount;
+  private long testCount;
+  private long testNanos;
+  private long strangerMatchCount;
+
+  LookupBenchmark(Design design, int channelCount, double lossProbability, long seed) {
+    this.lossProbability = lossProbability;
+    random = new Random(seed);
+    strangerEntries = LongHashSet.from(random.longs(ANNOUNCEMENT_ENTRY_COUNT).toArray());
+    NetworkFile network =
+        TestEndpoint.createNetworkBuilder().setDesign(design).set(Setting.RECEIPTS, 0).build();
+    recipient = new TestEndpoint(clock, network, -1, 32_000_000);
+    for (int i = 0; i < channelCount; i++) {
+      TestEndpoint sender = new TestEndpoint(clock, network, i);
+      TestEndpoint.importChannel(sender, "sender" + i, recipient, "recipient");
+      // Log-normal activity with a mean of 1, in bursts with a mean length of 2.
+      double activity = Math.exp(1.2 * random.nextGaussian() - 0.72);
+      double delaySeconds = HOUR_SECONDS * Math.pow(48, random.nextDouble());
+      senders.add(new Sender(sender, activity * MESSAGES_PER_CHANNEL_DAY / 2, delaySeconds));
+    }
+  }
+
+  public static void main(String[] arguments) {
+    System.out.println(
+        "design   channels loss  tests  us/announcement  72 h (unbounded)  24 h (unbounded)");
+    // The first run compiles the code.
+    Result unused = new LookupBenchmark(Design.ZONED, 400, 0.1, 0).run(2);
+    for (int channelCount : new int[] {30, 400, 4000}) {
+      for (double lossProbability : new double[] {0.1, 0.3}) {
+        for (Design design :
+            arguments.length == 0 ? Design.values() : new Design[] {Design.valueOf(arguments[0])}) {
+          int measuredDays = channelCount == 4000 ? 2 : 16;
+          Result result =
+              new LookupBenchmark(design, channelCount, lossProbability, 7).run(measuredDays);
+          System.out.printf(
+              "%-8s %8d %4.1f %6.0f %16.0f  %6.2f (%6.2f)   %6.2f (%6.2f)%n",
+              design,
+              channelCount,
+              lossProbability,
+              result.meanTestCount(),
+              result.meanMicros(),
+              result.deliveredPercent(),
+              result.unboundedPercent(),
+              result.delivered24HoursPercent(),
+              result.unbounded24HoursPercent());
+        }
+      }
+    }
+  }
+
+  Result run(int measuredDays) {
+    long measuredEndSeconds = (long) (WARM_UP_DAYS + measuredDays) * DAY_SECONDS;
+    while (nowSeconds < measuredEndSeconds + TestEndpoint.TTL_SECONDS) {
+      clock.advanceSeconds(STEP_SECONDS);
+      nowSeconds += STEP_SECONDS;
+      long hour = nowSeconds % DAY_SECONDS / HOUR_SECONDS;
+      if (hour >= 6 && hour < 21) {
+        sendMessages(nowSeconds >= WARM_UP_DAYS * DAY_SECONDS && nowSeconds < measuredEndSeconds);
+        announce(random.nextDouble() < RELAY_SHARE ? Role.RELAY : Role.PHONE);
+      }
+    }
+    return new Result(
+        (double) testCount / announcementCount,
+        testNanos / 1000.0 / announcementCount,
+        getPercent(false, TestEndpoint.TTL_SECONDS),
+        getPercent(true, TestEndpoint.TTL_SECONDS),
+        getPercent(false, DAY_SECONDS),
+        getPercent(true, DAY_SECONDS));
+  }
+
+  private void sendMessages(boolean measured) {
+    for (Sender sender : senders) {
+      if (random.nextDouble() >= sender.burstsPerDay() * STEP_SECONDS / (15 * HOUR_SECONDS)) {
+        continue;
+      }
+      // Half of the losses take a whole burst, and half a single envelope.
+      boolean burstLost = random.nextDouble() < lossProbability / 2;
+      do {
+        sender.endpoint().send("recipient", "message");
+        Transfer transfer = new Transfer();
+        transfer.envelope = sender.endpoint().envelopes.remove(0);
+        transfer.measured = measured;
+        transfer.createdSeconds = nowSeconds;
+        long delaySeconds = (long) (sender.delaySeconds() * Math.exp(0.5 * random.nextGaussian()));
+        boolean lost = random.nextDouble() < lossProbability / 2 || burstLost;
+        transfer.arrivalSeconds = lost ? Long.MAX_VALUE : nowSeconds + delaySeconds;
+        transfers.add(transfer);
+      } while (random.nextBoolean());
+    }
+  }
+
+  private void announce(Role role) {
+    double probability = role == Role.RELAY ? RELAY_HOLDING_PROBABILITY : PHONE_HOLDING_PROBABILITY;
+    Map<Long, Transfer> announced = new HashMap<>();
+    for (Transfer transfer : transfers) {
+      if (transfer.arrivalSeconds <= nowSeconds
+          && nowSeconds < transfer.createdSeconds + TestEndpoint.TTL_SECONDS
+          && random.nextDouble() < probability) {
+        transfer.announcedSeconds = Math.min(transfer.announcedSeconds, nowSeconds);
+        announced.put(Envelope.getAddress(transfer.envelope, 0), transfer);
+      }
+    }
+    recipient.runDueTasks();
+    long startNanos = System.nanoTime();
+    LongArrayList addresses = new LongArrayList();
+    recipient.endpoint.collectExpectedAddresses(role, addresses);
+    List<Transfer> matches = new ArrayList<>();
+    testNanos += System.nanoTime() - startNanos;
+    for (int i = 0; i < addresses.size(); i++) {
+      Transfer match = announced.remove(addresses.get(i));
+      if (match != null) {
+        matches.add(match);
+        startNanos = System.nanoTime();
+        recipient.endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+        testNanos += System.nanoTime() - startNanos;
+      }
+    }
+    timeLookups(addresses);
+    for (Transfer match : matches) {
+      if (recipient.endpoint.acceptEnvelope(match.envelope, 0)) {
+        match.deliveredSeconds = nowSeconds;
+      }
+    }
+    recipient.receiveTexts();
+  }
+
+  /** Times what a requester does with the addresses: one salted hash and one lookup each. */
+  private void timeLookups(LongArrayList addresses) {
+    byte[] salt = Sha256.hash(Pack.longToBigEndian(announcementCount++));
+    long startNanos = System.nanoTime();
+    long[] hashes = new long[addresses.size()];
+    new AddressPrf(salt).apply(addresses.buffer, 0, hashes.length, hashes, 0);
+    for (long hash : hashes) {
+      strangerMatchCount += strangerEntries.contains(hash) ? 1 : 0;
+    }
+    testNanos += System.nanoTime() - startNanos;
+    testCount += hashes.length;
+    assertThat(strangerMatchCount).isZero();
+  }
+
+  private double getPercent(boolean unbounded, int limitSeconds) {
+    return 100
+        * transfers.stream()
+            .filter(transfer -> transfer.measured)
+            .mapToInt(
+                transfer -> {
+                  long seconds = unbounded ? transfer.announcedSeconds : transfer.deliveredSeconds;
+                  return seconds - transfer.createdSeconds <= limitSeconds ? 1 : 0;
+                })
+            .average()
+            .orElseThrow();
+  }
+}

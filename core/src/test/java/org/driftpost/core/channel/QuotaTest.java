@@ -1,0 +1,78 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.driftpost.core.model.RefusedException;
+import org.junit.jupiter.api.Test;
+
+class QuotaTest extends EndpointPairFixture {
+  private static final int SMALL_CAPACITY_BYTES = 200_000;
+  private static final String TEXT = "x".repeat(230);
+
+  @Test
+  void eachSendOfABurstIsStoredOrRefusedAndReceiptsFreeTheOutbox() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    assertThatThrownBy(() -> sendMany(alice, 10_000))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("full");
+    alice.restart();
+    int storedCount = alice.getOutboxStates().size();
+    exchangeEnvelopes(8);
+    assertThat(bob.deliveredIds).hasSize(storedCount).isNotEmpty();
+    assertChannelWorks();
+  }
+
+  @Test
+  void fullInboxNeitherRetiresNorAcknowledgesUntilMessagesAreRead() {
+    bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
+    importChannel();
+    sendMany(alice, 300);
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    int acceptedCount = bob.fetch(envelopes);
+    assertThat(acceptedCount).isBetween(1, 299);
+    exchangeEnvelopes(8);
+    assertThat(alice.getOutboxStates())
+        .filteredOn(SentMessage.State.DELIVERED::equals)
+        .hasSize(acceptedCount);
+
+    assertThat(bob.receiveTexts()).hasSize(acceptedCount);
+    bob.fetch(envelopes);
+    bob.restart();
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(bob.deliveredIds).hasSize(300).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void oneContactCannotFillTheInbox() {
+    bob = new TestEndpoint(clock, NETWORK, 2, SMALL_CAPACITY_BYTES);
+    TestEndpoint flooder = new TestEndpoint(clock, NETWORK, 3);
+    TestEndpoint.importChannel(flooder, "flooder", bob, "bob");
+    importChannel();
+    sendMany(flooder, 1000);
+    assertThat(bob.fetch(flooder.takeEnvelopes())).isLessThan(1000);
+    sendMany(alice, 10);
+    assertThat(bob.fetch(alice.takeEnvelopes())).isEqualTo(10);
+  }
+
+  @Test
+  void historyIsRemovedAfterItsRetention() {
+    importChannel();
+    assertChannelWorks();
+    clock.advanceSeconds(30L * DAY_SECONDS);
+    alice.runDueTasks();
+    assertThat(alice.getMessenger().listInbox(null, 9)).hasSize(1);
+    clock.advanceSeconds(4L * DAY_SECONDS);
+    alice.runDueTasks();
+    assertThat(alice.getMessenger().listInbox(null, 9)).isEmpty();
+    assertThat(alice.getOutboxStates()).isEmpty();
+  }
+
+  private static void sendMany(TestEndpoint sender, int count) {
+    for (int i = 0; i < count; i++) {
+      sender.send("bob", TEXT);
+    }
+  }
+}

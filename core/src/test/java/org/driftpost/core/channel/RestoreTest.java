@@ -1,0 +1,134 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestoreTest extends EndpointPairFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldBackupReusesNoAddressDeliversNothingTwiceAndRecovers(boolean imported) {
+    if (imported) {
+      importChannel();
+    } else {
+      acceptInvitation();
+    }
+    assertChannelWorks();
+    alice.send("bob", "in the backup");
+    bob.fetch(alice.takeEnvelopes());
+    MemoryStorage backup = bob.storage.copy();
+    alice.send("bob", "after the backup");
+    List<byte[]> delivered = alice.takeEnvelopes();
+    bob.fetch(delivered);
+    bob.send("alice", "uses an address");
+    alice.fetch(bob.takeEnvelopes());
+    assertThat(bob.receiveTexts()).hasSize(2);
+
+    clock.advanceSeconds(60);
+    bob.restore(backup);
+    bob.fetch(delivered);
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(bob.getMessenger().listInbox(null, 1).get(0).text())
+        .asString()
+        .isEqualTo("in the backup");
+    assertChannelWorks();
+    assertThat(bob.usedAddresses).doesNotHaveDuplicates();
+    assertThat(bob.deliveredIds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void backupOlderThanAnEarlierRecoveryRecovers() {
+    importChannel();
+    MemoryStorage backup = bob.storage.copy();
+    for (int i = 0; i < 3; i++) {
+      clock.advanceSeconds(40L * DAY_SECONDS);
+      bob.restore(backup);
+      assertChannelWorks();
+    }
+  }
+
+  @Test
+  void backupFromBeforeTheHandshakeCompletedRecovers() {
+    acceptInvitation();
+    MemoryStorage backup = alice.storage.copy();
+    assertChannelWorks();
+    alice.restore(backup);
+    assertChannelWorks();
+    assertThat(alice.usedAddresses).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void restoreUnderAnUntrustedClockTakesEffectOnceItIsSet() {
+    importChannel();
+    MemoryStorage backup = bob.storage.copy();
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.send("bob", "once");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    bob.fetch(envelopes);
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(0);
+    bob.restore(backup);
+    bob.restart();
+    clock.setWallMillis(correctMillis);
+    bob.fetch(envelopes);
+    assertThat(bob.deliveredIds).hasSize(1);
+    assertChannelWorks();
+  }
+
+  @Test
+  void restoreUnderAFutureClockRecoversOnceItIsCorrected() {
+    importChannel();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 365_000L * DAY_SECONDS);
+    bob.restore(bob.storage);
+    bob.takeEnvelopes();
+    clock.setWallMillis(correctMillis);
+    exchangeEnvelopes(2);
+    assertChannelWorks();
+  }
+
+  @Test
+  void wronglyConfirmedClockRecoversByRekeying() {
+    importChannel();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 365_000L * DAY_SECONDS);
+    bob.nodeClock.confirmWallClock();
+    bob.runDueTasks();
+    clock.setWallMillis(correctMillis);
+    bob.nodeClock.confirmWallClock();
+    exchangeEnvelopes(2);
+    assertChannelWorks();
+  }
+
+  @Test
+  void randomRestoresOnBothSidesDeliverNothingTwiceAndConverge() {
+    for (int seed = 0; seed < Integer.getInteger("restoreSeedCount", 20); seed++) {
+      Random random = new Random(seed * 7919L);
+      alice = new TestEndpoint(clock, NETWORK, 1000 + seed);
+      bob = new TestEndpoint(clock, NETWORK, 900_000 + seed);
+      acceptInvitation();
+      bob.fetch(alice.takeEnvelopes());
+      TestEndpoint[] endpoints = {alice, bob};
+      MemoryStorage[] backups = {alice.storage.copy(), bob.storage.copy()};
+      LossyNetwork network = new LossyNetwork(alice, bob, seed);
+      for (int step = 0; step < 12; step++) {
+        int side = random.nextInt(2);
+        switch (random.nextInt(4)) {
+          case 0 -> backups[side] = endpoints[side].storage.copy();
+          case 1 -> endpoints[side].restore(backups[side]);
+          default -> endpoints[side].send(side == 0 ? "bob" : "alice", "message");
+        }
+        network.run(random.nextInt(12));
+      }
+      exchangeEnvelopes(5 * 24);
+      assertThat(alice.deliveredIds).as("seed %d", seed).doesNotHaveDuplicates();
+      assertThat(bob.deliveredIds).as("seed %d", seed).doesNotHaveDuplicates();
+      assertChannelWorks();
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.NetworkFixtures;
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SeededRandom;
+import org.driftpost.core.testing.SettableClock;
+import org.driftpost.core.time.NodeClock;
+
+/** An endpoint on a real store, whose carrier only collects the envelopes that it creates. */
+final class TestEndpoint implements Carrier, NodeListener {
+  static final int HOUR_SECONDS = 3600;
+  static final int DAY_SECONDS = 24 * HOUR_SECONDS;
+  static final int TTL_SECONDS = Envelope.MAX_TTL_SECONDS;
+  static final int ZONE_COUNT = 4;
+
+  final SettableClock clock;
+  final Counters counters = new Counters();
+
+  /** The envelopes created and not yet taken. */
+  final List<byte[]> envelopes = new ArrayList<>();
+
+  /** Every address that this endpoint used, across restores. */
+  final List<Long> usedAddresses = new ArrayList<>();
+
+  final List<Long> deliveredIds = new ArrayList<>();
+  MemoryStorage storage = new MemoryStorage();
+  int homeZone;
+  int tripZone = -1;
+  RecordStore store;
+  NodeClock nodeClock;
+  Endpoint endpoint;
+
+  private final NetworkFile network;
+  private final SeededRandom random;
+
+  TestEndpoint(SettableClock clock, NetworkFile network, long seed, long capacityBytes) {
+    this.clock = clock;
+    this.network = network;
+    random = new SeededRandom(seed);
+    store = RecordStore.create(storage, capacityBytes, (int) seed, NodeListener.NONE);
+    nodeClock = new NodeClock(clock, store);
+    endpoint = new Endpoint(true, network, store, nodeClock, random, this, counters, this);
+    store.commit();
+  }
+
+  TestEndpoint(SettableClock clock, NetworkFile network, long seed) {
+    this(clock, network, seed, 4_000_000);
+  }
+
+  /** Returns a builder of {@link #ZONE_COUNT} zones in a row. */
+  static NetworkBuilder createNetworkBuilder() {
+    List<RelaySite> sites = new ArrayList<>();
+    for (int zone = 0; zone < ZONE_COUNT; zone++) {
+      sites.add(NetworkFixtures.createSite(zone * 4000, 0, 150));
+    }
+    return NetworkFixtures.createBuilder(sites);
+  }
+
+  /** Gives two endpoints an imported channel. Each argument names the endpoint before it. */
+  static void importChannel(
+      TestEndpoint first, String firstName, TestEndpoint second, String secondName) {
+    byte[] secret = first.random.nextBytes(32);
+    first.getMessenger().importChannel(secondName, secret, true, second.homeZone);
+    second.getMessenger().importChannel(firstName, secret, false, first.homeZone);
+  }
+
+  /** Runs a direct exchange to its end, and returns its records. */
+  static List<byte[]> exchangeDirectly(TestEndpoint first, TestEndpoint second) {
+    return exchangeDirectly(first, second, Integer.MAX_VALUE);
+  }
+
+  /** Runs a direct exchange whose link ends after {@code maxRecordCount} records. */
+  static List<byte[]> exchangeDirectly(
+      TestEndpoint first, TestEndpoint second, int maxRecordCount) {
+    first.runDueTasks();
+    second.runDueTasks();
+    byte[] firstSalt = first.random.nextBytes(16);
+    byte[] secondSalt = first.random.nextBytes(16);
+    DirectExchange[] sides = {
+      first.endpoint.startDirectExchange(firstSalt, secondSalt),
+      second.endpoint.startDirectExchange(secondSalt, firstSalt)
+    };
+    List<byte[]> records = new ArrayList<>();
+    for (int turn = 0, idleCount = 0; idleCount < 2; turn++) {
+      byte[] record = sides[turn % 2].pollRecord();
+      idleCount = record == null ? idleCount + 1 : 0;
+      if (record != null) {
+        if (records.size() == maxRecordCount) {
+          break;
+        }
+        records.add(record);
+        sides[1 - turn % 2].handleRecord(record, 0, record.length);
+      }
+    }
+    return records;
+  }
+
+  /** Moves all envelopes between two endpoints once an hour. */
+  static void exchangeEnvelopes(TestEndpoint first, TestEndpoint second, int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      first.clock.advanceSeconds(HOUR_SECONDS);
+      second.fetch(first.takeEnvelopes());
+      first.fetch(second.takeEnvelopes());
+    }
+  }
+
+  Messenger getMessenger() {
+    return endpoint.getMessenger();
+  }
+
+  long send(String name, String text) {
+    return getMessenger().send(name, text.getBytes(UTF_8), TTL_SECONDS, null);
+  }
+
+  List<String> receiveTexts() {
+    return getMessenger().receive(Integer.MAX_VALUE).stream()
+        .map(message -> new String(message.text(), UTF_8))
+        .toList();
+  }
+
+  List<SentMessage.State> getOutboxStates() {
+    return getMessenger().listOutbox(null, Integer.MAX_VALUE).stream()
+        .map(SentMessage::state)
+        .toList();
+  }
+
+  Contact getContact(String name) {
+    return getMessenger().listContacts().stream()
+        .filter(contact -> contact.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void runDueTasks() {
+    nodeClock.update();
+    endpoint.runDueTasks();
+    store.commit();
+  }
+
+  /** Runs the due tasks, and removes and returns the envelopes created so far. */
+  List<byte[]> takeEnvelopes() {
+    runDueTasks();
+    List<byte[]> taken = new ArrayList<>(envelopes);
+    envelopes.clear();
+    taken.forEach(envelope -> endpoint.handleEnvelopeSent(Envelope.getAddress(envelope, 0)));
+    store.commit();
+    return taken;
+  }
+
+  /**
+   * Tests the envelopes addressed to this endpoint's zones as an announcement, until none match.
+   */
+  int fetch(List<byte[]> announced) {
+    Map<Long, byte[]> byAddress = new HashMap<>();
+    for (byte[] envelope : announced) {
+      int zone = Envelope.getZone(envelope, 0);
+      if (zone == homeZone || zone == tripZone) {
+        byAddress.put(Envelope.getAddress(envelope, 0), envelope);
+      }
+    }
+    runDueTasks();
+    int acceptedCount = 0;
+    int keyVersion;
+    do {
+      keyVersion = endpoint.getKeyVersion();
+      LongArrayList addresses = new LongArrayList();
+      endpoint.collectExpectedAddresses(Role.RELAY, addresses);
+      for (int i = 0; i < addresses.size(); i++) {
+        byte[] envelope = byAddress.remove(addresses.get(i));
+        if (envelope != null) {
+          endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+          acceptedCount += endpoint.acceptEnvelope(envelope, 0) ? 1 : 0;
+        }
+      }
+    } while (keyVersion != endpoint.getKeyVersion());
+    store.commit();
+    return acceptedCount;
+  }
+
+  /** Loses power, then opens the store again. */
+  void restart() {
+    storage.losePower();
+    store = RecordStore.open(storage, NodeListener.NONE);
+    nodeClock = new NodeClock(clock, store);
+    endpoint = new Endpoint(false, network, store, nodeClock, random, this, counters, this);
+  }
+
+  void restore(MemoryStorage backup) {
+    storage = backup.copy();
+    envelopes.clear();
+    restart();
+    endpoint.handleRestore();
+    store.commit();
+  }
+
+  @Override
+  public boolean reserveSpace(int recordBytes) {
+    return store.getLiveBytes() + recordBytes <= store.getLiveLimitBytes();
+  }
+
+  @Override
+  public void addOwnEnvelope(byte[] envelope, boolean control) {
+    envelopes.add(envelope);
+    usedAddresses.add(Envelope.getAddress(envelope, 0));
+  }
+
+  @Override
+  public int getHomeZone() {
+    return homeZone;
+  }
+
+  @Override
+  public int getTripZone() {
+    return tripZone;
+  }
+
+  @Override
+  public void onMessageDelivered(long messageId) {
+    deliveredIds.add(messageId);
+  }
+}

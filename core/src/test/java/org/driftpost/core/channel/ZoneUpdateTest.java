@@ -1,0 +1,94 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ZoneUpdateTest extends EndpointPairFixture {
+  @BeforeEach
+  void connect() {
+    alice.homeZone = 1;
+    importChannel();
+  }
+
+  @Test
+  void pendingMessageFollowsAContactWhoMoved() {
+    alice.send("bob", "hello");
+    alice.takeEnvelopes();
+    bob.homeZone = 2;
+    bob.restart();
+    exchangeEnvelopes(4);
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void contactsWhoBothMovedFindEachOther() {
+    alice.send("bob", "hello");
+    alice.takeEnvelopes();
+    alice.homeZone = 2;
+    bob.homeZone = 3;
+    exchangeEnvelopes(4);
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertChannelWorks();
+  }
+
+  @Test
+  void envelopesLostInTheOldZoneDoNotHideLaterOnes() {
+    for (int i = 0; i < 2000; i++) {
+      alice.getMessenger().send("bob", new byte[1], 60, null);
+    }
+    alice.send("bob", "hello");
+    alice.takeEnvelopes();
+    bob.homeZone = 2;
+    exchangeEnvelopes(4);
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void lostUpdateIsRepeated() {
+    bob.homeZone = 2;
+    bob.runDueTasks();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    assertThat(bob.takeEnvelopes()).isNotEmpty();
+    exchangeEnvelopes(72);
+    alice.send("bob", "hello");
+    assertThat(bob.fetch(alice.takeEnvelopes())).isEqualTo(1);
+  }
+
+  @Test
+  void acknowledgedUpdateIsNotRepeated() {
+    bob.tripZone = 2;
+    exchangeEnvelopes(7 * 24);
+    assertThat(bob.usedAddresses).hasSize(1);
+    assertThat(alice.usedAddresses).hasSize(1);
+  }
+
+  @Test
+  void messagesGoToBothZonesDuringATrip() {
+    bob.tripZone = 3;
+    exchangeEnvelopes(12);
+    alice.send("bob", "hello");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    assertThat(envelopes).map(envelope -> Envelope.getZone(envelope, 0)).containsExactly(3, 0);
+    assertThat(bob.fetch(envelopes)).isEqualTo(2);
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void networkWithoutReceiptsSendsOnlyTheMessage() {
+    NetworkFile network = TestEndpoint.createNetworkBuilder().set(Setting.RECEIPTS, 0).build();
+    alice = new TestEndpoint(clock, network, 1);
+    bob = new TestEndpoint(clock, network, 2);
+    importChannel();
+    alice.send("bob", "hello");
+    exchangeEnvelopes(72);
+    assertThat(bob.deliveredIds).hasSize(1);
+    assertThat(alice.usedAddresses).hasSize(1);
+    assertThat(bob.usedAddresses).isEmpty();
+  }
+}
