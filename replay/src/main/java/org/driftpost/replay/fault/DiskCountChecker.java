@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.driftpost.core.Node;
 import org.driftpost.core.carry.EnvelopeState;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.HandoffStep;
@@ -36,6 +37,7 @@ final class DiskCountChecker implements Device.Observer {
   private Map<Long, Integer> durableCounts = new HashMap<>();
   private @Nullable Long justStoredAddress;
   private boolean diskReplaced;
+  private @Nullable Violation recoveryViolation;
 
   DiskCountChecker(World world, Device device, HandoffChecker handoffs) {
     this.world = world;
@@ -58,6 +60,9 @@ final class DiskCountChecker implements Device.Observer {
     if (reason != RemovalReason.HANDED_OVER && reason != RemovalReason.ADJUSTED_TO_ZERO) {
       unpredictableAddresses.add(address);
       handoffs.exemptAddress(address);
+    }
+    if (reason == RemovalReason.HANDED_OVER && !handoffs.peerUnchecked) {
+      world.count(Statistic.HANDOFFS_OF_ALL_COPIES);
     }
     if (reason == RemovalReason.EVICTED) {
       world.count(Statistic.EVICTIONS);
@@ -89,6 +94,9 @@ final class DiskCountChecker implements Device.Observer {
 
   @Override
   public void onCommitted() {
+    if (recoveryViolation != null) {
+      throw recoveryViolation;
+    }
     Map<Long, Integer> expected = getCountsWithStagedSteps();
     boolean readsDisk = diskReplaced || !unpredictableAddresses.isEmpty();
     Map<Long, Integer> actual = readsDisk ? readCountsFromDisk() : expected;
@@ -100,6 +108,22 @@ final class DiskCountChecker implements Device.Observer {
 
   @Override
   public void onStoreOpened() {
+    try {
+      checkRecoveredCounts();
+    } catch (Violation violation) {
+      recoveryViolation = violation;
+    }
+  }
+
+  /** Reports late, so that a lost message, which says more to a reader, is reported first. */
+  @Override
+  public void checkRecoveredNode(Node node) {
+    if (recoveryViolation != null) {
+      throw recoveryViolation;
+    }
+  }
+
+  private void checkRecoveredCounts() {
     Map<Long, Integer> actual = readCountsFromDisk();
     boolean rolledBack = diskReplaced || device.damaged || durableCounts.equals(actual);
     if (!rolledBack && !areEqual(getCountsWithStagedSteps(), actual, unpredictableAddresses)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.fault.FaultyStorage.Fault;
@@ -84,13 +85,27 @@ final class FaultPhase {
       population.receiveMessages(device);
     } else if (draw < 50) {
       world.nowMillis += world.random.nextLong(maxWaitMillis);
-    } else if (draw < 56 && device.role == Role.PHONE) {
-      device.moveTo(world.random.nextInt(population.siteCount));
-    } else if (draw < 66 && hasLyingPeers) {
+    } else if (draw < 58 && device.role == Role.PHONE && population.siteCount > 1) {
+      travel(device);
+    } else if (draw >= 90 && hasLyingPeers) {
       meetLyingPeer(device, false);
     } else {
       meetDevices(device);
     }
+  }
+
+  /** Visits another device's home, and states a trip, which makes peers pass on all copies. */
+  private void travel(Device phone) {
+    Device host = population.drawOther(population.devices, phone);
+    Position destination = Topology.getPosition(world.drawElement(population.phones).homeSite);
+    int zone = population.network.getZoneMap().findZone(destination);
+    world.log(() -> phone.name + " visits " + host.name + " on a trip to zone " + zone);
+    phone.moveTo(host.homeSite);
+    phone.callNode(
+        node ->
+            node.setTrip(
+                zone, (world.nowMillis + world.random.nextLong(6 * World.HOUR_MILLIS)) / 1000));
+    meetDevices(phone);
   }
 
   private void sendMessage(Device sender) {

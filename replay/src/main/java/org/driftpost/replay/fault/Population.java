@@ -34,7 +34,7 @@ final class Population {
 
   Population(World world) {
     this.world = world;
-    siteCount = world.drawElement(List.of(1, 1, 2, 3));
+    siteCount = world.drawElement(List.of(1, 1, 2, 2, 3, 6));
     network = Topology.drawNetwork(world, siteCount);
     handoffChecker = new HandoffChecker(world);
     for (int i = world.random.nextInt(2, 4); i > 0; i--) {
@@ -59,9 +59,10 @@ final class Population {
         new AnnouncementChecker(world, name, network.getDesign());
     deliveryCheckers.put(device, deliveryChecker);
     announcementCheckers.put(device, announcementChecker);
-    device.observers.add(handoffChecker.addDevice(device));
+
     device.observers.add(deliveryChecker);
     device.observers.add(new OutboxChecker(world, device, messagesByText));
+    device.observers.add(handoffChecker.addDevice(device));
     device.observers.add(announcementChecker);
     device.observers.add(LyingPeer.createRecorder(recordedEnvelopes));
     device.createNode();

@@ -16,8 +16,14 @@ import org.driftpost.core.platform.RandomSource;
 final class Topology {
   private static final int SITE_SPACING_METRES = 5000;
   private static final int SITE_WORKER_COUNT = 200;
+  private static final int DAILY_TRIP_COUNT = 5;
 
-  private record Variant(Design design, int siteCount, int privacyDelaySeconds, int copyCount) {}
+  private record Variant(
+      Design design,
+      int siteCount,
+      int privacyDelaySeconds,
+      int copyCount,
+      double adjustmentProbability) {}
 
   /** Signing a file takes longer than a run's encounters, so runs share them. */
   private static final Map<Variant, NetworkFile> NETWORKS = new ConcurrentHashMap<>();
@@ -34,7 +40,8 @@ final class Topology {
             world.drawChance(0.35) ? Design.BASELINE : Design.ZONED,
             siteCount,
             world.drawElement(List.of(0, 600, 4 * 3600)),
-            world.drawElement(List.of(1, 2, 3, 16, 255)));
+            world.drawElement(List.of(1, 2, 3, 16, 255)),
+            world.drawElement(List.of(0.25, 1.0)));
     world.log(variant::toString);
     return NETWORKS.computeIfAbsent(variant, Topology::buildNetwork);
   }
@@ -45,9 +52,14 @@ final class Topology {
         new NetworkBuilder(random.nextBytes(32), random.nextBytes(32))
             .setDesign(variant.design)
             .set(Setting.PRIVACY_DELAY_SECONDS, variant.privacyDelaySeconds)
-            .set(Setting.INITIAL_COPIES, variant.copyCount);
+            .set(Setting.INITIAL_COPIES, variant.copyCount)
+            .set(Setting.LOCAL_COPIES, variant.copyCount)
+            .set(Setting.ADJUSTMENT_PROBABILITY, variant.adjustmentProbability);
     for (int site = 0; site < variant.siteCount; site++) {
       builder.addRelay(new RelaySite("site" + site, getPosition(site), SITE_WORKER_COUNT));
+      if (site > 0) {
+        builder.addRoute(site - 1, site, DAILY_TRIP_COUNT);
+      }
     }
     return builder.build();
   }
