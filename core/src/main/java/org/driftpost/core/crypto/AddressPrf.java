@@ -77,7 +77,12 @@ public final class AddressPrf {
           cipher.init(Cipher.ENCRYPT_MODE, key);
           loadedKey = key;
         }
-        cipher.update(input.array(), 0, blockCount * BLOCK_BYTES, output.array(), 0);
+        cipher.update(
+            input.array(),
+            input.arrayOffset(),
+            blockCount * BLOCK_BYTES,
+            output.array(),
+            output.arrayOffset());
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("AES failed to encrypt " + blockCount + " blocks", e);
       }

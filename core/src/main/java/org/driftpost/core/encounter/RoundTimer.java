@@ -56,7 +56,7 @@ final class RoundTimer {
       double allowanceMillis =
           (roundBytes + ROUND_OVERHEAD_BYTES) * 1000.0 / bytesPerSecond / dutyCycle;
       airtimeMillis =
-          Math.max(airtimeMillis, (long) allowanceMillis * (changed ? 1 : AIRTIME_DIVISOR));
+          Math.max(airtimeMillis, (long) (allowanceMillis * (changed ? 1 : AIRTIME_DIVISOR)));
     }
     return roundStartMillis
         + Math.max(airtimeMillis, changed ? MIN_INTERVAL_MILLIS : idleIntervalMillis);

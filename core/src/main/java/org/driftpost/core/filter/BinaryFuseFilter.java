@@ -71,7 +71,7 @@ public final class BinaryFuseFilter {
     }
     int segmentBits = encoded[2] & 0xff;
     int bodyBytes = encoded.length - HEADER_BYTES;
-    int segmentCount = bodyBytes / Character.BYTES >> segmentBits;
+    int segmentCount = (bodyBytes / Character.BYTES) >> segmentBits;
     if (segmentBits > MAX_SEGMENT_BITS
         || (segmentCount << segmentBits) * Character.BYTES != bodyBytes
         || (segmentCount > 0 && segmentCount < ARITY)) {
@@ -160,7 +160,7 @@ public final class BinaryFuseFilter {
   }
 
   private int getFirstIndex(long key) {
-    return (int) ((key >>> 32) * firstIndexRange >>> 32);
+    return (int) (((key >>> 32) * firstIndexRange) >>> 32);
   }
 
   private int getSecondIndex(long key, int first) {

@@ -37,12 +37,13 @@ public final class RicePage {
     int[] sorted = sortValues(values, offset, count, valueBits);
     int riceBits = getRiceBits(count, valueBits);
     int remainderMask = (1 << riceBits) - 1;
-    ByteBuffer output = wrapBytes(new byte[getMaxEncodedBytes(count, valueBits) + Long.BYTES]);
+    byte[] page = new byte[getMaxEncodedBytes(count, valueBits) + Long.BYTES];
+    ByteBuffer output = wrapBytes(page);
     output.putLong(0, count);
     // Between values, pendingBits holds the bitCount < 8 bits that are written at byteIndex.
     int byteIndex = COUNT_BITS / Byte.SIZE;
     int bitCount = COUNT_BITS % Byte.SIZE;
-    long pendingBits = count >>> Byte.SIZE;
+    long pendingBits = (long) count >>> Byte.SIZE;
     int previous = 0;
     for (int value : sorted) {
       int difference = value - previous;
@@ -61,7 +62,7 @@ public final class RicePage {
       pendingBits >>>= bitCount & ~7;
       bitCount &= 7;
     }
-    return Arrays.copyOf(output.array(), byteIndex + (bitCount > 0 ? 1 : 0));
+    return Arrays.copyOf(page, byteIndex + (bitCount > 0 ? 1 : 0));
   }
 
   /**

@@ -68,7 +68,7 @@ final class NetworkFuzzTarget implements FuzzTarget {
     for (int zone = 0; zone < zones.getZoneCount(); zone++) {
       assertThat(zones.isRetired(zones.resolveZone(zone))).isFalse();
       for (int neighbor : zones.getNeighbors(zone)) {
-        assertThat(zones.getDailyTrips(neighbor, zone)).isNotNegative();
+        assertThat(zones.getDailyTrips(zone, neighbor)).isNotNegative();
       }
     }
   }

@@ -26,7 +26,7 @@ final class RadioBeacon {
     int slot = random.nextInt(TAG_COUNT);
     for (RadioLink link : links) {
       int shift = slot++ % TAG_COUNT * TAG_BITS;
-      tags = (tags & ~(TAG_MASK << shift)) | computeTag(link, beacon) << shift;
+      tags = (tags & ~(TAG_MASK << shift)) | (computeTag(link, beacon) << shift);
     }
     return ByteBuffer.allocate(FRAME_BYTES).put(beacon).putInt(tags).array();
   }
@@ -36,7 +36,7 @@ final class RadioBeacon {
     int tag = computeTag(link, Arrays.copyOf(frame, Beacon.BEACON_BYTES));
     int tags = ByteBuffer.wrap(frame).getInt(Beacon.BEACON_BYTES);
     for (int slot = 0; slot < TAG_COUNT; slot++) {
-      if ((tags >>> slot * TAG_BITS & TAG_MASK) == tag) {
+      if (((tags >>> (slot * TAG_BITS)) & TAG_MASK) == tag) {
         return true;
       }
     }

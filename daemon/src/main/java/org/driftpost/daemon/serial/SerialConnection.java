@@ -5,8 +5,10 @@ import com.fazecast.jSerialComm.SerialPortInvalidPortException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +20,23 @@ final class SerialConnection implements ModemSession.Output {
   private static final int QUEUE_CAPACITY = 256;
   private static final long CLOSE_TIMEOUT_MILLIS = 1_000;
 
+  /** Closing a port discards what its driver has not passed on yet. */
+  private static final long LINGER_MILLIS = 200;
+
   /** Bounds how long the reader outlives a port that was closed or unplugged without an error. */
   private static final int READ_TIMEOUT_MILLIS = 5_000;
 
   /** A decoded KISS frame. */
   record Frame(int type, byte[] payload) {}
+
+  /** The library closes all ports when the process exits. This lets their last writes go first. */
+  private static final class ExitDelay {
+    static final Set<Thread> WRITERS = ConcurrentHashMap.newKeySet();
+
+    static {
+      SerialPort.addShutdownHook(new Thread(() -> WRITERS.forEach(SerialConnection::joinThread)));
+    }
+  }
 
   private final BlockingQueue<Frame> receivedFrames = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final BlockingQueue<byte[]> pendingWrites = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
@@ -78,8 +92,12 @@ final class SerialConnection implements ModemSession.Output {
 
   /** Waits a short time for {@link #close} to take effect. */
   void awaitClosed() {
+    joinThread(writer);
+  }
+
+  private static void joinThread(Thread thread) {
     try {
-      TimeUnit.MILLISECONDS.timedJoin(writer, CLOSE_TIMEOUT_MILLIS);
+      thread.join(CLOSE_TIMEOUT_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -90,6 +108,7 @@ final class SerialConnection implements ModemSession.Output {
       SerialPort opened = openPort(device, baudRate);
       try {
         port = opened;
+        ExitDelay.WRITERS.add(Thread.currentThread());
         reading = true;
         startThread("driftpost-serial-reader", () -> runReader(opened));
         while (!closed || !pendingWrites.isEmpty()) {
@@ -99,8 +118,10 @@ final class SerialConnection implements ModemSession.Output {
             throw new IOException("a write failed with errno " + opened.getLastErrorCode());
           }
         }
+        Thread.sleep(LINGER_MILLIS);
       } finally {
         opened.closePort();
+        ExitDelay.WRITERS.remove(Thread.currentThread());
       }
     } catch (IOException | InterruptedException | SerialPortInvalidPortException | LinkageError e) {
       reportFailure(e.getMessage() == null ? e.toString() : e.getMessage());
