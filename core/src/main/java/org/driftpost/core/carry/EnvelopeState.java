@@ -17,6 +17,9 @@ public final class EnvelopeState {
   /** A relay box keeps the envelope for announcements, even with a count of 0. */
   public static final int DEPOSITED = 8;
 
+  /** The node took the envelope outside its destination zone. */
+  public static final int TAKEN_IN_TRANSIT = 16;
+
   static final int COUNT_LIMIT = (1 << 14) - 1;
   private static final int FLAGS_SHIFT = 14;
   private static final int ZONE_SHIFT = 20;

@@ -57,9 +57,7 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int value
     EnvelopeIndex index = node.index;
     int zone = node.router.getCurrentZone();
     long nowSeconds = node.clock.getNowSeconds();
-    // An envelope that only its author holds would identify the author.
-    int hiddenFlags =
-        node.privacyEnabled && !node.baseline && node.role == Role.PHONE ? EnvelopeState.UNSENT : 0;
+    int hiddenFlags = getHiddenFlags(node);
     IntArrayList slots = new IntArrayList(index.getLiveCount());
     for (int slot = index.getSlotCount() - 1; slot >= 0; slot--) {
       long state = index.getState(slot);
@@ -71,6 +69,16 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int value
       }
     }
     return slots;
+  }
+
+  /** Returns the flags of the envelopes by which a peer could recognize this phone. */
+  private static int getHiddenFlags(NodeContext node) {
+    if (!node.privacyEnabled || node.baseline || node.role == Role.RELAY) {
+      return 0;
+    }
+    double hidingSeconds = node.network.get(Setting.IMPORT_HIDING_FACTOR) * node.network.get(Setting.PRIVACY_DELAY_SECONDS);
+    boolean arrivedLately = Math.abs(node.clock.getNowSeconds() - node.zoneEntrySeconds) < hidingSeconds;
+    return EnvelopeState.UNSENT | (arrivedLately ? EnvelopeState.TAKEN_IN_TRANSIT : 0);
   }
 
   private static int getEntryBudget(NodeContext node, LinkProperties link, int valueBits) {

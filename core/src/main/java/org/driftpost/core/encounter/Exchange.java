@@ -42,7 +42,8 @@ final class Exchange implements Link.Handler {
   /** Envelopes given to or taken from this peer, which are not offered to it again. */
   private final IntHashSet exchangedHandles = new IntHashSet();
 
-  private byte[] handshakeHash = new byte[0];
+  private final ClaimMemory claims = new ClaimMemory();
+private byte[] handshakeHash = new byte[0];
   private boolean initiator;
   private @Nullable Parts parts;
 
@@ -50,7 +51,8 @@ final class Exchange implements Link.Handler {
   private @Nullable Round round;
 
   private int roundNumber = -1;
-  private int seenChangeCount;
+  private int claimZone;
+private int seenChangeCount;
   private long exchangeMemoryEndMillis = Long.MIN_VALUE;
   private boolean drained;
 
@@ -74,6 +76,12 @@ final class Exchange implements Link.Handler {
     if (nowMillis >= exchangeMemoryEndMillis) {
       exchangeMemoryEndMillis = nowMillis + EXCHANGE_MEMORY_MILLIS;
       exchangedHandles.clear();
+      claims.clear();
+    }
+    // Claims are relative to the zone, and a small network has nobody to hide among.
+    if (claimZone != node.router.getCurrentZone() || !node.privacyEnabled) {
+      claimZone = node.router.getCurrentZone();
+      claims.clear();
     }
     node.runDueTasks();
     seenChangeCount = node.changeCount;
@@ -162,7 +170,7 @@ final class Exchange implements Link.Handler {
       parts = createParts(new Peer(link, handshakeHash, initiator, hello.role()));
     }
     parts.giver().startRound();
-    round = new Round(node, parts.peer(), roundNumber, urgentRecords);
+    round = new Round(node, parts.peer(), roundNumber, claims, urgentRecords);
   }
 
   private Parts createParts(Peer peer) {

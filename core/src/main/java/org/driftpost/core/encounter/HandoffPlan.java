@@ -20,8 +20,7 @@ final class HandoffPlan {
   /** The given count of a deposit, which leaves the phone's copies where they are. */
   static final int DEPOSIT = 0;
 
-  /** An older envelope is likely in the box already, beyond the end of its announcement. */
-  private static final long MAX_DEPOSIT_AGE_SECONDS = 12 * 3600;
+  
 
   private static final float DEPOSIT_PRIORITY = Float.MAX_VALUE;
 
@@ -89,7 +88,7 @@ final class HandoffPlan {
         return NOT_OFFERED;
       }
       if (isLocal(zone) && (!isolated || count == 1)) {
-        return isolated || heldSeconds < MAX_DEPOSIT_AGE_SECONDS ? DEPOSIT : NOT_OFFERED;
+        return isolated || heldSeconds < node.network.get(Setting.MAX_DEPOSIT_AGE_HOURS) * 3600 ? DEPOSIT : NOT_OFFERED;
       }
     }
     int givenCount = policy.getCopiesToGive(zone, count, remainingSeconds);

@@ -84,8 +84,9 @@ final class HandoffReceiver {
       node.envelopes.add(buffer, offset, 0, EnvelopeState.DEPOSITED);
       return null;
     }
-    HandoffLedger.Handoff handoff =
-        node.ledger.addProvisional(id, buffer, offset, givenCount, exchangeFlags);
+    boolean local = Envelope.getZone(buffer, offset) == node.router.getCurrentZone();
+    int flags = exchangeFlags | (local ? 0 : EnvelopeState.TAKEN_IN_TRANSIT);
+    HandoffLedger.Handoff handoff = node.ledger.addProvisional(id, buffer, offset, givenCount, flags);
     exchangedHandles.add(handoff.handle());
     return handoff;
   }

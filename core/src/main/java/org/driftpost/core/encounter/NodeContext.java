@@ -51,6 +51,9 @@ public final class NodeContext implements Carrier {
   /** Counts the changes that are worth a new round in the open encounters. */
   int changeCount;
 
+ /** When the node last changed zones; 0 if not since it was opened. */
+ long zoneEntrySeconds;
+
   /** Loads the components; stages a new identity if {@code create} is set. */
   public NodeContext(
       Platform platform,
@@ -90,7 +93,8 @@ public final class NodeContext implements Carrier {
     envelopes.removeExpired();
     CountScaler scaler = router.pollCountScaler();
     if (scaler != null) {
-      ledger.rescaleCounts(scaler);
+      zoneEntrySeconds = clock.getNowSeconds();
+ ledger.rescaleCounts(scaler);
     }
     endpoint.runDueTasks();
     if (changeCount != previousChangeCount) {

@@ -102,6 +102,15 @@ public enum Setting {
   /** The most envelopes that a phone deposits with a box in one round. */
   MAX_DEPOSITS(96, 0, 100_000),
 
+  /** An envelope held for longer is likely in the box already, beyond its announcement. */
+  MAX_DEPOSIT_AGE_HOURS(12, 0, 100),
+
+  /**
+   * For this many privacy delays after entering a zone, a phone announces nothing that it brought
+   * along, since a peer may have planted it elsewhere to recognize the phone here.
+   */
+  IMPORT_HIDING_FACTOR(1, 0, 24),
+
   /**
    * 1 to evict oldest first in the zoned design, as the baseline does. It admits every new envelope
    * but loses last copies, so it is only for comparison (journal/eviction.md).
