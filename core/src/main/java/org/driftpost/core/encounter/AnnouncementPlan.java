@@ -15,10 +15,9 @@ import org.driftpost.core.platform.RandomSource;
  * @param addresses one for each handle, then random ones that hide the exact count
  */
 record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int valueBits) {
-  static final int PAGE_ENTRY_COUNT = 256;
+  static final int PAGE_ENTRY_COUNT = 1024;
 
-  /** A request has one byte for the page index. */
-  static final int MAX_PAGE_COUNT = 256;
+  static final int MAX_PAGE_COUNT = 64;
 
   private static final int PADDING_MULTIPLE = 32;
 
@@ -28,7 +27,7 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int value
   private static final int FRAME_OVERHEAD_BYTES = 24;
 
   /** A Golomb-Rice page saves log2(page size) bits per entry, and spends about 1.6 on coding. */
-  private static final double RICE_SAVING_BITS = 6.4;
+  private static final double RICE_SAVING_BITS = 8.4;
 
   static AnnouncementPlan create(NodeContext node, LinkProperties link, int ageBand) {
     IntArrayList slots = selectAnnounceable(node);
@@ -76,8 +75,11 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int value
     if (!node.privacyEnabled || node.baseline || node.role == Role.RELAY) {
       return 0;
     }
-    double hidingSeconds = node.network.get(Setting.IMPORT_HIDING_FACTOR) * node.network.get(Setting.PRIVACY_DELAY_SECONDS);
-    boolean arrivedLately = Math.abs(node.clock.getNowSeconds() - node.zoneEntrySeconds) < hidingSeconds;
+    double hidingSeconds =
+        node.network.get(Setting.IMPORT_HIDING_FACTOR)
+            * node.network.get(Setting.PRIVACY_DELAY_SECONDS);
+    boolean arrivedLately =
+        Math.abs(node.clock.getNowSeconds() - node.zoneEntrySeconds) < hidingSeconds;
     return EnvelopeState.UNSENT | (arrivedLately ? EnvelopeState.TAKEN_IN_TRANSIT : 0);
   }
 

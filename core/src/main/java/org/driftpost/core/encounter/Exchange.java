@@ -43,7 +43,7 @@ final class Exchange implements Link.Handler {
   private final IntHashSet exchangedHandles = new IntHashSet();
 
   private final ClaimMemory claims = new ClaimMemory();
-private byte[] handshakeHash = new byte[0];
+  private byte[] handshakeHash = new byte[0];
   private boolean initiator;
   private @Nullable Parts parts;
 
@@ -52,7 +52,7 @@ private byte[] handshakeHash = new byte[0];
 
   private int roundNumber = -1;
   private int claimZone;
-private int seenChangeCount;
+  private int seenChangeCount;
   private long exchangeMemoryEndMillis = Long.MIN_VALUE;
   private boolean drained;
 

@@ -20,8 +20,6 @@ final class HandoffPlan {
   /** The given count of a deposit, which leaves the phone's copies where they are. */
   static final int DEPOSIT = 0;
 
-  
-
   private static final float DEPOSIT_PRIORITY = Float.MAX_VALUE;
 
   private final NodeContext node;
@@ -88,7 +86,9 @@ final class HandoffPlan {
         return NOT_OFFERED;
       }
       if (isLocal(zone) && (!isolated || count == 1)) {
-        return isolated || heldSeconds < node.network.get(Setting.MAX_DEPOSIT_AGE_HOURS) * 3600 ? DEPOSIT : NOT_OFFERED;
+        return isolated || heldSeconds < node.network.get(Setting.MAX_DEPOSIT_AGE_HOURS) * 3600
+            ? DEPOSIT
+            : NOT_OFFERED;
       }
     }
     int givenCount = policy.getCopiesToGive(zone, count, remainingSeconds);

@@ -86,7 +86,8 @@ final class HandoffReceiver {
     }
     boolean local = Envelope.getZone(buffer, offset) == node.router.getCurrentZone();
     int flags = exchangeFlags | (local ? 0 : EnvelopeState.TAKEN_IN_TRANSIT);
-    HandoffLedger.Handoff handoff = node.ledger.addProvisional(id, buffer, offset, givenCount, flags);
+    HandoffLedger.Handoff handoff =
+        node.ledger.addProvisional(id, buffer, offset, givenCount, flags);
     exchangedHandles.add(handoff.handle());
     return handoff;
   }

@@ -51,8 +51,8 @@ public final class NodeContext implements Carrier {
   /** Counts the changes that are worth a new round in the open encounters. */
   int changeCount;
 
- /** When the node last changed zones; 0 if not since it was opened. */
- long zoneEntrySeconds;
+  /** When the node last changed zones; 0 if not since it was opened. */
+  long zoneEntrySeconds;
 
   /** Loads the components; stages a new identity if {@code create} is set. */
   public NodeContext(
@@ -94,7 +94,7 @@ public final class NodeContext implements Carrier {
     CountScaler scaler = router.pollCountScaler();
     if (scaler != null) {
       zoneEntrySeconds = clock.getNowSeconds();
- ledger.rescaleCounts(scaler);
+      ledger.rescaleCounts(scaler);
     }
     endpoint.runDueTasks();
     if (changeCount != previousChangeCount) {

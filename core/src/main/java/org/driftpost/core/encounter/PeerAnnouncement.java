@@ -19,9 +19,6 @@ final class PeerAnnouncement {
 
   private static final int MAX_FILTER_BYTES = 1 << 20;
 
-  /** The most entries that a page can encode. */
-  private static final int MAX_PAGE_ENTRY_COUNT = 1024;
-
   /** Real requests sometimes lag behind their page, so one decoy in this many does too. */
   private static final int LATE_DECOY_DIVISOR = 6;
 
@@ -30,7 +27,7 @@ final class PeerAnnouncement {
   private final ByteArrayOutputStream filterBytes = new ByteArrayOutputStream(0);
   private final IntIntHashMap pageIndexByValue;
   private final IntArrayList values;
-  private final int[] pageValues = new int[MAX_PAGE_ENTRY_COUNT];
+
   private @Nullable BinaryFuseFilter filter;
   private int valueBits;
   private int pageCount;
@@ -39,7 +36,7 @@ final class PeerAnnouncement {
   PeerAnnouncement(boolean baseline, byte[] salt) {
     this.baseline = baseline;
     saltedPrf = new AddressPrf(salt);
-    int expectedCount = baseline ? 0 : MAX_PAGE_ENTRY_COUNT;
+    int expectedCount = baseline ? 0 : AnnouncementPlan.PAGE_ENTRY_COUNT;
     pageIndexByValue = new IntIntHashMap(expectedCount);
     values = new IntArrayList(expectedCount);
   }
@@ -69,11 +66,11 @@ final class PeerAnnouncement {
   }
 
   private void addRicePage(byte[] content) {
-    int count = RicePage.decode(content, 0, content.length, valueBits, pageValues);
-    if (pageCount == AnnouncementPlan.MAX_PAGE_COUNT || count > AnnouncementPlan.PAGE_ENTRY_COUNT) {
-      throw new MalformedDataException(
-          "page " + pageCount + " with " + count + " entries exceeds the limits");
+    if (pageCount == AnnouncementPlan.MAX_PAGE_COUNT) {
+      throw new MalformedDataException("announcement has more than " + pageCount + " pages");
     }
+    int[] pageValues = new int[AnnouncementPlan.PAGE_ENTRY_COUNT];
+    int count = RicePage.decode(content, 0, content.length, valueBits, pageValues);
     values.add(pageValues, 0, count);
     for (int i = 0; i < count; i++) {
       pageIndexByValue.put(pageValues[i], pageCount);

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The recipient's side of one announcement: tests addresses, and hides matches among decoys. */
 final class Requester {
-  /** A request follows each run of this many entries, so that a short encounter delivers too. */
-  private static final int ENTRIES_PER_REQUEST = 1024;
 
   /** A phone with more channels than this requests more in proportion, in its own zone only. */
   private static final int CHANNELS_PER_REQUEST_UNIT = 48;
@@ -48,10 +46,9 @@ final class Requester {
     maxTestCount = addresses.size() + MAX_FOLLOWING_TESTS;
   }
 
-  /** Returns the request that is due after the latest page, or null. */
+  /** Returns the request for the latest page, so that a short encounter delivers too; or null. */
   byte @Nullable [] createRequest() {
-    int newEntryCount = announcement.getEntryCount() - coveredEntryCount;
-    if (!announcement.isComplete() && newEntryCount < ENTRIES_PER_REQUEST) {
+    if (node.baseline && !announcement.isComplete()) {
       return null;
     }
     findMatches();
@@ -69,7 +66,7 @@ final class Requester {
     for (int attempt = 0; entries.size() < coverCount && attempt < 4 * coverCount; attempt++) {
       addEntry(entries, announcement.pickDecoy(coveredEntryCount, node.random));
     }
-    coveredEntryCount += newEntryCount;
+    coveredEntryCount = announcement.getEntryCount();
     long[] sortedEntries = entries.toArray();
     // Sorted, so that the order does not tell matches from decoys.
     Arrays.sort(sortedEntries);

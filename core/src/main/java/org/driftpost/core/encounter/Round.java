@@ -38,7 +38,7 @@ final class Round {
   private final int number;
   private final ArrayDeque<byte[]> urgentRecords;
   private final ClaimMemory claims;
-private final Claim ownClaim;
+  private final Claim ownClaim;
   private final boolean isolated;
   private final DirectExchange direct;
   private final @Nullable PeerAnnouncement peerAnnouncement;
@@ -50,8 +50,13 @@ private final Claim ownClaim;
   private long announcementLeadBytes;
 
   /** Starts the round by adding the claim to {@code urgentRecords}. */
-  Round(NodeContext node, Peer peer, int number, ClaimMemory claims, ArrayDeque<byte[]> urgentRecords) {
- this.claims = claims;
+  Round(
+      NodeContext node,
+      Peer peer,
+      int number,
+      ClaimMemory claims,
+      ArrayDeque<byte[]> urgentRecords) {
+    this.claims = claims;
     this.node = node;
     this.peer = peer;
     this.number = number;
@@ -61,7 +66,9 @@ private final Claim ownClaim;
     ownClaim =
         new Claim(
             phoneToRelay && node.isInReceivingZone() ? node.history.getAgeBand() : 0,
-            phoneToRelay && !isolated ? new byte[0] : claims.resolveOwnClaim(node.router.createClaim(peer.role())));
+            phoneToRelay && !isolated
+                ? new byte[0]
+                : claims.resolveOwnClaim(node.router.createClaim(peer.role())));
     urgentRecords.add(ownClaim.encode());
     node.counters.add(Counter.CONTROL_BYTES, 2 + ownClaim.routing().length);
     boolean initiator = peer.localInitiator();
@@ -97,7 +104,8 @@ private final Claim ownClaim;
     HandoffPolicy policy =
         withoutClaim
             ? new UnclaimedPolicy(node.router.getCurrentZone())
-            : node.router.createPolicy(ownClaim.routing(), peer.role(), claims.resolvePeerClaim(claim.routing()));
+            : node.router.createPolicy(
+                ownClaim.routing(), peer.role(), claims.resolvePeerClaim(claim.routing()));
     HandoffPlan newPlan = new HandoffPlan(node, policy, peer.role(), isolated);
     if (peerAnnouncement == null) {
       newPlan.releaseLocalQueue(null);

@@ -78,8 +78,8 @@ public enum Setting {
   /** The share of handoffs whose count gets a secret adjustment. */
   ADJUSTMENT_PROBABILITY(0.25, 0, 1),
 
-  /** Hash bits per entry of a phone's announcement; an entry takes 6.4 fewer on air. */
-  PHONE_ENTRY_BITS(21, 16, 31),
+  /** Hash bits per entry of a phone's announcement; an entry takes 8.4 fewer on air. */
+  PHONE_ENTRY_BITS(20, 16, 31),
 
   /** Hash bits per entry of a box's announcement, which is larger and gets more tests. */
   RELAY_ENTRY_BITS(23, 16, 31),
@@ -91,19 +91,19 @@ public enum Setting {
   PHONE_ANNOUNCEMENT_SECONDS(2, 0.1, 60),
 
   /** The most airtime for a box's announcement. */
-  RELAY_ANNOUNCEMENT_SECONDS(12, 0.1, 60),
+  RELAY_ANNOUNCEMENT_SECONDS(11, 0.1, 60),
 
   /** The mean number of entries, matches and decoys together, in a request to a phone. */
   PHONE_REQUEST_MEAN(3, 1, 128),
 
-  /** The same for each 1,024 entries that a box announces. */
+  /** The same for each page that a box announces. */
   RELAY_REQUEST_MEAN(4, 1, 128),
 
   /** The most envelopes that a phone deposits with a box in one round. */
   MAX_DEPOSITS(96, 0, 100_000),
 
   /** An envelope held for longer is likely in the box already, beyond its announcement. */
-  MAX_DEPOSIT_AGE_HOURS(12, 0, 100),
+  MAX_DEPOSIT_AGE_HOURS(36, 0, 100),
 
   /**
    * For this many privacy delays after entering a zone, a phone announces nothing that it brought
