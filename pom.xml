@@ -193,8 +193,8 @@
         </plugins>
       </build>
       <properties>
-        <!-- Wire records hold byte arrays, and counters are indexed by enum ordinal, on purpose. -->
-        <errorprone.options>-XepExcludedPaths:.*/target/generated.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
+        <!-- Wire records hold byte arrays, counters are indexed by ordinal, and buffers wrap whole arrays. -->
+        <errorprone.options>-XepExcludedPaths:.*/target/generated.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ByteBufferBackingArray:OFF</errorprone.options>
       </properties>
     </profile>
   </profiles>

@@ -53,6 +53,7 @@ public final class Node implements AutoCloseable {
   private Node(Platform platform, RecordStore records, boolean create) {
     this.platform = platform;
     context = loadContext(records, create);
+    relayBeacon = addExtensions(context);
   }
 
   /** Creates a node with a new identity in empty storage. */
@@ -85,12 +86,17 @@ public final class Node implements AutoCloseable {
     }
     Role role = nodeBody[1] == 1 ? Role.RELAY : Role.PHONE;
     NetworkFile network = NetworkFile.decode(readBody(records, RecordType.NETWORK));
-    NodeContext node = new NodeContext(platform, records, role, network, counters, create);
-    relayBeacon = new RelayBeacon(network, role, records, node.router, platform.clock());
-    node.extensions.add(relayBeacon);
+    return new NodeContext(platform, records, role, network, counters, create);
+  }
+
+  /** Registers the side protocols in wire order, and returns the one that the node also calls. */
+  private RelayBeacon addExtensions(NodeContext node) {
+    RelayBeacon beacon =
+        new RelayBeacon(node.network, node.role, node.records, node.router, platform.clock());
+    node.extensions.add(beacon);
     node.extensions.add(
         new NetworkTransfer(
-            network,
+            node.network,
             platform.random(),
             update -> {
               // With a reload pending, this call would close the encounter that is making it.
@@ -98,7 +104,7 @@ public final class Node implements AutoCloseable {
                 updateNetwork(update);
               }
             }));
-    return node;
+    return beacon;
   }
 
   private static int findRecordId(RecordStore records, RecordType type) {
@@ -126,6 +132,7 @@ public final class Node implements AutoCloseable {
               ? RecordStore.open(platform.storage(), platform.listener())
               : context.records;
       context = loadContext(records, false);
+      relayBeacon = addExtensions(context);
       networkUpdated = false;
     }
     context.clock.update();
