@@ -122,7 +122,8 @@ public final class DaemonProcess implements AutoCloseable {
     kill();
   }
 
-  private void setPeers(String... addresses) throws IOException {
+  /** Replaces the addresses with which the daemon holds encounters. */
+  public void setPeers(String... addresses) throws IOException {
     ObjectNode parameters = Json.createObject();
     List.of(addresses).forEach(parameters.putArray("peers")::add);
     execute(Route.SET_PEERS, parameters);

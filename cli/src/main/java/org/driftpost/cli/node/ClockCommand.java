@@ -3,7 +3,6 @@ package org.driftpost.cli.node;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
@@ -37,9 +36,6 @@ public final class ClockCommand {
               Route.SET_CLOCK,
               Json.createObject().put("time", time == null ? null : time.toString()));
       String now = result.path("time").asText();
-      if (!result.path("clock_trusted").asBoolean()) {
-        throw new RefusedException("the time " + now + " is implausible; give the current TIME");
-      }
       printRecord(result, "The node's time is " + now + ".");
     }
   }

@@ -87,8 +87,7 @@ public final class SendCommand extends NodeCommand {
     Set<String> names = new LinkedHashSet<>(recipients);
     recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
     for (String name : names) {
-      ObjectNode request = createRequest(name, key + "/" + name);
-      JsonNode message = executeItem(client, Route.SEND_MESSAGE, request, name);
+      JsonNode message = executeItem(client, Route.SEND_MESSAGE, createRequest(name, key), name);
       if (message != null) {
         printRecord(message, message.path("id").asText() + "  " + name);
       }

@@ -3,12 +3,11 @@ package org.driftpost.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three daemon processes, of which the two phones never run at the same time. */
+/** Three daemon processes, of which the two phones never meet. */
 class RelayedDeliveryTest {
   @TempDir Path root;
 
@@ -26,34 +25,31 @@ class RelayedDeliveryTest {
       aDaemon.getStatus();
       id = a.run("send", "b", text);
       assertThat(a.listField("state", "outbox")).containsExactly("queued");
-      aDaemon.meetPeer(relayDaemon.getListenAddress());
-      TestNode.waitUntil("handoff", () -> a.listField("state", "outbox").equals(List.of("sent")));
+      aDaemon.setPeers(relayDaemon.getListenAddress());
+      a.waitForOutbox("sent");
+      TestNode.waitUntil(
+          "the relay holds the handshake and the message",
+          () -> relayDaemon.getStatus().path("envelope_count").asInt() >= 2);
       relayDaemon.kill();
     }
 
-    try (DaemonProcess relayDaemon = relay.startProcess()) {
+    try (DaemonProcess relayDaemon = relay.startProcess();
+        DaemonProcess bDaemon = b.startProcess()) {
       String relayAddress = relayDaemon.getListenAddress();
-      try (DaemonProcess bDaemon = b.startProcess("--peer", relayAddress)) {
-        var received = b.runJson("receive", "--wait", "2m");
-        assertThat(received).hasSize(1);
-        assertThat(received.get(0).path("id").asText()).isEqualTo(id);
-        assertThat(received.get(0).path("from").asText()).isEqualTo("a");
-        assertThat(received.get(0).path("text").asText()).isEqualTo(text);
-        TestNode.waitUntil(
-            "the receipt leaves",
-            () -> bDaemon.getStatus().path("counters").path("receipts_sent").asInt() > 0);
-        bDaemon.meetPeer(relayAddress);
-        bDaemon.meetPeer(relayAddress);
-        bDaemon.kill();
-      }
-      assertThat(b.run("receive")).isEmpty();
-      assertThat(b.listField("id", "inbox")).containsExactly(id);
+      bDaemon.setPeers(relayAddress);
+      var received = b.runJson("receive", "--wait", "2m");
+      assertThat(received).hasSize(1);
+      assertThat(received.get(0).path("id").asText()).isEqualTo(id);
+      assertThat(received.get(0).path("from").asText()).isEqualTo("a");
+      assertThat(received.get(0).path("text").asText()).isEqualTo(text);
 
       try (DaemonProcess aDaemon = a.startProcess("--peer", relayAddress)) {
         aDaemon.getStatus();
-        TestNode.waitUntil(
-            "receipt", () -> a.listField("state", "outbox").equals(List.of("delivered")));
+        a.waitForOutbox("delivered");
       }
+      bDaemon.kill();
     }
+    assertThat(b.run("receive")).isEmpty();
+    assertThat(b.listField("id", "inbox")).containsExactly(id);
   }
 }

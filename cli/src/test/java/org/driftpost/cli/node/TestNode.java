@@ -9,12 +9,17 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.demo.DaemonProcess;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Projection;
+import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.api.Json;
@@ -73,6 +78,13 @@ record TestNode(Path directory) {
     return result.out().strip();
   }
 
+  /** Runs a command that must fail with {@code expectedError} and no stack trace. */
+  void checkFailure(int exitStatus, String expectedError, String... arguments) {
+    Result result = tryRun(arguments);
+    assertThat(result.err()).contains(expectedError).doesNotContain("Exception");
+    assertThat(result.exitStatus()).as(result.err()).isEqualTo(exitStatus);
+  }
+
   List<JsonNode> runJson(String... arguments) throws IOException {
     List<String> all = new ArrayList<>(List.of(arguments));
     all.add("--json");
@@ -91,6 +103,23 @@ record TestNode(Path directory) {
   /** Accepts an invitation of {@code inviter}. Each knows the other by its directory's name. */
   void connectTo(TestNode inviter) {
     run("invite", "accept", inviter.getName(), inviter.run("invite", "create", getName()));
+  }
+
+  void waitForOutbox(String... states) throws Exception {
+    waitUntil(
+        "outbox " + List.of(states), () -> listField("state", "outbox").equals(List.of(states)));
+  }
+
+  /** Writes a network of two zones, at 0 N 0 E and 0 N 1 E, with the default settings. */
+  static String writeNetwork(Path parent) throws IOException {
+    Projection projection = Projection.centerOn(0, 0);
+    NetworkFile network =
+        new NetworkBuilder(new byte[32], new byte[32])
+            .addRelay(new RelaySite("west", projection.toPosition(0, 0), 200))
+            .addRelay(new RelaySite("east", projection.toPosition(0, 1), 200))
+            .addRoute(0, 1, 5)
+            .build();
+    return Files.write(parent.resolve("network.bin"), network.encode()).toString();
   }
 
   DaemonProcess startProcess(String... runOptions) throws IOException {

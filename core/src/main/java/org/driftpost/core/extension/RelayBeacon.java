@@ -81,11 +81,9 @@ public final class RelayBeacon implements Extension.Factory {
 
   @Override
   public Extension create(byte[] handshakeHash, boolean initiator, Role peerRole) {
+    // A phone with a fix asks too, or the request would mark the phones that have none.
     boolean needsBeacon =
-        role == Role.PHONE
-            && peerRole == Role.RELAY
-            && network.getZoneMap().getZoneCount() > 1
-            && clock.getMonotonicMillis() >= fixExpiryMillis;
+        role == Role.PHONE && peerRole == Role.RELAY && network.getZoneMap().getZoneCount() > 1;
     return new Session(handshakeHash, needsBeacon);
   }
 
@@ -116,7 +114,9 @@ public final class RelayBeacon implements Extension.Factory {
         answered = true;
         byte[] beacon = credential.signBeacon(handshakeHash);
         pendingRecord = ByteBuffer.allocate(1 + beacon.length).put(BEACON).put(beacon).array();
-      } else if (kind == BEACON && beaconExpected) {
+      } else if (kind == BEACON
+          && beaconExpected
+          && clock.getMonotonicMillis() >= fixExpiryMillis) {
         beaconExpected = false;
         Position position =
             RelayCredential.verifyBeacon(network, handshakeHash, buffer, offset + 1, length - 1);

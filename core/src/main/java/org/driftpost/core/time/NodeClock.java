@@ -21,7 +21,7 @@ public final class NodeClock {
   public static final long BACKWARD_TOLERANCE_SECONDS = 15 * 60;
 
   /** 2100-01-01T00:00:00Z. Later times do not fit the 32-bit fields of the wire formats. */
-  private static final long LATEST_SECONDS = 4_102_444_800L;
+  public static final long LATEST_SECONDS = 4_102_444_800L;
 
   private static final long HOUR_MILLIS = 3_600_000;
 

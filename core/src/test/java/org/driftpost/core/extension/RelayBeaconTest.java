@@ -47,11 +47,13 @@ class RelayBeaconTest {
   }
 
   @Test
-  void phoneAsksOnlyAfterItsFixHasExpired() {
+  void phoneAlwaysAsksButUsesBeaconOnlyAfterItsFixHasExpired() {
     phone.beacon().handlePositionFix();
-    assertThat(meetBox(phone, HANDSHAKE_HASH)).isEmpty();
+    assertThat(meetBox(phone, HANDSHAKE_HASH)).hasSize(1);
+    assertThat(phone.router().getCurrentZone()).isEqualTo(Router.NO_ZONE);
     clock.advanceSeconds(3600);
     assertThat(meetBox(phone, HANDSHAKE_HASH)).hasSize(1);
+    assertThat(phone.router().getCurrentZone()).isNotEqualTo(Router.NO_ZONE);
   }
 
   @Test

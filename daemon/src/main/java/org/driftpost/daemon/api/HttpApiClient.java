@@ -22,6 +22,8 @@ final class HttpApiClient {
   static {
     // A silent second attempt could hand out messages, or change the node, twice.
     System.setProperty("sun.net.http.retryPost", "false");
+    // On a reused connection, a daemon that was already dead looks like one that died mid-request.
+    System.setProperty("http.keepAlive", "false");
   }
 
   private final String baseUrl;
@@ -39,8 +41,7 @@ final class HttpApiClient {
         (HttpURLConnection) URI.create(target).toURL().openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(route.getMethod());
     connection.setRequestProperty("Authorization", "Bearer " + token);
-    // On a reused connection, a daemon that was already dead looks like one that died mid-request.
-    connection.setRequestProperty("Connection", "close");
+
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);

@@ -22,6 +22,7 @@ import org.driftpost.core.channel.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.time.NodeClock;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.SocketAddresses;
 import org.driftpost.daemon.storage.Backup;
@@ -121,14 +122,15 @@ public final class NodeApi {
 
   private JsonNode sendMessage(Parameters parameters) {
     String name = parameters.getText("to");
-    byte[] text = parameters.getText("text").getBytes(UTF_8);
+    String text = parameters.getText("text");
     int ttlSeconds =
         parameters.has("ttl_seconds")
             ? parameters.getInt("ttl_seconds", 1, Envelope.MAX_TTL_SECONDS)
             : Envelope.MAX_TTL_SECONDS;
-    long id =
-        node.getMessenger()
-            .send(name, text, ttlSeconds, parameters.getOptionalText("idempotency_key"));
+    String key = parameters.getOptionalText("idempotency_key");
+    // A key that is reused for another message must not make that message vanish.
+    String scopedKey = key == null ? null : String.join("\0", name, key, text);
+    long id = node.getMessenger().send(name, text.getBytes(UTF_8), ttlSeconds, scopedKey);
     return Json.createObject().put("id", formatId(id)).put("to", name);
   }
 
@@ -165,15 +167,19 @@ public final class NodeApi {
   }
 
   private JsonNode setClock(Parameters parameters) throws IOException {
+    Instant time = parameters.has("time") ? parameters.getTime("time") : Instant.now();
+    // The node would refuse it too, but only after the previous override was gone.
+    if (time.getEpochSecond() < NodeClock.EARLIEST_SECONDS
+        || time.getEpochSecond() >= NodeClock.LATEST_SECONDS) {
+      throw new RefusedException("the time " + time + " is implausible; give the current time");
+    }
     if (parameters.has("time")) {
-      host.getClock().setOverride(parameters.getTime("time").toEpochMilli());
+      host.getClock().setOverride(time.toEpochMilli());
     } else {
       host.getClock().clearOverride();
     }
     node.confirmWallClock();
-    return Json.createObject()
-        .put("time", formatTime(host.getClock().getWallMillis() / 1000))
-        .put("clock_trusted", node.getStatus().clockTrusted());
+    return Json.createObject().put("time", formatTime(host.getClock().getWallMillis() / 1000));
   }
 
   private JsonNode setPeers(Parameters parameters) throws IOException {

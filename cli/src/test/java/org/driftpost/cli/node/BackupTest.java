@@ -1,0 +1,80 @@
+package org.driftpost.cli.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.driftpost.daemon.Daemon;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  @TempDir Path root;
+
+  @Test
+  void encryptedStoreAndItsBackupHoldNoPlaintextAndNeedTheKey() throws IOException {
+    String key = "--key-file=" + Files.write(root.resolve("key"), new byte[32]);
+    TestNode node = TestNode.create(root, "a", key);
+    node.run("invite", "create", "secret-name", key);
+    Path backup = root.resolve("backup");
+    node.run("backup", "export", backup.toString(), key);
+    TestNode restored = new TestNode(root.resolve("restored"));
+    restored.run("backup", "restore", backup.toString(), key);
+
+    node.checkFailure(1, "passphrase is needed", "status");
+    node.checkFailure(1, "wrong passphrase", "status", writePassphrase("guess"));
+    assertThat(restored.listField("name", "contact", "list", key)).containsExactly("secret-name");
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file, ISO_8859_1)).as("" + file).doesNotContain("secret-name");
+      }
+    }
+  }
+
+  @Test
+  void restoredNodeHandsOutNothingTwiceAndItsChannelRecovers() throws Exception {
+    TestNode a = TestNode.create(root, "a");
+    TestNode b = TestNode.create(root, "b");
+    a.connectTo(b);
+    Path backup = root.resolve("backup");
+    try (Daemon aDaemon = a.startDaemon()) {
+      try (Daemon unused = b.startDaemon(aDaemon)) {
+        a.run("send", "b", "before");
+        a.waitForOutbox("delivered");
+        b.run("backup", "export", backup.toString(), writePassphrase("caf\u00e9\r\n"));
+        assertThat(b.run("receive")).isEqualTo("a: before");
+      }
+
+      // The same passphrase, with a combining accent and no line ending.
+      String passphrase = writePassphrase("cafe\u0301");
+      b.checkFailure(1, "already holds a node", "backup", "restore", "" + backup, passphrase);
+      TestNode restored = new TestNode(root.resolve("restored"));
+      restored.run("backup", "restore", backup.toString(), passphrase);
+      assertThat(restored.run("receive")).isEmpty();
+      assertThat(restored.listField("text", "inbox")).containsExactly("before");
+
+      try (Daemon unused = restored.startDaemon(aDaemon)) {
+        restored.run("send", "a", "after");
+        assertThat(a.run("receive", "--wait", "2m")).isEqualTo("b: after");
+      }
+    }
+
+    new ProcessBuilder("cp", "-a", "a", "copy").directory(root.toFile()).start().waitFor();
+    assertThat(new TestNode(root.resolve("copy")).run("status")).contains("is a copy");
+  }
+
+  @Test
+  void fileThatIsNoBackupCreatesNoNode() throws IOException {
+    TestNode node = new TestNode(root.resolve("a"));
+    Path file = Files.writeString(root.resolve("file"), "hello");
+    node.checkFailure(1, "not a Driftpost backup", "backup", "restore", file.toString());
+    assertThat(node.directory()).doesNotExist();
+  }
+
+  private String writePassphrase(String passphrase) throws IOException {
+    return "--passphrase-file=" + Files.writeString(root.resolve("passphrase"), passphrase);
+  }
+}

@@ -1,0 +1,198 @@
+package org.driftpost.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.driftpost.daemon.Daemon;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeCommandsTest {
+  @TempDir Path root;
+
+  @Test
+  void missingDirectoryIsAnErrorAndIsNotCreated() {
+    TestNode node = new TestNode(root.resolve("absent"));
+    node.checkFailure(1, "does not exist", "status");
+    node.checkFailure(1, "does not exist", "run");
+    assertThat(node.directory()).doesNotExist();
+  }
+
+  @Test
+  void secondInitAndSecondDaemonAreRefused() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "b");
+    node.checkFailure(1, "already holds a node", "init");
+    try (Daemon unused = node.startDaemon()) {
+      node.checkFailure(1, "locked by another daemon", "run");
+    }
+    assertThat(node.listField("name", "contact", "list")).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendRefusesWithTheSameErrorsWithAndWithoutDaemon(boolean running) throws IOException {
+    TestNode node = TestNode.create(root, "a", "--storage-bytes", "64000");
+    node.connectTo(TestNode.create(root, "b"));
+    try (Daemon unused = running ? node.startDaemon() : null) {
+      node.checkFailure(1, "231 bytes", "send", "b", "€".repeat(77));
+      node.checkFailure(1, "232 bytes", "send", "b", "😀".repeat(58));
+      node.checkFailure(1, "no contact named 'c'", "send", "c", "x");
+      node.checkFailure(1, "72h", "send", "b", "x", "--ttl", "73h");
+      node.checkFailure(2, "not a duration", "send", "b", "x", "--ttl", "soon");
+      node.checkFailure(2, "quotes", "send", "b", "two", "words");
+
+      int acceptedCount = 0;
+      while (node.tryRun("send", "b", "x".repeat(230)).exitStatus() == 0) {
+        assertThat(++acceptedCount).isLessThan(64_000 / 230);
+      }
+      node.checkFailure(1, "full", "send", "b", "x".repeat(230));
+      assertThat(node.runJson("outbox")).isNotEmpty().hasSize(acceptedCount);
+    }
+  }
+
+  @Test
+  void textStaysTextInTerminalAndRoundTripsInJson() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "b & c/?");
+    String text = "@file \033[2J\u009b31m\r\nfake line \u202e\\n";
+    node.run("send", "b & c/?", text);
+
+    try (Daemon unused = node.startDaemon()) {
+      assertThat(node.run("outbox")).contains("@file \\u001b[2J").matches("[ -~]+");
+      assertThat(node.run("outbox", "--json")).matches("[ -~]+");
+      assertThat(node.listField("text", "outbox", "--contact", "b & c/?")).containsExactly(text);
+    }
+  }
+
+  @Test
+  void sendToSeveralStoresEachValidMessageAndReportsTheOthers() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "b");
+    node.run("invite", "create", "c");
+    Path names = Files.writeString(root.resolve("team.csv"), "name\nc\nstranger\nb\n");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      node.checkFailure(
+          1, "stranger", "send", "--to=b", "--to-file=" + names, "--idempotency-key=k", "hello");
+    }
+    assertThat(node.listField("to", "outbox")).containsExactly("b", "c");
+  }
+
+  @Test
+  void bulkInvitationsRoundTripThroughSpreadsheets() throws IOException {
+    TestNode dispatcher = TestNode.create(root, "dispatcher");
+    Path names =
+        Files.writeString(
+            root.resolve("names.csv"),
+            "\uFEFFTeam list\r\n\r\nVillage; NAME \r\nx;\"Müller; A\"\r\n;\r\ny;=1+1\r\n");
+    Path invitations = root.resolve("invitations.csv");
+    dispatcher.run("invite", "export", names.toString(), "--out", invitations.toString());
+    assertThat(Files.readString(invitations)).contains("\n'=1+1,driftpost:");
+    dispatcher.checkFailure(1, "exists", "invite", "export", "" + names, "--out=" + invitations);
+
+    TestNode other = TestNode.create(root, "other");
+    other.run("invite", "import", invitations.toString());
+    assertThat(other.listField("name", "contact", "list")).containsExactly("=1+1", "Müller; A");
+
+    Files.writeString(names, "name\nnew\nnew\n");
+    other.checkFailure(1, "line 3", "invite", "export", "" + names, "--out=" + root.resolve("x"));
+    assertThat(other.runJson("contact", "list")).hasSize(2);
+  }
+
+  @Test
+  void introducedContactsChatAndReplacedPhoneGetsPendingMessage() throws Exception {
+    TestNode dispatcher = TestNode.create(root, "dispatcher");
+    TestNode a = TestNode.create(root, "a");
+    TestNode b = TestNode.create(root, "b");
+    a.connectTo(dispatcher);
+    b.connectTo(dispatcher);
+    try (Daemon hub = dispatcher.startDaemon();
+        Daemon unusedA = a.startDaemon(hub)) {
+      try (Daemon unusedB = b.startDaemon(hub)) {
+        TestNode.waitUntil(
+            "both handshakes",
+            () -> !dispatcher.listField("safety_number", "contact", "list").contains("null"));
+        dispatcher.run("contact", "introduce", "a", "b");
+        TestNode.waitUntil(
+            "introduction", () -> a.run("contact", "list").contains("introduced by"));
+        a.run("send", "b", "hello");
+        assertThat(b.run("receive", "--wait", "2m")).isEqualTo("a: hello");
+      }
+
+      dispatcher.run("send", "b", "pending");
+      TestNode newPhone = TestNode.create(root, "new-b");
+      newPhone.run("invite", "accept", "dispatcher", dispatcher.run("contact", "replace", "b"));
+      try (Daemon unusedNew = newPhone.startDaemon(hub)) {
+        assertThat(newPhone.run("receive", "--wait", "2m")).isEqualTo("dispatcher: pending");
+      }
+      dispatcher.run("contact", "remove", "a");
+      assertThat(dispatcher.listField("name", "contact", "list")).containsExactly("b");
+    }
+  }
+
+  @Test
+  void positionAndTripAreCheckedAndPositionPersists() throws IOException {
+    TestNode node =
+        TestNode.create(
+            root, "a", "--network", TestNode.writeNetwork(root), "--position", "-0.1,0");
+    JsonNode home = node.runJson("status").get(0).path("home_zone");
+    node.run("position", "set", "-0.1,1");
+    JsonNode status = node.runJson("status").get(0);
+    assertThat(status.path("home_zone")).isEqualTo(home);
+    assertThat(status.path("current_zone").asInt()).isEqualTo(1 - home.asInt());
+
+    node.checkFailure(1, "latitude", "position", "set", "91,0");
+    node.checkFailure(2, "LAT,LON", "position", "set", "1,5,2,5");
+    assertThat(node.run("trip", "set", "1", "--until", "2d")).contains("zone 1");
+    node.checkFailure(1, "from 0 to 1", "trip", "set", "2", "--until", "2d");
+    node.checkFailure(1, "in the past", "trip", "set", "1", "--until", "2020-01-01");
+    node.checkFailure(2, "not a time", "trip", "set", "1", "--until", "01/02/2030");
+    node.run("trip", "clear");
+  }
+
+  @Test
+  void implausibleClockStopsSendingUntilItIsSet() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    node.run("invite", "create", "b");
+    node.run("clock", "set", "2060-01-01T03:00+03:00");
+    node.checkFailure(1, "implausible", "clock", "set", "1999-01-01T00:00Z");
+    node.run("send", "b", "x");
+
+    // A reboot ends the override, and the system clock is then behind the node's last commit.
+    Files.writeString(node.directory().resolve("clock-override"), "1 another-boot 0");
+    node.checkFailure(1, "clock", "send", "b", "y");
+    assertThat(node.run("status")).contains("untrusted");
+    node.run("clock", "set");
+    node.run("send", "b", "y");
+    List<String> times = node.listField("created", "outbox");
+    assertThat(times.get(0)).startsWith("2060-01-01T00:");
+    assertThat(Instant.parse(times.get(1))).isBeforeOrEqualTo(Instant.now());
+  }
+
+  @Test
+  void configurationErrorsNameTheKeyAndTheCommandLineWins() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    checkConfiguration(node, "lisen = \"127.0.0.1:0\"", "unknown key 'lisen'");
+    checkConfiguration(node, "listen = 5", "key 'listen': '5' is not HOST:PORT");
+    checkConfiguration(node, "peer = [\"127.0.0.1:1\", \"x\"]", "key 'peer'");
+    checkConfiguration(node, "api = [\"127.0.0.1:1\"]", "key 'api' must be HOST:PORT");
+    checkConfiguration(node, "\nlisten = ", "line 2");
+    // The file's data_dir does not exist, so this error shows that --data-dir took precedence.
+    checkConfiguration(node, "data_dir = \"absent\"\napi = \"0.0.0.0:0\"", "not a loopback");
+    assertThat(TestNode.execute("run", "--config=" + root.resolve("node.toml")).err())
+        .contains(root.resolve("absent") + " does not exist");
+  }
+
+  private void checkConfiguration(TestNode node, String toml, String expectedError)
+      throws IOException {
+    Path file = Files.writeString(root.resolve("node.toml"), toml);
+    node.checkFailure(1, expectedError, "run", "--config=" + file);
+  }
+}

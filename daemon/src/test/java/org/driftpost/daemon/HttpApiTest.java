@@ -1,0 +1,189 @@
+package org.driftpost.daemon;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.Route;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses plain sockets, because HTTP clients do not let their callers set Host and Origin. */
+class HttpApiTest {
+  private record Response(int statusCode, String headers, String body) {
+    JsonNode parseBody() throws IOException {
+      return Json.getMapper().readTree(body);
+    }
+  }
+
+  @TempDir Path root;
+  private TestDaemon phone;
+  private URI address;
+  private String hostHeader;
+  private String tokenHeader;
+
+  @BeforeEach
+  void startDaemon() throws IOException {
+    phone = TestDaemon.start(root, NetworkFile.getAdHoc());
+    address = URI.create(phone.directory().readApiAddress());
+    hostHeader = "Host: " + address.getAuthority();
+    tokenHeader = "Authorization: Bearer " + phone.directory().loadApiToken();
+  }
+
+  @AfterEach
+  void stopDaemon() {
+    phone.close();
+  }
+
+  @Test
+  void everyOperationNeedsTheToken() throws IOException {
+    List<String> requests = new ArrayList<>(List.of("GET /v1/events"));
+    for (Route route : Route.values()) {
+      requests.add(route.getMethod() + " " + route.getPath());
+    }
+    for (String request : requests) {
+      assertThat(sendRaw(request, "", hostHeader).statusCode()).isEqualTo(401);
+      assertThat(sendRaw(request, "", hostHeader, tokenHeader + "0").statusCode()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void foreignHostOrOriginIsRefusedEvenWithTheToken() throws IOException {
+    String request = "GET /v1/status";
+    for (String host : List.of("Host: page.example", "Host: 127.0.0.1.example", "Accept: */*")) {
+      assertThat(sendRaw(request, "", host, tokenHeader).statusCode()).isEqualTo(403);
+    }
+    for (String origin : List.of("http://page.example", "http://127.0.0.1:1", "null")) {
+      assertThat(send(request, "", "Origin: " + origin).statusCode()).isEqualTo(403);
+    }
+    assertThat(send(request, "", "Origin: " + address).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void pageIsPublicButHoldsNoTokenAndLoadsNothingFromElsewhere() throws IOException {
+    Response page = sendRaw("GET /", "", hostHeader);
+    assertThat(page.statusCode()).isEqualTo(200);
+    assertThat(page.headers()).contains("default-src 'self'", "frame-ancestors 'none'");
+    assertThat(page.body()).doesNotContain(phone.directory().loadApiToken());
+    assertThat(send("GET /../api-token", "").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void badRequestsGetErrorsThatNameTheCause() throws IOException {
+    checkError("{", 400, "not valid JSON");
+    checkError("[]", 400, "JSON object");
+    checkError("[".repeat(5000), 400, "nesting depth");
+    checkError("{\"to\":\"a\"}", 400, "'text'");
+    checkError("{\"to\":\"a\",\"text\":\"\\ud800\"}", 400, "valid Unicode");
+    checkError("{\"to\":\"a\",\"text\":\"x\",\"ttl\":5}", 400, "unknown parameter 'ttl'");
+    checkError("{\"to\":\"a\",\"text\":\"x\",\"ttl_seconds\":1.5}", 400, "'ttl_seconds'");
+    checkError("{\"to\":\"nobody\",\"text\":\"x\"}", 409, "nobody");
+    checkError(" ".repeat(512 * 1024 + 1), 413, "exceeds");
+    assertThat(send("GET /v1/messages", "").statusCode()).isEqualTo(405);
+    assertThat(phone.log().toString()).doesNotContain("internal error");
+  }
+
+  @Test
+  void idempotencyKeyRepeatsOnlyTheSameMessage() throws IOException {
+    send("POST /v1/invitations", "{\"name\":\"a\"}");
+    String key = "Idempotency-Key: 7";
+    Response first = send("POST /v1/messages", "{\"to\":\"a\",\"text\":\"one\"}", key);
+    Response repeat = send("POST /v1/messages", "{\"to\":\"a\",\"text\":\"one\"}", key);
+    send("POST /v1/messages", "{\"to\":\"a\",\"text\":\"two\"}", key);
+
+    assertThat(repeat.body()).isEqualTo(first.body());
+    assertThat(send("GET /v1/outbox", "").parseBody().findValuesAsText("text"))
+        .containsExactly("one", "two");
+  }
+
+  @Test
+  void eventFollowsEachChange() throws IOException {
+    try (Socket socket = openRequest("GET /v1/events", "", hostHeader, tokenHeader)) {
+      var events =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+              .lines()
+              .filter(line -> line.startsWith("data: "))
+              .iterator();
+      assertThat(events.next()).isEqualTo("data: {\"revision\":0}");
+      send("POST /v1/invitations", "{\"name\":\"a\"}");
+      assertThat(events.next()).isEqualTo("data: {\"revision\":1}");
+    }
+  }
+
+  @Test
+  void openApiDescriptionMatchesRoutesAndResponses() throws IOException {
+    JsonNode description = send("GET /openapi.json", "").parseBody();
+    // The event stream is the one operation that does not run on the node.
+    assertThat(description.findValues("operationId")).hasSize(Route.values().length + 1);
+    for (Route route : Route.values()) {
+      JsonNode operation =
+          description
+              .path("paths")
+              .path(route.getPath())
+              .path(route.getMethod().toLowerCase(Locale.ROOT));
+      assertThat(operation.has("summary")).as(route.name()).isTrue();
+      List<String> names =
+          route.hasBody()
+              ? listKeys(operation.at("/requestBody/content/application~1json/schema/properties"))
+              : operation.path("parameters").findValuesAsText("name");
+      assertThat(names).as(route.name()).isEqualTo(route.getParameterNames());
+    }
+
+    send("POST /v1/invitations", "{\"name\":\"a\"}");
+    send("POST /v1/messages", "{\"to\":\"a\",\"text\":\"x\"}");
+    JsonNode schemas = description.at("/components/schemas");
+    assertThat(listKeys(send("GET /v1/status", "").parseBody()))
+        .isEqualTo(listKeys(schemas.at("/Status/properties")));
+    assertThat(listKeys(send("GET /v1/contacts", "").parseBody().get(0)))
+        .isEqualTo(listKeys(schemas.at("/Contact/properties")));
+    assertThat(listKeys(send("GET /v1/outbox", "").parseBody().get(0)))
+        .isEqualTo(listKeys(schemas.at("/SentMessage/properties")));
+  }
+
+  private static List<String> listKeys(JsonNode object) {
+    return object.properties().stream().map(property -> property.getKey()).toList();
+  }
+
+  private void checkError(String body, int statusCode, String expectedText) throws IOException {
+    Response response = send("POST /v1/messages", body);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(statusCode);
+    assertThat(response.parseBody().path("error").asText()).contains(expectedText);
+  }
+
+  private Response send(String request, String body, String... extraHeaders) throws IOException {
+    List<String> headers = new ArrayList<>(List.of(hostHeader, tokenHeader));
+    headers.addAll(List.of(extraHeaders));
+    return sendRaw(request, body, headers.toArray(String[]::new));
+  }
+
+  private Response sendRaw(String request, String body, String... headers) throws IOException {
+    try (Socket socket = openRequest(request, body, headers)) {
+      String[] parts =
+          new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
+      return new Response(Integer.parseInt(parts[0].substring(9, 12)), parts[0], parts[1]);
+    }
+  }
+
+  private Socket openRequest(String request, String body, String... headers) throws IOException {
+    Socket socket = new Socket(address.getHost(), address.getPort());
+    socket.setSoTimeout(120_000);
+    String text =
+        "%s HTTP/1.1\r\n%s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(request, String.join("\r\n", headers), body.getBytes(UTF_8).length, body);
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+}

@@ -1,0 +1,40 @@
+package org.driftpost.daemon;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.daemon.storage.SecretSource;
+
+/** A new phone whose daemon runs in the test's process, on loopback. */
+record TestDaemon(DataDirectory directory, Daemon daemon, StringWriter log)
+    implements AutoCloseable {
+  static TestDaemon start(Path path, NetworkFile network, Daemon.Extension... extensions)
+      throws IOException {
+    DataDirectory directory =
+        HostedNode.create(path, null, Role.PHONE, 1_000_000, network, node -> {});
+    InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    StringWriter log = new StringWriter();
+    Daemon daemon =
+        new Daemon(
+            directory,
+            SecretSource.NONE,
+            new DaemonSettings(loopback, List.of(), 0, loopback),
+            List.of(extensions),
+            new DaemonLog(new PrintWriter(log)));
+    return new TestDaemon(directory, daemon, log);
+  }
+
+  @Override
+  public void close() {
+    daemon.close();
+  }
+}
