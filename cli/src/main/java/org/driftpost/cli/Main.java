@@ -35,33 +35,33 @@ import picocli.CommandLine.ExitCode;
     description = "A delay-tolerant, end-to-end encrypted messenger.",
     version = "driftpost " + Main.VERSION,
     mixinStandardHelpOptions = true,
-    scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {
-      // One subcommand per line, in the order of the help text.
-      DemoCommand.class,
-      InitCommand.class,
-      RunCommand.class,
-      InviteCommand.class,
-      ContactCommand.class,
-      SendCommand.class,
-      ReceiveCommand.class,
-      MessageListCommand.Inbox.class,
-      MessageListCommand.Outbox.class,
-      StatusCommand.class,
-      ChatCommand.class,
-      PositionCommand.class,
-      TripCommand.class,
-      ClockCommand.class,
-      BackupCommand.class,
-      NetworkCommand.class,
-      RelayCommand.class,
-      ScenarioCommand.class,
-      ReplayCommand.class,
-      WorkerCommand.class,
-      SimulateCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
+  private static final Class<?>[] SUBCOMMANDS = {
+    // One subcommand per line, in the order of the help text.
+    DemoCommand.class,
+    InitCommand.class,
+    RunCommand.class,
+    InviteCommand.class,
+    ContactCommand.class,
+    SendCommand.class,
+    ReceiveCommand.class,
+    MessageListCommand.Inbox.class,
+    MessageListCommand.Outbox.class,
+    StatusCommand.class,
+    ChatCommand.class,
+    PositionCommand.class,
+    TripCommand.class,
+    ClockCommand.class,
+    BackupCommand.class,
+    NetworkCommand.class,
+    RelayCommand.class,
+    ScenarioCommand.class,
+    ReplayCommand.class,
+    WorkerCommand.class,
+    SimulateCommand.class,
+    CommandLine.HelpCommand.class,
+  };
   public static final String VERSION = "0.1.0";
 
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
@@ -86,7 +86,7 @@ public final class Main {
       return ExitCode.USAGE;
     }
     int status =
-        new CommandLine(new Main())
+        createCommandLine(args)
             .setOut(out)
             .setErr(err)
             // A message may start with '@', and must not be read as the name of an argument file.
@@ -102,5 +102,18 @@ public final class Main {
     }
     err.flush();
     return status;
+  }
+
+  /** Reflecting on every subcommand would double the start-up time, so a named one is alone. */
+  private static CommandLine createCommandLine(String[] args) {
+    CommandLine commandLine = new CommandLine(new Main());
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      Command command = subcommand.getAnnotation(Command.class);
+      if (args.length > 0 && command.name().equals(args[0]) && !command.helpCommand()) {
+        return commandLine.addSubcommand(subcommand);
+      }
+    }
+    Arrays.stream(SUBCOMMANDS).forEach(commandLine::addSubcommand);
+    return commandLine;
   }
 }
