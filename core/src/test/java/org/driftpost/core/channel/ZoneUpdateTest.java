@@ -65,7 +65,7 @@ class ZoneUpdateTest extends EndpointPairFixture {
     bob.tripZone = 2;
     exchangeEnvelopes(7 * 24);
     assertThat(bob.usedAddresses).hasSize(1);
-    assertThat(alice.usedAddresses).hasSize(1);
+    assertThat(alice.usedAddresses).as("one reply to each zone").hasSize(2);
   }
 
   @Test
