@@ -152,6 +152,6 @@ public final class EnvelopeIndex {
   }
 
   private int getTableIndex(long digest) {
-    return (int) (digest * tableMultiplier >>> 40) & (table.length - 1);
+    return (int) ((digest * tableMultiplier) >>> 40) & (table.length - 1);
   }
 }

@@ -29,7 +29,7 @@ public final class EnvelopeState {
 
   static long create(long arrivalSeconds, int zone, int flags, int count) {
     return withFlags(
-        arrivalSeconds / 60 << ARRIVAL_SHIFT | (long) zone << ZONE_SHIFT | count, flags);
+        (arrivalSeconds / 60) << ARRIVAL_SHIFT | (long) zone << ZONE_SHIFT | count, flags);
   }
 
   public static int getCount(long state) {

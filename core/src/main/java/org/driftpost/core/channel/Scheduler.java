@@ -116,7 +116,7 @@ final class Scheduler {
       if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(channel, handshake)) {
         // A repeat is cheap beside the days that a lost handshake costs, so it precedes the reply.
         long timeoutSeconds =
-            Timeouts.getReplyTimeoutSeconds(services, channel) / 4
+            (Timeouts.getReplyTimeoutSeconds(services, channel) / 4)
                 << Math.min(handshake.sendCount++, 8);
         handshake.dueSeconds = nowSeconds + Math.min(timeoutSeconds, 2L * Epochs.EPOCH_SECONDS);
         changed = true;

@@ -48,6 +48,6 @@ final class Zones {
 
   /** Returns one byte that differs between two zone pairs with probability 255/256. */
   static int getDigest(int zones) {
-    return (zones ^ (zones >>> 16)) * 0x9e3779b1 >>> 24;
+    return ((zones ^ (zones >>> 16)) * 0x9e3779b1) >>> 24;
   }
 }
