@@ -1,5 +1,7 @@
 package org.driftpost.replay.adversary;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 
 /**
@@ -43,7 +45,12 @@ record Observation(
     KEPT_SHARE
   }
 
-  float get(Trait trait) {
+  /** Identity, which is cheap and exact: there is one instance for each encounter. */
+@Override public boolean equals(@Nullable Object other) { return this == other; }
+
+@Override public int hashCode() { return 31 * box + timeSeconds; }
+
+float get(Trait trait) {
     return traits[trait.ordinal()];
   }
 

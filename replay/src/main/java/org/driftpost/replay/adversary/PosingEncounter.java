@@ -32,12 +32,13 @@ final class PosingEncounter implements Encounter, Link.Handler {
   static final int PLANT_COUNT = 20;
 
   /** Few copies stay with one carrier, and many survive several handoffs. */
-  static final int[] PLANT_COPIES = {1, 4, 64};
+  static final int[] PLANT_COPIES = {1, 16, 255};
 
-  private static final int CLAIM_VERSION = 1;
+  private static final int LOCAL_PLANT_COUNT = 4;
+private static final int CLAIM_VERSION = 1;
   private static final int MAX_CLAIM_LEVEL = 3;
   private static final int MAX_CLAIM_COUNT = 4;
-  private static final int MAX_ROUND_BATCH_COUNT = 6;
+  private static final int MAX_ROUND_MILLIS = 5_000;
 
   /**
    * A round ends after this much silence. It also keeps to a node's limit of two rounds a second.
@@ -55,7 +56,8 @@ final class PosingEncounter implements Encounter, Link.Handler {
   private byte[] handshakeHash = new byte[0];
   private int round = -1;
   private int peerRound = -1;
-  private int roundBatchCount;
+  private long roundLimitMillis;
+private boolean planted;
   private long roundEndMillis = Long.MAX_VALUE;
   private boolean closed;
 
@@ -92,8 +94,7 @@ final class PosingEncounter implements Encounter, Link.Handler {
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     this.handshakeHash = handshakeHash;
     startRound();
-    outgoing.add(
-        Batch.encode(IntStream.range(0, PLANT_COUNT).mapToObj(this::createPlant).toList()));
+    
   }
 
   private void startRound() {
@@ -107,25 +108,26 @@ final class PosingEncounter implements Encounter, Link.Handler {
             .putShort((short) Math.max(0, claimedZone))
             .array();
     outgoing.add(new Claim(0, routing).encode());
-    roundBatchCount = 0;
+    roundLimitMillis = clock.getMonotonicMillis() + MAX_ROUND_MILLIS;
     roundEndMillis = Long.MAX_VALUE;
   }
 
-  /**
-   * Most plants are for an adjoining zone, where the phone would announce them; the others for this
-   * zone or any.
-   */
-  private byte[] createPlant(int index) {
-    int[] neighbors = zones.getNeighbors(zone);
-    int group = index / PLANT_COPIES.length;
-    int destination =
-        group == 0 || neighbors.length == 0
-            ? zone
-            : group == 1
-                ? random.nextInt(zones.getZoneCount())
-                : neighbors[
-                    (index + index / (PLANT_COPIES.length * neighbors.length)) % neighbors.length];
-    byte[] envelope =
+  /** A phone announces a plant in its destination: this zone, the claimed one, or one that is one or two steps away. */
+private int chooseDestination(int index) {
+ int claimedZone = (int) parser.get(Observation.Trait.CLAIM_ZONE);
+ int[] neighbors = zones.getNeighbors(zone);
+ int group = index / PLANT_COPIES.length;
+ if (index < LOCAL_PLANT_COUNT || neighbors.length == 0) { return zone; }
+ if (group < 4 && claimedZone >= 0) { return claimedZone; }
+ int neighbor = neighbors[group % neighbors.length];
+ if (group < 5) { return neighbor; }
+ int[] further = Arrays.stream(zones.getNeighbors(neighbor)).filter(other -> other != zone).toArray();
+ return further.length == 0 ? neighbor : further[random.nextInt(further.length)];
+}
+
+private byte[] createPlant(int index) {
+ int destination = chooseDestination(index);
+byte[] envelope =
         Envelope.create(
             0,
             random.nextLong(),
@@ -148,22 +150,23 @@ final class PosingEncounter implements Encounter, Link.Handler {
           startRound();
         }
       }
-      case RecordKind.BATCH -> {
-        outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNOWLEDGMENT));
-        roundBatchCount++;
-      }
+      case RecordKind.CLAIM -> {
+if (!planted) { planted = true; outgoing.add(Batch.encode(IntStream.range(0, PLANT_COUNT).mapToObj(this::createPlant).toList())); }
+}
+case RecordKind.BATCH -> outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNOWLEDGMENT));
       // "The giver kept no copy" forbids the adjustment that could take a plant's count to zero.
       case RecordKind.ACKNOWLEDGMENT ->
           outgoing.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
       default -> {}
     }
-    if (peerRound == round && roundBatchCount <= MAX_ROUND_BATCH_COUNT) {
-      roundEndMillis = clock.getMonotonicMillis() + QUIET_MILLIS;
-    }
+    extendRound();
   }
 
-  @Override
-  public byte @Nullable [] pollRecord() {
+  private void extendRound() {
+if (round >= 0 && peerRound == round) { roundEndMillis = Math.min(roundLimitMillis, clock.getMonotonicMillis() + QUIET_MILLIS); }
+}
+
+@Override public byte @Nullable [] pollRecord() {
     byte[] record = outgoing.poll();
     if (record != null) {
       parser.handleRecord(handshakeHash, true, record, 0, record.length);
@@ -173,9 +176,7 @@ final class PosingEncounter implements Encounter, Link.Handler {
 
   /** Handles a frame, and returns whether it was authentic. */
   boolean tryHandleFrame(byte[] frame, int length) {
-    if (roundEndMillis != Long.MAX_VALUE && roundBatchCount <= MAX_ROUND_BATCH_COUNT) {
-      roundEndMillis = clock.getMonotonicMillis() + QUIET_MILLIS;
-    }
+    extendRound();
     return link.handleFrame(frame, length);
   }
 

@@ -15,7 +15,7 @@ import org.driftpost.replay.adversary.Observation.Trait;
 /** Builds an {@link Observation} from the plaintext records on the box's side of an encounter. */
 final class RecordParser {
   /** Later rounds mostly repeat the earlier announcements. */
-  private static final int MAX_ANNOUNCEMENT_COUNT = 2;
+  private static final int MAX_ANNOUNCEMENT_COUNT = 3;
 
   private final boolean baseline;
   private final boolean phoneInitiator;
@@ -137,7 +137,7 @@ final class RecordParser {
         traits);
   }
 
-  private float get(Trait trait) {
+  float get(Trait trait) {
     return traits[trait.ordinal()];
   }
 

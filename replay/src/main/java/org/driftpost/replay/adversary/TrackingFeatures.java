@@ -23,6 +23,7 @@ final class TrackingFeatures {
   private static final int DAY_SECONDS = 24 * 3600;
 
   private final Geography geography;
+private final PlantGraph plantGraph;
 
   /** By address, when any box first saw the envelope, and how many encounters fetched it. */
   private final LongIntHashMap firstSeenSeconds = new LongIntHashMap();
@@ -33,6 +34,7 @@ final class TrackingFeatures {
   /** {@code observations} is the whole pooled log, in time order. */
   TrackingFeatures(Geography geography, List<Observation> observations) {
     this.geography = geography;
+plantGraph = new PlantGraph(geography, observations);
     for (Observation observation : observations) {
       for (long address : observation.shown().addresses()) {
         firstSeenSeconds.putIfAbsent(address, observation.timeSeconds());
@@ -61,7 +63,8 @@ final class TrackingFeatures {
     } else {
       rows.forEach(row -> row.add(-1, -1));
     }
-    return rows.stream().map(FloatArrayList::toArray).toArray(float[][]::new);
+    plantGraph.addFeatures(rows, query, candidates);
+return rows.stream().map(FloatArrayList::toArray).toArray(float[][]::new);
   }
 
   private void addTiming(FloatArrayList row, Observation query, Observation candidate) {

@@ -25,7 +25,8 @@ final class HtmlReport {
       section{overflow-x:auto}section.wide{grid-column:1/-1}h2{font-size:1.1em;margin-bottom:.2em}
       p{margin:.2em 0 .7em;color:#555}svg{width:100%;font-size:12px}
       table{border-collapse:collapse;width:100%;font-variant-numeric:tabular-nums}
-      td,th{padding:.25em .6em;text-align:right;border-bottom:1px solid #ddd}td:first-child,th:first-child{text-align:left}
+      td,th{padding:.25em .5em;text-align:right;border-bottom:1px solid #ddd}td:first-child,th:first-child{text-align:left}
+      td+td{white-space:nowrap}
       .legend{text-align:center}.legend span{border-left:1.2em solid;padding:0 .8em 0 .4em;white-space:nowrap}
       """;
 
@@ -126,10 +127,7 @@ final class HtmlReport {
             List.of(
                 "Messages",
                 "Offered",
-                "Within 24 h",
-                "Within TTL",
-                "Flooding, 24 h",
-                "Flooding, TTL",
+                "In 24 h", "In TTL", "Flooding 24 h", "Flooding TTL",
                 "Delay p25",
                 "p50",
                 "p75",
@@ -175,7 +173,7 @@ final class HtmlReport {
             "Relay storage",
             series,
             "hours since the start",
-            Math.max(4, storage.path("peak_bytes").asDouble()),
+            roundUp(storage.path("peak_bytes").asDouble()),
             TextSummary::formatBytes));
   }
 
@@ -278,7 +276,13 @@ final class HtmlReport {
     return table + "</table>";
   }
 
-  private static double[] toArray(JsonNode values) {
+  /** Returns the next even multiple of a power of ten, so that the axis has round ticks. */
+private static double roundUp(double value) {
+double step = 2 * Math.pow(10, Math.floor(Math.log10(Math.max(10, value))));
+return step * Math.max(1, Math.ceil(value / step));
+}
+
+private static double[] toArray(JsonNode values) {
     return values.valueStream().mapToDouble(JsonNode::asDouble).toArray();
   }
 
