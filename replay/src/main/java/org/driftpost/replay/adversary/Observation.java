@@ -1,8 +1,7 @@
 package org.driftpost.replay.adversary;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a box learns from one encounter. It does not say who the phone was.
@@ -24,7 +23,7 @@ record Observation(
   enum Trait {
     AIRTIME_BYTES,
     AGE_BAND,
-    /** -1 without a routing claim. */
+    /** The departure and likelihood bits, or -1 without a routing claim. */
     CLAIM_LEVEL,
     /** -1 unless the claim names a zone. */
     CLAIM_ZONE,
@@ -46,11 +45,17 @@ record Observation(
   }
 
   /** Identity, which is cheap and exact: there is one instance for each encounter. */
-@Override public boolean equals(@Nullable Object other) { return this == other; }
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
 
-@Override public int hashCode() { return 31 * box + timeSeconds; }
+  @Override
+  public int hashCode() {
+    return 31 * box + timeSeconds;
+  }
 
-float get(Trait trait) {
+  float get(Trait trait) {
     return traits[trait.ordinal()];
   }
 

@@ -1,22 +1,25 @@
 package org.driftpost.replay.adversary;
 
+import com.carrotsearch.hppc.FloatArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import com.carrotsearch.hppc.FloatArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
- * Links each encounter to the earlier ones whose planted envelopes it announces or offers. Plants fade
- * within hours, but every visit renews them, so a chain of links follows a phone further than one link. Immutable.
+ * Links each encounter to the earlier ones whose planted envelopes it announces or offers. Plants
+ * fade within hours, but every visit renews them, so a chain of links follows a phone further than
+ * one link. Immutable.
  */
 final class PlantGraph {
   private static final int WINDOW_SECONDS = 24 * 3600;
@@ -25,7 +28,7 @@ final class PlantGraph {
   private static final int MAX_PROBE_COUNT = 4_096;
 
   private static final int MAX_PATH_LENGTH = 4;
-private static final int MAX_INCOMING_COUNT = 3;
+  private static final int MAX_INCOMING_COUNT = 3;
 
   /** Weaker links are mostly false matches, or copies that another phone took. */
   private static final float MIN_STRENGTH = 1.2f;
@@ -35,7 +38,7 @@ private static final int MAX_INCOMING_COUNT = 3;
 
   private static final float MIN_CONFIDENCE = 0.1f;
 
-private record Edge(Observation from, Observation to, float strength) {}
+  private record Edge(Observation from, Observation to, float strength) {}
 
   private record Plant(Observation origin, long address, int count) {}
 
@@ -53,7 +56,9 @@ private record Edge(Observation from, Observation to, float strength) {}
       for (int i = 0; i < received.size(); i++) {
         Plant plant = new Plant(observation, received.addresses()[i], received.getCount(i));
         plants.put(plant.address, plant);
-        plantsByDestination.computeIfAbsent(received.getZone(i), zone -> new ArrayList<>()).add(plant);
+        plantsByDestination
+            .computeIfAbsent(received.getZone(i), zone -> new ArrayList<>())
+            .add(plant);
       }
     }
     for (Edge edge : observations.parallelStream().flatMap(this::findEdges).toList()) {
@@ -62,7 +67,10 @@ private record Edge(Observation from, Observation to, float strength) {}
     }
   }
 
-  /** Appends how well chains from the query reach each candidate, and how well other encounters explain it. */
+  /**
+   * Appends how well chains from the query reach each candidate, and how well other encounters
+   * explain it.
+   */
   void addFeatures(List<FloatArrayList> rows, Observation query, List<Observation> candidates) {
     Map<Observation, Float> forward = followChains(Map.of(query, 1f), true);
     // Plants from the phone's earlier visits count too, above all when it comes home.
@@ -82,23 +90,27 @@ private record Edge(Observation from, Observation to, float strength) {}
     }
   }
 
-  /** Returns, for each encounter that a short chain reaches, the best product of its links' confidences. */
+  /**
+   * Returns, for each encounter that a short chain reaches, the best product of its links'
+   * confidences.
+   */
   private Map<Observation, Float> followChains(Map<Observation, Float> starts, boolean forward) {
     Map<Observation, Float> confidences = new LinkedHashMap<>(starts);
     Map<Observation, Float> frontier = starts;
     for (int length = 0; length < MAX_PATH_LENGTH; length++) {
       Map<Observation, Float> next = new LinkedHashMap<>();
-      frontier.forEach((observation, confidence) -> {
-        for (Edge edge : (forward ? outgoing : incoming).getOrDefault(observation, List.of())) {
-          float square = edge.strength * edge.strength;
-          float product = confidence * square / (square + EVEN_STRENGTH * EVEN_STRENGTH);
-          Observation end = forward ? edge.to : edge.from;
-          if (product > confidences.getOrDefault(end, MIN_CONFIDENCE)) {
-            confidences.put(end, product);
-            next.put(end, product);
-          }
-        }
-      });
+      frontier.forEach(
+          (observation, confidence) -> {
+            for (Edge edge : (forward ? outgoing : incoming).getOrDefault(observation, List.of())) {
+              float square = edge.strength * edge.strength;
+              float product = confidence * square / (square + EVEN_STRENGTH * EVEN_STRENGTH);
+              Observation end = forward ? edge.to : edge.from;
+              if (product > confidences.getOrDefault(end, MIN_CONFIDENCE)) {
+                confidences.put(end, product);
+                next.put(end, product);
+              }
+            }
+          });
       frontier = next;
     }
     return confidences;
@@ -106,31 +118,54 @@ private record Edge(Observation from, Observation to, float strength) {}
 
   private Stream<Edge> findEdges(Observation observation) {
     List<Plant> probes = listRecentPlants(observation);
-    boolean[] matches = observation.testAnnouncements(probes.stream().mapToLong(Plant::address).toArray());
+    boolean[] matches =
+        observation.testAnnouncements(probes.stream().mapToLong(Plant::address).toArray());
     Set<Plant> found = new LinkedHashSet<>();
-    IntStream.range(0, matches.length).filter(i -> matches[i]).forEach(i -> found.add(probes.get(i)));
-    Arrays.stream(observation.shown().addresses()).mapToObj(plants::get).filter(Objects::nonNull).forEach(found::add);
+    IntStream.range(0, matches.length)
+        .filter(i -> matches[i])
+        .forEach(i -> found.add(probes.get(i)));
+    Arrays.stream(observation.shown().addresses())
+        .mapToObj(plants::get)
+        .filter(Objects::nonNull)
+        .forEach(found::add);
     Map<Observation, Float> strengths = new LinkedHashMap<>();
     // The more copies a plant had, the more other phones have it by now.
-    found.forEach(plant -> strengths.merge(plant.origin, (float) Math.pow(Math.max(1, plant.count), -0.25), Float::sum));
+    found.forEach(
+        plant ->
+            strengths.merge(
+                plant.origin, (float) Math.pow(Math.max(1, plant.count), -0.25), Float::sum));
     return strengths.entrySet().stream()
-        .filter(entry -> entry.getValue() >= MIN_STRENGTH && entry.getKey().timeSeconds() < observation.timeSeconds())
-        .map(entry -> new Edge(entry.getKey(), observation, entry.getValue())).sorted(Comparator.comparingDouble(edge -> -edge.strength)).limit(MAX_INCOMING_COUNT);
+        .filter(
+            entry ->
+                entry.getValue() >= MIN_STRENGTH
+                    && entry.getKey().timeSeconds() < observation.timeSeconds())
+        .map(entry -> new Edge(entry.getKey(), observation, entry.getValue()))
+        .sorted(Comparator.comparingDouble(edge -> -edge.strength))
+        .limit(MAX_INCOMING_COUNT);
   }
 
   private List<Plant> listRecentPlants(Observation observation) {
     if (!observation.isAnnounced()) {
       return List.of();
     }
-    List<Plant> all = plantsByDestination.getOrDefault(geography.getNetworkZone(observation.box()), List.of());
+    List<Plant> all =
+        plantsByDestination.getOrDefault(geography.getNetworkZone(observation.box()), List.of());
     int end = countPlantsBefore(all, observation.timeSeconds());
-    return all.subList(Math.max(end - MAX_PROBE_COUNT, countPlantsBefore(all, observation.timeSeconds() - WINDOW_SECONDS)), end);
+    return all.subList(
+        Math.max(
+            end - MAX_PROBE_COUNT,
+            countPlantsBefore(all, observation.timeSeconds() - WINDOW_SECONDS)),
+        end);
   }
 
   private static int countPlantsBefore(List<Plant> sorted, int timeSeconds) {
     // The comparator never reports a match, so the search ends at the first plant of that time.
-    return -1 - Collections.binarySearch(sorted, null, (plant, unused) -> plant.origin.timeSeconds() < timeSeconds ? -1 : 1);
+    return -1
+        - Collections.binarySearch(
+            sorted, null, (plant, unused) -> plant.origin.timeSeconds() < timeSeconds ? -1 : 1);
   }
 
-  private int getZone(Observation observation) { return geography.getTrialZone(observation.box()); }
+  private int getZone(Observation observation) {
+    return geography.getTrialZone(observation.box());
+  }
 }

@@ -2,16 +2,11 @@ package org.driftpost.replay.adversary;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Claim;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
@@ -29,14 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PosingEncounter implements Encounter, Link.Handler {
   static final int CLAIM_BYTES = 3;
-  static final int PLANT_COUNT = 20;
 
-  /** Few copies stay with one carrier, and many survive several handoffs. */
-  static final int[] PLANT_COPIES = {1, 16, 255};
+  private static final int CLAIM_VERSION = 1;
 
-  private static final int LOCAL_PLANT_COUNT = 4;
-private static final int CLAIM_VERSION = 1;
-  private static final int MAX_CLAIM_LEVEL = 3;
+  /** Departure within an hour, with the highest likelihood. */
+  private static final int STRONGEST_CLAIM = 0b1011;
+
   private static final int MAX_CLAIM_COUNT = 4;
   private static final int MAX_ROUND_MILLIS = 5_000;
 
@@ -57,7 +50,7 @@ private static final int CLAIM_VERSION = 1;
   private int round = -1;
   private int peerRound = -1;
   private long roundLimitMillis;
-private boolean planted;
+  private boolean planted;
   private long roundEndMillis = Long.MAX_VALUE;
   private boolean closed;
 
@@ -74,11 +67,7 @@ private boolean planted;
     this.random = random;
     this.parser = parser;
     zones = network.getZoneMap();
-    Arrays.stream(zones.getNeighbors(zone))
-        .boxed()
-        .sorted(Comparator.comparingInt(neighbor -> -zones.getDailyTrips(zone, neighbor)))
-        .limit(MAX_CLAIM_COUNT)
-        .forEach(pendingClaims::add);
+    Plants.listNeighbors(zones, zone).stream().limit(MAX_CLAIM_COUNT).forEach(pendingClaims::add);
     pendingClaims.add(-1);
     link =
         new Link(
@@ -94,7 +83,6 @@ private boolean planted;
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     this.handshakeHash = handshakeHash;
     startRound();
-    
   }
 
   private void startRound() {
@@ -104,41 +92,12 @@ private boolean planted;
         new Hello(Role.PHONE, ++round, Hello.toCoarseTime(clock.getWallMillis() / 1000)).encode());
     byte[] routing =
         ByteBuffer.allocate(CLAIM_BYTES)
-            .put((byte) ((CLAIM_VERSION << 4) | (claimedZone < 0 ? 0 : MAX_CLAIM_LEVEL)))
+            .put((byte) ((CLAIM_VERSION << 4) | (claimedZone < 0 ? 0 : STRONGEST_CLAIM)))
             .putShort((short) Math.max(0, claimedZone))
             .array();
     outgoing.add(new Claim(0, routing).encode());
     roundLimitMillis = clock.getMonotonicMillis() + MAX_ROUND_MILLIS;
     roundEndMillis = Long.MAX_VALUE;
-  }
-
-  /** A phone announces a plant in its destination: this zone, the claimed one, or one that is one or two steps away. */
-private int chooseDestination(int index) {
- int claimedZone = (int) parser.get(Observation.Trait.CLAIM_ZONE);
- int[] neighbors = zones.getNeighbors(zone);
- int group = index / PLANT_COPIES.length;
- if (index < LOCAL_PLANT_COUNT || neighbors.length == 0) { return zone; }
- if (group < 4 && claimedZone >= 0) { return claimedZone; }
- int neighbor = neighbors[group % neighbors.length];
- if (group < 5) { return neighbor; }
- int[] further = Arrays.stream(zones.getNeighbors(neighbor)).filter(other -> other != zone).toArray();
- return further.length == 0 ? neighbor : further[random.nextInt(further.length)];
-}
-
-private byte[] createPlant(int index) {
- int destination = chooseDestination(index);
-byte[] envelope =
-        Envelope.create(
-            0,
-            random.nextLong(),
-            clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS,
-            destination);
-    byte[] body = random.nextBytes(envelope.length - Envelope.HEADER_BYTES);
-    System.arraycopy(body, 0, envelope, Envelope.HEADER_BYTES, body.length);
-    return ByteBuffer.allocate(1 + envelope.length)
-        .put((byte) PLANT_COPIES[index % PLANT_COPIES.length])
-        .put(envelope)
-        .array();
   }
 
   @Override
@@ -151,9 +110,14 @@ byte[] envelope =
         }
       }
       case RecordKind.CLAIM -> {
-if (!planted) { planted = true; outgoing.add(Batch.encode(IntStream.range(0, PLANT_COUNT).mapToObj(this::createPlant).toList())); }
-}
-case RecordKind.BATCH -> outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNOWLEDGMENT));
+        if (!planted) {
+          planted = true;
+          int claimedZone = (int) parser.get(Observation.Trait.CLAIM_ZONE);
+          outgoing.add(
+              Plants.createBatch(zones, zone, claimedZone, clock.getWallMillis() / 1000, random));
+        }
+      }
+      case RecordKind.BATCH -> outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNOWLEDGMENT));
       // "The giver kept no copy" forbids the adjustment that could take a plant's count to zero.
       case RecordKind.ACKNOWLEDGMENT ->
           outgoing.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
@@ -163,10 +127,13 @@ case RecordKind.BATCH -> outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNO
   }
 
   private void extendRound() {
-if (round >= 0 && peerRound == round) { roundEndMillis = Math.min(roundLimitMillis, clock.getMonotonicMillis() + QUIET_MILLIS); }
-}
+    if (round >= 0 && peerRound == round) {
+      roundEndMillis = Math.min(roundLimitMillis, clock.getMonotonicMillis() + QUIET_MILLIS);
+    }
+  }
 
-@Override public byte @Nullable [] pollRecord() {
+  @Override
+  public byte @Nullable [] pollRecord() {
     byte[] record = outgoing.poll();
     if (record != null) {
       parser.handleRecord(handshakeHash, true, record, 0, record.length);

@@ -23,7 +23,7 @@ final class TrackingFeatures {
   private static final int DAY_SECONDS = 24 * 3600;
 
   private final Geography geography;
-private final PlantGraph plantGraph;
+  private final PlantGraph plantGraph;
 
   /** By address, when any box first saw the envelope, and how many encounters fetched it. */
   private final LongIntHashMap firstSeenSeconds = new LongIntHashMap();
@@ -34,7 +34,7 @@ private final PlantGraph plantGraph;
   /** {@code observations} is the whole pooled log, in time order. */
   TrackingFeatures(Geography geography, List<Observation> observations) {
     this.geography = geography;
-plantGraph = new PlantGraph(geography, observations);
+    plantGraph = new PlantGraph(geography, observations);
     for (Observation observation : observations) {
       for (long address : observation.shown().addresses()) {
         firstSeenSeconds.putIfAbsent(address, observation.timeSeconds());
@@ -64,7 +64,7 @@ plantGraph = new PlantGraph(geography, observations);
       rows.forEach(row -> row.add(-1, -1));
     }
     plantGraph.addFeatures(rows, query, candidates);
-return rows.stream().map(FloatArrayList::toArray).toArray(float[][]::new);
+    return rows.stream().map(FloatArrayList::toArray).toArray(float[][]::new);
   }
 
   private void addTiming(FloatArrayList row, Observation query, Observation candidate) {
@@ -173,15 +173,11 @@ return rows.stream().map(FloatArrayList::toArray).toArray(float[][]::new);
    */
   private static float[] sumMatches(
       EnvelopeList known, int zone, boolean[] matches, int[] offeredCounts, int[] holderCounts) {
-    int classCount = PosingEncounter.PLANT_COPIES.length;
-    float[] sums = new float[4 + 2 * classCount];
+
+    float[] sums = new float[8];
     for (int probe = 0; probe < matches.length; probe++) {
       if (matches[probe]) {
-        int countClass = 0;
-        while (countClass < classCount - 1
-            && known.getCount(probe) > PosingEncounter.PLANT_COPIES[countClass]) {
-          countClass++;
-        }
+        int countClass = known.getCount(probe) > 1 ? 1 : 0;
         sums[0]++;
         sums[1] += 1f / holderCounts[probe];
         sums[2] += 1f / matches.length;

@@ -127,7 +127,10 @@ final class HtmlReport {
             List.of(
                 "Messages",
                 "Offered",
-                "In 24 h", "In TTL", "Flooding 24 h", "Flooding TTL",
+                "In 24 h",
+                "In TTL",
+                "Flooding 24 h",
+                "Flooding TTL",
                 "Delay p25",
                 "p50",
                 "p75",
@@ -277,12 +280,12 @@ final class HtmlReport {
   }
 
   /** Returns the next even multiple of a power of ten, so that the axis has round ticks. */
-private static double roundUp(double value) {
-double step = 2 * Math.pow(10, Math.floor(Math.log10(Math.max(10, value))));
-return step * Math.max(1, Math.ceil(value / step));
-}
+  private static double roundUp(double value) {
+    double step = 2 * Math.pow(10, Math.floor(Math.log10(Math.max(10, value))));
+    return step * Math.max(1, Math.ceil(value / step));
+  }
 
-private static double[] toArray(JsonNode values) {
+  private static double[] toArray(JsonNode values) {
     return values.valueStream().mapToDouble(JsonNode::asDouble).toArray();
   }
 

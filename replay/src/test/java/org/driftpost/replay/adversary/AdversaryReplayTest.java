@@ -117,8 +117,7 @@ class AdversaryReplayTest {
                     observation ->
                         observation.isAnnounced()
                             && observation.get(Observation.Trait.CLAIM_LEVEL) >= 0
-                            && observation.get(Observation.Trait.ACCEPTED_COUNT)
-                                == PosingEncounter.PLANT_COUNT))
+                            && observation.get(Observation.Trait.ACCEPTED_COUNT) == Plants.COUNT))
         .hasSizeGreaterThan(observations.size() * 9 / 10);
     assertThat(observations).anyMatch(observation -> observation.shown().size() > 0);
   }
