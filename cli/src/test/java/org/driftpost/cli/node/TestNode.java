@@ -29,12 +29,12 @@ import org.driftpost.daemon.storage.DataDirectory;
 import org.driftpost.daemon.storage.SecretSource;
 
 /** A data directory, on which a test runs commands in its own process. */
-record TestNode(Path directory) {
+public record TestNode(Path directory) {
   private static final long TIMEOUT_MILLIS = 120_000;
 
-  record Result(int exitStatus, String out, String err) {}
+  public record Result(int exitStatus, String out, String err) {}
 
-  static TestNode create(Path parent, String name, String... initOptions) {
+  public static TestNode create(Path parent, String name, String... initOptions) {
     TestNode node = new TestNode(parent.resolve(name));
     List<String> arguments = new ArrayList<>(List.of("init"));
     arguments.addAll(List.of(initOptions));
@@ -43,7 +43,7 @@ record TestNode(Path directory) {
   }
 
   /** Runs a command with exactly these arguments. */
-  static Result execute(String... arguments) {
+  public static Result execute(String... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int exitStatus = Main.execute(new PrintWriter(out), new PrintWriter(err), arguments);
@@ -65,14 +65,14 @@ record TestNode(Path directory) {
     return directory.resolveSibling(getName() + ".log");
   }
 
-  Result tryRun(String... arguments) {
+  public Result tryRun(String... arguments) {
     List<String> all = new ArrayList<>(List.of(arguments));
     all.add("--data-dir=" + directory);
     return execute(all.toArray(String[]::new));
   }
 
   /** Runs a command that must succeed, and returns its output. */
-  String run(String... arguments) {
+  public String run(String... arguments) {
     Result result = tryRun(arguments);
     assertThat(result.exitStatus()).as(result.err()).isZero();
     return result.out().strip();
@@ -85,7 +85,7 @@ record TestNode(Path directory) {
     assertThat(result.exitStatus()).as(result.err()).isEqualTo(exitStatus);
   }
 
-  List<JsonNode> runJson(String... arguments) throws IOException {
+  public List<JsonNode> runJson(String... arguments) throws IOException {
     List<String> all = new ArrayList<>(List.of(arguments));
     all.add("--json");
     List<JsonNode> records = new ArrayList<>();
@@ -96,12 +96,12 @@ record TestNode(Path directory) {
   }
 
   /** Returns one field of each record that a command prints. */
-  List<String> listField(String field, String... arguments) throws IOException {
+  public List<String> listField(String field, String... arguments) throws IOException {
     return runJson(arguments).stream().map(record -> record.path(field).asText()).toList();
   }
 
   /** Accepts an invitation of {@code inviter}. Each knows the other by its directory's name. */
-  void connectTo(TestNode inviter) {
+  public void connectTo(TestNode inviter) {
     run("invite", "accept", inviter.getName(), inviter.run("invite", "create", getName()));
   }
 
@@ -122,7 +122,7 @@ record TestNode(Path directory) {
     return Files.write(parent.resolve("network.bin"), network.encode()).toString();
   }
 
-  DaemonProcess startProcess(String... runOptions) throws IOException {
+  public DaemonProcess startProcess(String... runOptions) throws IOException {
     return new DaemonProcess(directory, getLogFile(), runOptions);
   }
 

@@ -1,0 +1,25 @@
+# Planning zones from a spreadsheet
+
+## Adjacency without routes
+
+| Graph | Why not, or why |
+|---|---|
+| k nearest neighbors | Disconnected when villages cluster in valleys |
+| Minimum spanning tree | Connected, but one route per pair of zones, with long detours |
+| Delaunay | Long edges along the hull, which nobody travels |
+| Gabriel | Contains the spanning tree, and drops an edge when a village lies between its ends. Chosen. |
+
+This was argued, not measured against delivery. Testing all pairs against all sites is cubic. Instead, each site repeatedly takes its
+nearest remaining candidate and discards the half-plane behind it. With 3,000 boxes the whole of `network create` takes 2.9 s, against
+1.6 s with 300.
+
+## Merging
+
+The smallest group below the minimum joins the neighbor with the most trips per worker of the merged zone. Trips alone would pull every
+hamlet into the market town's zone, and larger zones deliver less.
+
+## Stable IDs
+
+Envelopes, invitations and contacts hold zone IDs, and nodes get an update days apart. Planning from scratch could renumber or split zones
+after a change of one row. An update therefore starts from the previous zones and only merges. A removed zone keeps its ID as an empty
+neighbor of its successor. The price is that a zone which has grown is never split.
