@@ -10,6 +10,7 @@ import org.driftpost.core.network.ZoneMap;
 
 /** The self-contained HTML page on which the operator checks the zones. */
 final class ZonePage {
+  @SuppressWarnings("InlineFormatString") // Inline, the page would hide the method.
   private static final String TEMPLATE =
       """
       <!doctype html>

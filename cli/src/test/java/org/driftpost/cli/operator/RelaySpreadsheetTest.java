@@ -26,9 +26,16 @@ class RelaySpreadsheetTest {
   @Test
   void spreadsheetExportReadsLikeCleanFile() throws IOException {
     String text =
-        "\uFEFFBoxes of the district\r\n\r\nWorkers nearby;Notes;Box;LAT;Lon;Adjoining boxes\r\n"
-            + "1 260;x; Ford, Upper ;-3,37;36,68;\"mill (20); Ridge\"\r\n;;;;;\r\n"
-            + "45;;Mill;-3,5;36;ford, upper\r\n120,00;;Ridge;-3;37;-\r\n";
+        """
+        \uFEFFBoxes of the district
+
+        Workers nearby;Notes;Box;LAT;Lon;Adjoining boxes
+        1 260;x; Ford, Upper ;-3,37;36,68;"mill (20); Ridge"
+        ;;;;;
+        45;;Mill;-3,5;36;ford, upper
+        120,00;;Ridge;-3;37;-
+        """
+            .replace("\n", "\r\n");
     assertThat(readRows(text))
         .containsExactly(
             new RelayRow("Ford, Upper", -3.37, 36.68, 1260, Map.of("Mill", 20, "Ridge", 1)),

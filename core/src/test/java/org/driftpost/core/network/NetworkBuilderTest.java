@@ -37,7 +37,7 @@ class NetworkBuilderTest {
           .isGreaterThanOrEqualTo(minimum);
       assertThat(map.getNeighbors(zone)).isSorted().doesNotContain(zone);
       for (int neighbor : map.getNeighbors(zone)) {
-        assertThat(map.getDailyTrips(neighbor, zone)).isPositive();
+        assertThat(map.getDailyTrips(zone, neighbor)).isPositive();
         components.join(zone, neighbor);
       }
     }
