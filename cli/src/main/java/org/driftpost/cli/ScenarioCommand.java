@@ -19,6 +19,7 @@ import picocli.CommandLine.Spec;
     name = "scenario",
     description = "Create scenarios for the replay.",
     subcommands = {ScenarioCommand.Generate.class, ScenarioCommand.Import.class})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ScenarioCommand {
   private ScenarioCommand() {}
 

@@ -97,7 +97,7 @@ final class ContactEvidence {
 
   /** A phone with many contacts is more likely to be anyone's contact. */
   private float[] createProfile(List<Observation> visits) {
-    double[] sums = new double[5];
+    double[] sums = new double[7];
     float largestRequest = 0;
     for (Observation visit : visits) {
       EnvelopeList fetched = visit.fetched();
@@ -106,6 +106,10 @@ final class ContactEvidence {
       sums[2] += visit.get(Trait.MEAN_REQUEST_SIZE) * visit.get(Trait.REQUEST_COUNT);
       sums[3] += visit.get(Trait.REQUEST_COUNT);
       sums[4] += fetched.size() * fetched.getMean(fetched::getRemainingHours);
+      sums[5] +=
+          fetched.size()
+              * fetched.getMean(i -> 1.0 / histories.get(fetched.addresses()[i]).fetchers.size());
+      sums[6] += fetched.size() * visit.get(Trait.LATE_REQUEST_SHARE);
       largestRequest = Math.max(largestRequest, visit.get(Trait.MAX_REQUEST_SIZE));
     }
     return new float[] {
@@ -113,6 +117,8 @@ final class ContactEvidence {
       (float) sums[1],
       (float) (sums[2] / Math.max(1, sums[3])),
       (float) (sums[4] / Math.max(1, sums[0])),
+      (float) (sums[5] / Math.max(1, sums[0])),
+      (float) (sums[6] / Math.max(1, sums[0])),
       largestRequest
     };
   }

@@ -1,6 +1,7 @@
 package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.FloatArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ final class PlantGraph {
 
   private static final int MAX_PATH_LENGTH = 4;
   private static final int MAX_INCOMING_COUNT = 3;
+  private static final int MAX_LATER_VISIT_COUNT = 8;
 
   /** Weaker links are mostly false matches, or copies that another phone took. */
   private static final float MIN_STRENGTH = 1.2f;
@@ -75,6 +77,19 @@ final class PlantGraph {
     Map<Observation, Float> forward = followChains(Map.of(query, 1f), true);
     // Plants from the phone's earlier visits count too, above all when it comes home.
     Map<Observation, Float> bothWays = followChains(followChains(Map.of(query, 1f), false), true);
+    int zone = geography.getNetworkZone(candidates.get(0).box());
+    LongArrayList probes = new LongArrayList();
+    FloatArrayList probeWeights = new FloatArrayList();
+    bothWays.forEach(
+        (visit, confidence) -> {
+          EnvelopeList received = visit.received();
+          for (int i = 0; i < received.size() && getZone(visit) == getZone(query); i++) {
+            if (received.getZone(i) == zone) {
+              probes.add(received.addresses()[i]);
+              probeWeights.add(confidence * getWeight(received.getCount(i)));
+            }
+          }
+        });
     for (int i = 0; i < candidates.size(); i++) {
       Observation candidate = candidates.get(i);
       float[] sums = new float[5];
@@ -87,7 +102,43 @@ final class PlantGraph {
       }
       rows.get(i).add(sums);
       rows.get(i).add(forward.getOrDefault(candidate, 0f), bothWays.getOrDefault(candidate, 0f));
+      rows.get(i).add(testLaterVisits(candidate, probes, probeWeights));
     }
+  }
+
+  /**
+   * Tests the plants of the query's chain against the candidate and its later visits, since a phone
+   * may hold back what it brought along at first. Returns the candidate's own weighted matches, the
+   * best later ones, and the number of later visits.
+   */
+  private float[] testLaterVisits(
+      Observation candidate, LongArrayList probes, FloatArrayList probeWeights) {
+    float[] features = new float[3];
+    if (probes.isEmpty()) {
+      return features;
+    }
+    followChains(Map.of(candidate, 1f), true).entrySet().stream()
+        .filter(visit -> getZone(visit.getKey()) == getZone(candidate))
+        .limit(MAX_LATER_VISIT_COUNT)
+        .forEach(
+            visit -> {
+              boolean[] matches = visit.getKey().testAnnouncements(probes.toArray());
+              float sum =
+                  (float)
+                      IntStream.range(0, matches.length)
+                          .filter(i -> matches[i])
+                          .mapToDouble(probeWeights::get)
+                          .sum();
+              int index = visit.getKey().equals(candidate) ? 0 : 1;
+              features[index] = Math.max(features[index], sum * visit.getValue());
+              features[2] += (float) index;
+            });
+    return features;
+  }
+
+  /** The more copies a plant had, the more other phones have it by now. */
+  private static float getWeight(int count) {
+    return (float) Math.pow(Math.max(1, count), -0.25);
   }
 
   /**
@@ -129,11 +180,8 @@ final class PlantGraph {
         .filter(Objects::nonNull)
         .forEach(found::add);
     Map<Observation, Float> strengths = new LinkedHashMap<>();
-    // The more copies a plant had, the more other phones have it by now.
-    found.forEach(
-        plant ->
-            strengths.merge(
-                plant.origin, (float) Math.pow(Math.max(1, plant.count), -0.25), Float::sum));
+
+    found.forEach(plant -> strengths.merge(plant.origin, getWeight(plant.count), Float::sum));
     return strengths.entrySet().stream()
         .filter(
             entry ->

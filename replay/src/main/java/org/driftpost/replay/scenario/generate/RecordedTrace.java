@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -153,7 +154,7 @@ final class RecordedTrace {
   /**
    * A repeated state is ignored, and a connection that never goes down lasts until the trace ends.
    */
-  private void convertEvents(Pair pair, TreeMap<Double, Integer> pairEvents) {
+  private void convertEvents(Pair pair, NavigableMap<Double, Integer> pairEvents) {
     List<Interval> list = new ArrayList<>();
     double start = Double.NaN;
     for (Map.Entry<Double, Integer> event : pairEvents.entrySet()) {

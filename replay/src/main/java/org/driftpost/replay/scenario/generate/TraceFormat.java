@@ -1,5 +1,6 @@
 package org.driftpost.replay.scenario.generate;
 
+import java.util.List;
 import java.util.Locale;
 
 /** The formats of recorded contact traces. Each column is a pattern for its name in a header. */
@@ -17,15 +18,17 @@ public enum TraceFormat {
   INTERVALS("a b start end", Names.FIRST, Names.SECOND, Names.START, Names.END);
 
   final String layout;
-  private final String[] columnPatterns;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> columnPatterns;
 
   TraceFormat(String layout, String... columnPatterns) {
     this.layout = layout;
-    this.columnPatterns = columnPatterns;
+    this.columnPatterns = List.of(columnPatterns);
   }
 
   int getColumnCount() {
-    return columnPatterns.length;
+    return columnPatterns.size();
   }
 
   /**
@@ -33,7 +36,7 @@ public enum TraceFormat {
    * column}.
    */
   boolean isColumnName(int column, String key) {
-    return key.matches(columnPatterns[column]);
+    return key.matches(columnPatterns.get(column));
   }
 
   @Override
