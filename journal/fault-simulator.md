@@ -1,0 +1,25 @@
+# The fault simulator
+
+## Problem
+
+The promises fail only under combinations of faults that nobody writes a test for. The target was
+100,000 runs with 1,000,000 crashes, in minutes.
+
+## Decisions
+
+- **Many short runs.** Three or four nodes, stores of 32 to 100 KB, and 28 steps. Segments of 2 to 4 KB
+  make compaction frequent: a run deletes about 12 files and has about 14 crashes.
+- **Each run enables a random subset of the fault kinds.** Damage and restores exempt messages from
+  some checks, so with every fault in every run little would be checked.
+- **P2 is judged on the files.** The checker opens an image of the disk after each restart, and
+  counts a handoff step only once it is durable.
+- **Bugs are planted in a temporary copy of one source file,** so the product has no bug switches.
+
+## What went wrong
+
+| Observation | Cause and change |
+|---|---|
+| 0 evictions in the first 200 runs | No store filled up. A flooding peer now fills one in about a sixth of the runs; that found a commit refused halfway (`store-segment-log.md`). |
+| A planted adjustment of the last copy was caught in 0 of 300 runs | No phone had a travel history, so none passed on all its copies. Phones now state trips. The CI test requires every counter to be positive. |
+| A planted skipped fsync was never reported as P1 | The count check failed first. It now reports after the outbox check. |
+| 64 liveness failures in the first 5,000 runs | Partly real (`clock-confirmation.md`). The others were limits that the checker now models and the docs state: a message created in the second of a restore, or before a restore under a wrong clock has finished, and a backup that predates the contact's first reply. The deadline also moved from 24 hours to the message's expiry, since a handshake floor may be two days ahead. |

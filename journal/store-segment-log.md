@@ -1,0 +1,37 @@
+# The store: a segment log keyed by record ID
+
+## Problem
+
+A node needs atomic commits over envelopes, channels and the inbox, under a hard cap, on storage that
+tears writes. An 8,000,000-byte box must hold 22,500 envelopes of 288 bytes, which leaves 67 bytes
+each for all overhead. A replay opens 40,300 stores, so memory and open time matter too.
+
+An earlier library evaluation had ruled out SQLite (25 KB written per one-record commit, 194 KiB per
+open store) and a slot file (no atomic batches).
+
+## Decisions
+
+The rejected options in this table were rejected by calculation, not built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which segment to compact | Always the oldest. It never copies a tombstone, but erasing one key rewrites the whole log, daily. | Any segment. Entries name a reusable ID, so a later put supersedes a tombstone, and at most one entry per ID is carried forward. Erasing a key from a full 8 MB store writes under 130,000 bytes. |
+| Room for a mass removal | Splitting the commit, which loses atomicity. | Each record is charged 16 bytes for one later update. It costs 1,200 envelopes of 25,000, and that room doubles as slack for compaction. |
+| Large commits | One oversized segment, whose copy needs as much reserve. | A commit spans segments. |
+| Checksums | One per commit: a bad byte loses the whole commit. | One per entry, masked by salt and position. Without a salt, a stranger could put a valid entry inside an envelope and wait for a torn write. |
+| Torn or damaged last commit | Treating both as torn, which silently undoes a delivery. | An unsynced 12-byte seal after the fsync. |
+| What damage costs | Rekeying every channel for any bad byte. | Markers count the entries that are not envelopes, so recovery knows what kind it lost. |
+| Failed fsync | Rewriting the last commit at each open: it needs space, and a crash in between loses an acknowledged commit. | Truncating at once. A kill between the failed fsync and the truncation remains a stated limit. |
+| Version and cap | A header, whose loss makes a file unreadable. | The file name. |
+
+`docs/protocol/store.md` has the measured costs. Near the cap, random removal writes 9 times the
+body bytes; at 22,500 envelopes removed oldest first, 1.13 times.
+
+## What failed
+
+- **The reserve file came back too early.** After a full disk it fitted again exactly, so the next
+  commit failed again, without end. It now probes for half as much again.
+- **Staged removals free nothing.** Evicting for the owner made the live size fit, while the commit
+  still had to fit beside the evicted records. One simulator run in 12,000 had a channel record refused
+  halfway through a scheduler pass. `canStage` now checks this before an operation starts, the
+  smallest commit reserve went from 2,000 to 8,000 bytes, and passes over all channels commit in parts.
