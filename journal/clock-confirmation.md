@@ -25,7 +25,8 @@ driven only by short commands would never confirm any time.
 | Failure | Fix |
 |---|---|
 | A clock 4 to 35 hours ahead was confirmed after 72 hours, and its correction then left the node untrusted. | A correction may take back the largest lead that was confirmed. |
-| A damaged clock record, replaced while the clock was a year ahead, made that year permanent. | The first correction after such damage is accepted. |
+| A fast clock that was read often moved the confirmed time with it, and a partial correction used up all that could be taken back. | Small leads add to the revocable part, and a correction subtracts only itself. |
+| A damaged clock record, replaced while the clock was a year ahead, made that year permanent. | Corrections after such damage are accepted. |
 | A restore under a clock a year ahead refused every message for a year. | The restore time follows a backward correction. |
 | A handshake between two clocks a year ahead blocked every later handshake. | A stored floor more than two days ahead is reset. |
 | A message from a clock 5 hours ahead was delivered again after the recipient was restored. | None; it is a stated limit. Refusing everything first sealed before the new handshake needs no clock, but loses what contacts send during the days that the handshake takes. |

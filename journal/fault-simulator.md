@@ -23,3 +23,13 @@ The promises fail only under combinations of faults that nobody writes a test fo
 | A planted adjustment of the last copy was caught in 0 of 300 runs | No phone had a travel history, so none passed on all its copies. Phones now state trips. The CI test requires every counter to be positive. |
 | A planted skipped fsync was never reported as P1 | The count check failed first. It now reports after the outbox check. |
 | 64 liveness failures in the first 5,000 runs | Partly real (`clock-confirmation.md`). The others were limits that the checker now models and the docs state: a message created in the second of a restore, or before a restore under a wrong clock has finished, and a backup that predates the contact's first reply. The deadline also moved from 24 hours to the message's expiry, since a handshake floor may be two days ahead. |
+
+The first 100,000 runs had 10 failures. Two were a failed fsync during recovery (`store-segment-log.md`),
+and two were errors in the simulator's own model. Six were handshake bugs after a restore:
+
+- **Five:** the reply to the first handshake arrived after a recovery had completed, and moved the sender
+  back to keys that its contact had ended. The channel was dead in one direction for good. A completed
+  recovery now cancels the first handshake.
+- **One:** a restored node answered a recovery that its lost disk had answered too, because the repeat
+  carried a new sealing time. The two sides held different keys for one session. Message 1 now carries
+  its start time, and the later of two crossed recoveries wins.

@@ -31,6 +31,9 @@ body bytes; at 22,500 envelopes removed oldest first, 1.13 times.
 
 - **The reserve file came back too early.** After a full disk it fitted again exactly, so the next
   commit failed again, without end. It now probes for half as much again.
+- **The fsync in recovery can fail too.** In 2 of 100,000 simulator runs a killed process left an unsynced
+  commit, the fsync at the next open failed, and the open after that trusted the page cache. Such a
+  segment is now written again through a checksummed copy.
 - **Staged removals free nothing.** Evicting for the owner made the live size fit, while the commit
   still had to fit beside the evicted records. One simulator run in 12,000 had a channel record refused
   halfway through a scheduler pass. `canStage` now checks this before an operation starts, the

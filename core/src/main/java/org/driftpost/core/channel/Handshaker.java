@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Handshaker {
   private static final byte[] PROLOGUE = "driftpost channel 1".getBytes(UTF_8);
 
-  /** Message 1 carries the early secret and the first epoch of the session's chains. */
-  private static final int PAYLOAD_BYTES = Fields.KEY_BYTES + 2;
+  /** Message 1 carries the early secret, the first epoch of the session's chains, and the time. */
+  private static final int PAYLOAD_BYTES = Fields.KEY_BYTES + 2 + 4;
 
   private final Services services;
   private final Identity identity;
@@ -121,6 +121,7 @@ final class Handshaker {
             .put(presharedKey)
             .put(earlySecret)
             .putShort((short) epoch)
+            .putInt((int) services.getNowSeconds())
             .array();
     byte[] message = createInitiator(channel, secrets).writeMessage(getPayload(secrets));
     long sessionId = getSessionId(message);
@@ -170,10 +171,16 @@ final class Handshaker {
     channels.markRekeyed();
 
     // The lost disk may have answered this message already, with another ephemeral key.
-    boolean precedesRestore = packet.sealedSeconds <= identity.getRestoreSeconds();
+    long startSeconds =
+        chain.kind == Kind.RECOVERY ? getPayloadSeconds(payload) : packet.sealedSeconds;
+    boolean precedesRestore = startSeconds <= identity.getRestoreSeconds();
     PendingHandshake crossed = channel.findHandshake(chain.kind);
+    boolean hasLowerKey =
+        crossed != null && StaticKeys.hasLowerKey(channel, noise.getRemoteStaticKey());
     if (crossed != null
-        && (precedesRestore || StaticKeys.hasLowerKey(channel, noise.getRemoteStaticKey()))) {
+        && (chain.kind == Kind.RECOVERY
+            ? isLaterRecovery(crossed, startSeconds, hasLowerKey)
+            : precedesRestore || hasLowerKey)) {
       queue(channel, crossed);
       return;
     }
@@ -197,6 +204,12 @@ final class Handshaker {
     queue(channel, new PendingHandshake(Kind.REPLY, sessionId, replyChain, message, new byte[0]));
   }
 
+  /** Of two crossed recoveries the later wins, because no lost disk can have answered it. */
+  private static boolean isLaterRecovery(PendingHandshake own, long peerSeconds, boolean winsTie) {
+    long ownSeconds = getPayloadSeconds(getPayload(own.initiatorSecrets));
+    return ownSeconds == peerSeconds ? winsTie : ownSeconds > peerSeconds;
+  }
+
   private boolean handleReply(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
     for (PendingHandshake handshake : channel.handshakes) {
@@ -217,7 +230,9 @@ final class Handshaker {
     }
     int epoch = getPayloadEpoch(payload);
     byte[][] keys = noise.splitKeys();
-    channel.handshakes.remove(handshake);
+    // A late reply to the first handshake must not bring back the keys that a recovery replaced.
+    channel.handshakes.removeIf(
+        pending -> pending.equals(handshake) || pending.kind == Kind.INVITATION);
     channel.addReceiveChain(Kind.FINAL, handshake.sessionId, createFinalChain(keys[1], epoch));
     PendingHandshake recovery = channel.findHandshake(Kind.RECOVERY);
     if (recovery == null) {
@@ -282,6 +297,10 @@ final class Handshaker {
 
   private static int getPayloadEpoch(byte[] payload) {
     return Pack.bigEndianToShort(payload, Fields.KEY_BYTES) & 0xffff;
+  }
+
+  private static long getPayloadSeconds(byte[] payload) {
+    return Pack.bigEndianToInt(payload, Fields.KEY_BYTES + 2) & 0xffffffffL;
   }
 
   /** Returns a nonzero even number; a chain ID uses bit 0. */

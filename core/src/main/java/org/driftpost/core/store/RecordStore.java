@@ -119,6 +119,7 @@ public final class RecordStore {
 
   private static @Nullable RecordStore recoverStore(Storage storage, NodeListener listener)
       throws IOException {
+    SegmentRewriter.finishRewrites(storage);
     List<Segment> found = Recovery.listSegments(storage);
     if (found.isEmpty()) {
       return null;

@@ -83,7 +83,12 @@ final class SegmentTable {
     if (storage.getSize(head.name) > sizeBytes) {
       storage.truncate(head.name, sizeBytes);
     }
-    storage.sync(head.name);
+    try {
+      storage.sync(head.name);
+    } catch (IOException e) {
+      SegmentRewriter.requestRewrite(storage, head);
+      throw e;
+    }
     head.sizeBytes = sizeBytes;
   }
 

@@ -76,7 +76,7 @@ public final class NodeClock {
     wallMillis = clock.getWallMillis();
     long elapsedMillis = Math.max(0, monotonicMillis - previousMonotonicMillis);
     if (!everTrusted && isWallClockInRange()) {
-      // A time that replaces a damaged record is unverified, so any correction is accepted once.
+      // A time that replaces a damaged record is unverified, so any correction is accepted.
       acceptWallClock(store.isRollbackPossible() ? wallMillis : 0);
       return;
     }
@@ -85,12 +85,13 @@ public final class NodeClock {
     trusted =
         isWallClockInRange() && wallMillis >= estimatedMillis - toleranceMillis - revocableMillis;
     if (trusted && wallMillis < estimatedMillis - toleranceMillis) {
-      acceptWallClock(0);
+      acceptWallClock(Math.max(0, revocableMillis - (estimatedMillis - wallMillis)));
       return;
     }
     if (trusted && wallMillis <= estimatedMillis + JITTER_MILLIS) {
       // Slows down to meet a wall clock that is behind, and never passes one that is ahead.
       confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
+      revocableMillis = Math.max(0, revocableMillis + confirmedMillis - estimatedMillis);
       leadMillis = 0;
     } else {
       confirmedMillis = estimatedMillis;

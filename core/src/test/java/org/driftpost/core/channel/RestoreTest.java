@@ -63,6 +63,42 @@ class RestoreTest extends EndpointPairFixture {
   }
 
   @Test
+  void lateReplyToTheFirstHandshakeDoesNotUndoARecovery() {
+    acceptInvitation();
+    bob.fetch(alice.takeEnvelopes());
+    List<byte[]> firstReply = bob.takeEnvelopes();
+    clock.advanceSeconds(60);
+    alice.restore(alice.storage);
+    clock.advanceSeconds(60);
+    bob.fetch(alice.takeEnvelopes());
+    alice.fetch(bob.takeEnvelopes());
+    alice.send("bob", "on the new keys");
+    bob.fetch(alice.takeEnvelopes());
+    alice.fetch(firstReply);
+    exchangeEnvelopes(2 * 24);
+    assertChannelWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryThatALostDiskAnsweredIsNotAnsweredAgain(boolean swapped) {
+    importChannel();
+    TestEndpoint first = swapped ? bob : alice;
+    TestEndpoint second = swapped ? alice : bob;
+    MemoryStorage backup = second.storage.copy();
+    clock.advanceSeconds(60);
+    first.restore(first.storage);
+    second.fetch(first.takeEnvelopes());
+    List<byte[]> lostDiskReply = second.takeEnvelopes();
+    clock.advanceSeconds(60);
+    second.restore(backup);
+    clock.advanceSeconds(DAY_SECONDS / 2);
+    second.fetch(first.takeEnvelopes());
+    first.fetch(lostDiskReply);
+    assertChannelWorks();
+  }
+
+  @Test
   void restoreUnderAnUntrustedClockTakesEffectOnceItIsSet() {
     importChannel();
     MemoryStorage backup = bob.storage.copy();

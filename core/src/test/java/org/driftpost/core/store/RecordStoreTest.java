@@ -2,6 +2,7 @@ package org.driftpost.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -129,6 +130,27 @@ class RecordStoreTest {
     assertThatThrownBy(() -> store.getState(id)).isInstanceOf(StorageException.class);
     reopen();
     assertThat(store.getLiveBytes()).isEqualTo(RecordStore.getRecordBytes(ENVELOPE.length));
+  }
+
+  @Test
+  void failedSyncDuringOpenRewritesTheSegmentAtomically() {
+    insert(RecordType.ENVELOPE, ENVELOPE);
+    store.commit();
+    storage.failNextSync();
+    assertThatThrownBy(this::reopen).isInstanceOf(StorageException.class);
+    for (int operationCount = 0; operationCount <= 12; operationCount++) {
+      MemoryStorage interrupted = storage.copy();
+      interrupted.failAfter(operationCount);
+      Throwable failure = catchThrowable(() -> RecordStore.open(interrupted, NodeListener.NONE));
+      if (failure == null) {
+        assertThat(interrupted.getWrittenBytes()).isGreaterThan(2L * ENVELOPE.length);
+      }
+      assertThat(failure == null).isEqualTo(operationCount >= 11);
+      interrupted.losePower();
+      assertThat(RecordStore.open(interrupted, NodeListener.NONE).getLiveBytes())
+          .isEqualTo(store.getLiveBytes());
+      assertThat(interrupted.listFiles()).hasSize(1);
+    }
   }
 
   @Test

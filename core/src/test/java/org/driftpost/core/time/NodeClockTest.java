@@ -102,6 +102,17 @@ class NodeClockTest {
   }
 
   @Test
+  void correctionOfGradualDriftIsAccepted() {
+    for (int minute = 0; minute < 24 * 60; minute++) {
+      host.advanceSeconds(60);
+      setWallSeconds(host.getWallMillis() / 1000 + 6);
+    }
+    setWallSeconds(START_SECONDS + DAY_SECONDS);
+    assertThat(clock.isTrusted()).isTrue();
+    assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS + DAY_SECONDS);
+  }
+
+  @Test
   void processRestartCountsTheIntervalAsUptime() {
     store.commit();
     host.advanceSeconds(DAY_SECONDS);

@@ -31,10 +31,12 @@ final class CalmPhase {
       device.moveTo(device.homeSite);
       population.receiveMessages(device);
     }
+    // A restored node refuses messages up to its own time of the restore, which may be ahead.
+    boolean skewed = population.devices.stream().anyMatch(device -> device.restoredWithWrongClock);
+    world.nowMillis += skewed ? 4 * World.HOUR_MILLIS : 1000;
     List<Message> required = new ArrayList<>(population.messagesByText.values());
     long endSeconds = world.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isDeliverable(message, endSeconds));
-    world.nowMillis += 1000;
     sendProbes(required);
     required.removeIf(
         message ->

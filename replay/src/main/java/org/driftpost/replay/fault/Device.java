@@ -32,7 +32,8 @@ final class Device {
     NEW_IDENTITY
   }
 
-  private static final double RECOVERY_CRASH_PROBABILITY = 0.25;
+  private static final double RECOVERY_CRASH_PROBABILITY = 0.3;
+  private static final double RECOVERY_ERROR_PROBABILITY = 0.15;
   private static final double POWER_LOSS_PROBABILITY = 0.75;
 
   final String name;
@@ -132,7 +133,7 @@ final class Device {
         unansweredInRestoredDisk.add(contact.name());
       }
     }
-    restoredWithWrongClock |= !clock.isCorrect();
+    restoredWithWrongClock |= clock.wasWrong();
     // The node refuses messages from the second of the restore too.
     world.nowMillis += 1000;
   }
@@ -176,11 +177,16 @@ final class Device {
   /** Loads the node, with crashes during recovery. A running node reloads itself. */
   void recover() {
     boolean reloadsItself = node != null && !restorePending;
+    boolean errorScheduled = storage.hasInjectedError();
     while (true) {
       storage.cancelFault();
       if (world.drawChance(RECOVERY_CRASH_PROBABILITY)) {
-        storage.scheduleFault(FaultyStorage.Fault.CRASH, world.random.nextInt(4));
+        storage.scheduleFault(FaultyStorage.Fault.CRASH, world.drawSkewed(12));
+      } else if (world.drawChance(RECOVERY_ERROR_PROBABILITY)) {
+        storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, world.drawSkewed(8));
+        errorScheduled = true;
       }
+      storage.clearInjectedError();
       try {
         if (!reloadsItself) {
           openNode();
@@ -195,11 +201,11 @@ final class Device {
         stopProcess();
         reloadsItself = false;
       } catch (StorageException e) {
-        // Only the response to damage or to a restore needs disk space at startup.
-        if (!storage.hasInjectedError() || !(damaged || restorePending)) {
+        // Only the response to damage, a restore or a failed sync needs disk space at startup.
+
+        if (!storage.hasInjectedError() || !(damaged || restorePending || errorScheduled)) {
           throw new Violation("store", name + " cannot start: " + e.getMessage());
         }
-        storage.clearInjectedError();
         storage.removeSpaceLimit();
       }
     }

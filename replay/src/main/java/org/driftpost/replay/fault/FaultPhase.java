@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.fault.FaultyStorage.Fault;
 
@@ -243,16 +243,22 @@ final class FaultPhase {
     List<String> invitations = new ArrayList<>();
     contact.callNode(
         node -> {
-          try {
-            invitations.add(node.getMessenger().replaceContact(device.name));
-          } catch (RefusedException e) {
-            if (!contact.damaged) {
-              throw e;
-            }
+          Messenger messenger = node.getMessenger();
+          boolean known =
+              messenger.listContacts().stream().anyMatch(entry -> entry.name().equals(device.name));
+          if (!known && !contact.damaged) {
+            throw new Violation("store", contact.name + " lost its contact " + device.name);
           }
+          invitations.add(
+              known
+                  ? messenger.replaceContact(device.name)
+                  : messenger.createInvitation(device.name));
         });
-    for (String invitation : invitations) {
-      device.getNode().getMessenger().acceptInvitation(contact.name, invitation);
+    if (invitations.isEmpty()) {
+      // The contact found its damaged region, and has reloaded.
+      reconnectContact(device, contact);
+    } else {
+      device.getNode().getMessenger().acceptInvitation(contact.name, invitations.get(0));
     }
   }
 }

@@ -10,6 +10,7 @@ final class FaultyClock implements Clock {
   private long driftStartMillis;
   private double driftRate;
   private boolean wasBehind;
+  private boolean wasWrong;
 
   FaultyClock(World world) {
     this.world = world;
@@ -24,8 +25,13 @@ final class FaultyClock implements Clock {
     this.offsetMillis = offsetMillis;
     this.driftRate = driftRate;
     driftStartMillis = world.nowMillis;
+    wasWrong |= !isCorrect();
     // A clock at the epoch is not counted, since a node can always tell that it is wrong.
     wasBehind |= (offsetMillis < 0 && getWallMillis() > 0) || driftRate < 0;
+  }
+
+  boolean wasWrong() {
+    return wasWrong;
   }
 
   boolean wasBehind() {

@@ -1,0 +1,73 @@
+package org.driftpost.core.store;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import org.driftpost.core.platform.Storage;
+
+/**
+ * Writes a segment again after recovery failed to sync it. Its last commit may then be readable
+ * without being on disk, and a second sync would report success. That commit cannot be dropped
+ * either, since it may have been acknowledged. A checksummed copy makes the rewrite atomic.
+ */
+final class SegmentRewriter {
+  private static final String COPY_SUFFIX = ".copy";
+
+  private SegmentRewriter() {}
+
+  /** Requests the rewrite with an empty copy. Power loss may drop it, along with the page cache. */
+  static void requestRewrite(Storage storage, Segment segment) throws IOException {
+    storage.append(segment.name + COPY_SUFFIX, new byte[0], 0, 0);
+  }
+
+  /** Performs the requested or interrupted rewrites. */
+  static void finishRewrites(Storage storage) throws IOException {
+    for (String copyName : storage.listFiles()) {
+      if (copyName.endsWith(COPY_SUFFIX)) {
+        String name = copyName.substring(0, copyName.length() - COPY_SUFFIX.length());
+        if (Segment.parseName(name) != null && storage.listFiles().contains(name)) {
+          rewriteSegment(storage, name, copyName);
+        }
+      }
+    }
+  }
+
+  private static void rewriteSegment(Storage storage, String name, String copyName)
+      throws IOException {
+    CRC32 crc = new CRC32();
+    byte[] copy = readFile(storage, copyName);
+    // The checksum of no bytes is 0, so a file of 4 zeros would pass for a copy.
+    if (copy.length <= EntryFormat.CHECKSUM_BYTES
+        || !EntryFormat.hasValidChecksum(crc, copy, 0, copy.length, 0)) {
+      byte[] segment = readFile(storage, name);
+      copy = Arrays.copyOf(segment, segment.length + EntryFormat.CHECKSUM_BYTES);
+      EntryFormat.writeChecksum(crc, copy, 0, copy.length, 0);
+      storage.truncate(copyName, 0);
+      storage.append(copyName, copy, 0, copy.length);
+    }
+    int segmentBytes = copy.length - EntryFormat.CHECKSUM_BYTES;
+    try {
+      storage.sync(copyName);
+    } catch (IOException e) {
+      // While the segment is intact, the next attempt starts from it with a new copy.
+      if (Arrays.equals(readFile(storage, name), Arrays.copyOf(copy, segmentBytes))) {
+        storage.truncate(copyName, 0);
+      }
+      throw e;
+    }
+    storage.syncDirectory();
+    storage.truncate(name, 0);
+    storage.append(name, copy, 0, segmentBytes);
+    storage.sync(name);
+    storage.delete(copyName);
+    storage.syncDirectory();
+  }
+
+  private static byte[] readFile(Storage storage, String name) throws IOException {
+    byte[] bytes = new byte[(int) Math.min(storage.getSize(name), 1 << RecordIndex.OFFSET_BITS)];
+    if (bytes.length > 0) {
+      storage.read(name, 0, bytes, 0, bytes.length);
+    }
+    return bytes;
+  }
+}
