@@ -75,12 +75,8 @@ record AnnouncementPlan(IntArrayList handles, LongArrayList addresses, int value
     if (!node.privacyEnabled || node.baseline || node.role == Role.RELAY) {
       return 0;
     }
-    double hidingSeconds =
-        node.network.get(Setting.IMPORT_HIDING_FACTOR)
-            * node.network.get(Setting.PRIVACY_DELAY_SECONDS);
-    boolean arrivedLately =
-        Math.abs(node.clock.getNowSeconds() - node.zoneEntrySeconds) < hidingSeconds;
-    return EnvelopeState.UNSENT | (arrivedLately ? EnvelopeState.TAKEN_IN_TRANSIT : 0);
+
+    return EnvelopeState.UNSENT | (node.hidesImports ? EnvelopeState.TAKEN_IN_TRANSIT : 0);
   }
 
   private static int getEntryBudget(NodeContext node, LinkProperties link, int valueBits) {

@@ -91,10 +91,20 @@ final class HandoffPlan {
             : NOT_OFFERED;
       }
     }
+    if (isHiddenImport(state)) {
+      return policy.isPeerStaying() ? Math.min(count, HandoffLedger.COUNT_CAP) : NOT_OFFERED;
+    }
     int givenCount = policy.getCopiesToGive(zone, count, remainingSeconds);
     return givenCount > 0
         ? Math.min(givenCount, Math.min(count, HandoffLedger.COUNT_CAP))
         : NOT_OFFERED;
+  }
+
+  /** Returns whether the envelope can be announced only after it has moved to another phone. */
+  private boolean isHiddenImport(long state) {
+    return node.hidesImports
+        && EnvelopeState.hasFlag(state, EnvelopeState.TAKEN_IN_TRANSIT)
+        && isLocal(EnvelopeState.getZone(state));
   }
 
   /** A box must not see who wrote an envelope, nor one phone with one envelope at two boxes. */
@@ -115,7 +125,11 @@ final class HandoffPlan {
     LongArrayList addresses = new LongArrayList(localQueue.size());
     for (int i = 0; i < localQueue.size(); i++) {
       int slot = node.index.findByHandle((int) localQueue.get(i));
-      addresses.add(slot == EnvelopeIndex.ABSENT ? 0 : node.index.getAddress(slot));
+      // An import moves even to a peer that holds the envelope, where the counts add up.
+      boolean tested =
+          slot != EnvelopeIndex.ABSENT
+              && (phoneToRelay || !isHiddenImport(node.index.getState(slot)));
+      addresses.add(tested ? node.index.getAddress(slot) : 0);
     }
     LongArrayList hashes = new LongArrayList(addresses.size());
     announcement.appendHashes(addresses, hashes);

@@ -48,11 +48,11 @@ public final class NodeContext implements Carrier {
   /** Whether the privacy delays, decoys and request limits apply. */
   final boolean privacyEnabled;
 
+  /** Whether {@link Setting#HIDE_IMPORTS} applies to this node. */
+  final boolean hidesImports;
+
   /** Counts the changes that are worth a new round in the open encounters. */
   int changeCount;
-
-  /** When the node last changed zones; 0 if not since it was opened. */
-  long zoneEntrySeconds;
 
   /** Loads the components; stages a new identity if {@code create} is set. */
   public NodeContext(
@@ -70,6 +70,11 @@ public final class NodeContext implements Carrier {
     random = platform.random();
     baseline = network.getDesign() == Design.BASELINE;
     privacyEnabled = network.getInt(Setting.PRIVACY_DELAY_SECONDS) > 0;
+    hidesImports =
+        privacyEnabled
+            && !baseline
+            && role == Role.PHONE
+            && network.getInt(Setting.HIDE_IMPORTS) == 1;
     clock = new NodeClock(platform.clock(), records);
     clock.update();
     router = new Router(network, role, records, clock, random);
@@ -93,7 +98,7 @@ public final class NodeContext implements Carrier {
     envelopes.removeExpired();
     CountScaler scaler = router.pollCountScaler();
     if (scaler != null) {
-      zoneEntrySeconds = clock.getNowSeconds();
+
       ledger.rescaleCounts(scaler);
     }
     endpoint.runDueTasks();

@@ -106,10 +106,10 @@ public enum Setting {
   MAX_DEPOSIT_AGE_HOURS(36, 0, 100),
 
   /**
-   * For this many privacy delays after entering a zone, a phone announces nothing that it brought
-   * along, since a peer may have planted it elsewhere to recognize the phone here.
+   * 1 if a phone never announces an envelope that it brought into its zone, and passes it whole to
+   * the first phone that stays. A peer may have planted it elsewhere, to recognize the phone here.
    */
-  IMPORT_HIDING_FACTOR(1, 0, 24),
+  HIDE_IMPORTS(1, 0, 1),
 
   /**
    * 1 to evict oldest first in the zoned design, as the baseline does. It admits every new envelope

@@ -12,4 +12,9 @@ public interface HandoffPolicy {
   default float getPriority(int destinationZone, int count, long remainingSeconds) {
     return 1;
   }
+
+  /** Returns whether the peer claims to stay in the current zone. */
+  default boolean isPeerStaying() {
+    return true;
+  }
 }

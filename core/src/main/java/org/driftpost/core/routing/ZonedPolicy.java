@@ -97,6 +97,11 @@ final class ZonedPolicy implements HandoffPolicy {
     return spreads || holder.role() == Role.RELAY ? count / 2 : 0;
   }
 
+  @Override
+  public boolean isPeerStaying() {
+    return peerClaim.isStaying();
+  }
+
   private int getLocalCopies(int count) {
     if (!peerClaim.isStaying()) {
       return 0;

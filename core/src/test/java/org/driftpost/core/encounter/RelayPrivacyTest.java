@@ -45,14 +45,31 @@ class RelayPrivacyTest {
   void phoneDoesNotAnnounceEnvelopesForOtherZones() {
     List<byte[]> transit = network.createEnvelopes(200, 0, network.getZone(2));
     new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(transit, 1).visit(alice);
-    ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).visit(alice);
+    assertThat(countAnnounced(alice, transit)).isZero();
+  }
+
+  @Test
+  void envelopeTakenInAnotherZoneIsAnnouncedOnlyByItsNextHolder() {
+    List<byte[]> planted = network.createEnvelopes(1, 0, network.getZone(0));
+    alice.node.setPosition(TestNetwork.getPosition(1));
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(planted, 1).visit(alice);
+    alice.node.setPosition(TestNetwork.getPosition(0));
+    assertThat(countAnnounced(alice, planted)).isZero();
+
+    TestDevice resident = network.addPhone(0);
+    network.meet(alice, resident);
+    assertThat(alice.getCounts()).isEmpty();
+    assertThat(countAnnounced(resident, planted)).isEqualTo(1);
+  }
+
+  private long countAnnounced(TestDevice phone, List<byte[]> envelopes) {
+    ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).visit(phone);
     AddressPrf prf = new AddressPrf(peer.getNodeSalt());
     int valueBits = peer.pages.get(0).valueBits();
-    assertThat(transit)
-        .noneMatch(
-            envelope ->
-                peer.announcedValues.contains(
-                    Page.getValue(prf.apply(Envelope.getAddress(envelope, 0)), valueBits)));
+    return envelopes.stream()
+        .map(envelope -> Page.getValue(prf.apply(Envelope.getAddress(envelope, 0)), valueBits))
+        .filter(peer.announcedValues::contains)
+        .count();
   }
 
   @Test
