@@ -110,10 +110,10 @@ public final class Main {
     for (Class<?> subcommand : SUBCOMMANDS) {
       Command command = subcommand.getAnnotation(Command.class);
       if (args.length > 0 && command.name().equals(args[0]) && !command.helpCommand()) {
-        return commandLine.addSubcommand(subcommand);
+        return commandLine.addSubcommand(new CommandLine(subcommand));
       }
     }
-    Arrays.stream(SUBCOMMANDS).forEach(commandLine::addSubcommand);
+    Arrays.stream(SUBCOMMANDS).map(CommandLine::new).forEach(commandLine::addSubcommand);
     return commandLine;
   }
 }

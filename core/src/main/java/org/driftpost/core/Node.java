@@ -186,6 +186,16 @@ public final class Node implements AutoCloseable {
     node.records.commit();
   }
 
+  /**
+   * Removes what has expired, erases old keys and commits the uptime. Encounters do this too; a
+   * host calls it now and then for the sake of a node that meets nobody.
+   */
+  public void runDueTasks() {
+    NodeContext node = getContext();
+    node.runDueTasks();
+    node.records.commit();
+  }
+
   public NetworkFile getNetwork() {
     return getContext().network;
   }

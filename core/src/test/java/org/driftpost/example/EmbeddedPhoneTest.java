@@ -19,8 +19,6 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 class EmbeddedPhoneTest {
-  private static final Function<Platform, Node> FIRST_START =
-      platform -> Node.create(platform, Role.PHONE, 32_000_000, NetworkFile.getAdHoc());
 
   private static final Clock CLOCK =
       new Clock() {
@@ -42,9 +40,10 @@ class EmbeddedPhoneTest {
   @Test
   void messageWrittenBeforeRestartArrivesAndIsAnswered() throws InterruptedException {
     Storage nurseStorage = new MemoryStorage();
-    try (EmbeddedPhone clinic = startPhone("clinic", new MemoryStorage(), FIRST_START)) {
+    try (EmbeddedPhone clinic =
+        startPhone("clinic", new MemoryStorage(), EmbeddedPhoneTest::createNode)) {
       String uri = clinic.submit(node -> node.getMessenger().createInvitation("nurse")).join();
-      try (EmbeddedPhone nurse = startPhone("nurse", nurseStorage, FIRST_START)) {
+      try (EmbeddedPhone nurse = startPhone("nurse", nurseStorage, EmbeddedPhoneTest::createNode)) {
         nurse
             .submit(
                 node -> {
@@ -64,6 +63,10 @@ class EmbeddedPhoneTest {
         phonesInRange.clear();
       }
     }
+  }
+
+  private static Node createNode(Platform platform) {
+    return Node.create(platform, Role.PHONE, 32_000_000, NetworkFile.getAdHoc());
   }
 
   private EmbeddedPhone startPhone(String name, Storage storage, Function<Platform, Node> opener) {

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.core.Node;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
@@ -30,7 +31,9 @@ public final class Daemon implements Closeable {
   // Long enough for a command that has the node open to finish.
   private static final long LOCK_TIMEOUT_MILLIS = 10_000;
   // A daemon that has just been killed may hold the lock a little longer.
-  private static final long RIVAL_TIMEOUT_MILLIS = 1000;
+  private static final long OTHER_DAEMON_TIMEOUT_MILLIS = 1000;
+  // Expiry and key erasure have a resolution of an hour.
+  private static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
 
   /** Adds transports or periodic tasks to the loop, before the loop starts. */
   public interface Extension {
@@ -58,6 +61,7 @@ public final class Daemon implements Closeable {
       udp = new UdpTransport(loop, settings.listenAddress(), settings.discoveryPort());
       loop.addTransport(udp);
       udp.setStaticPeers(settings.peers());
+      loop.addPeriodicTask(MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
       for (Extension extension : extensions) {
         extension.attachTo(loop);
       }
@@ -118,19 +122,19 @@ public final class Daemon implements Closeable {
       DataDirectory directory, SecretSource secretSource, NodeListener listener)
       throws IOException {
     RetryTimer lockTimer = new RetryTimer(LOCK_TIMEOUT_MILLIS);
-    RetryTimer rivalTimer = new RetryTimer(RIVAL_TIMEOUT_MILLIS);
+    RetryTimer daemonTimer = new RetryTimer(OTHER_DAEMON_TIMEOUT_MILLIS);
     while (true) {
       HostedNode host = HostedNode.tryOpen(directory, secretSource, listener);
       if (host != null) {
         return host;
       }
-      boolean rival = directory.readApiAddress() != null;
-      if (!(rival ? rivalTimer : lockTimer).awaitRetry()) {
+      boolean daemonRunning = directory.readApiAddress() != null;
+      if (!(daemonRunning ? daemonTimer : lockTimer).awaitRetry()) {
         throw new RefusedException(
             "data directory "
                 + directory.getPath()
                 + " is locked by another "
-                + (rival ? "daemon" : "command"));
+                + (daemonRunning ? "daemon" : "command"));
       }
     }
   }

@@ -15,7 +15,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description = "Run 6 phones and 3 relay boxes locally, and carry a message across 3 zones.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class DemoCommand implements Callable<Integer> {
   // Claims and copy counts are partly random, so one trip does not always suffice.
   private static final int MAX_ROUND_TRIPS = 6;

@@ -22,7 +22,6 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = "Export and restore encrypted backups.",
     subcommands = {BackupCommand.Export.class, BackupCommand.Restore.class})
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class BackupCommand {
   private BackupCommand() {}
 

@@ -19,7 +19,6 @@ import picocli.CommandLine.Parameters;
       ContactCommand.Replace.class,
       ContactCommand.Introduce.class
     })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ContactCommand {
   private ContactCommand() {}
 

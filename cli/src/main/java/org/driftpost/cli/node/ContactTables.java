@@ -48,7 +48,15 @@ final class ContactTables {
     Map<String, String> rows = new LinkedHashMap<>();
     try (TableReader table = new TableReader(file, columns.length, columns)) {
       while (table.advance()) {
-        String name = table.getText(0);
+        // Text pasted from a web page or a chat brings no-break spaces and code fences.
+        String name = table.getText(0).replace('\u00a0', ' ').strip();
+        if (name.equals("```")) {
+          continue;
+        }
+        if (table.hasFieldsBeyondHeader()) {
+          throw table.createError(
+              "the row has more values than the header; put the name in quotes");
+        }
         if (name.startsWith("'") && FORMULA_START.matcher(name).lookingAt()) {
           name = name.substring(1);
         }

@@ -22,7 +22,6 @@ import picocli.CommandLine.Spec;
 
 /** {@code driftpost init}. */
 @Command(name = "init", description = "Create a node with a new identity in a data directory.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class InitCommand implements Callable<Integer> {
   public static final long PHONE_STORAGE_BYTES = 32_000_000;
   public static final long RELAY_STORAGE_BYTES = 8_000_000;

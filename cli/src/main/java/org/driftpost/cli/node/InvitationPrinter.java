@@ -10,7 +10,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** A command that creates one invitation and prints its URI. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class InvitationPrinter extends NodeCommand {
   private static final String BLACK_ON_WHITE = "\033[30;107m";
   private static final String RESET = "\033[0m";

@@ -26,7 +26,6 @@ import picocli.CommandLine.Parameters;
       InviteCommand.Export.class,
       InviteCommand.Import.class
     })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class InviteCommand {
   private InviteCommand() {}
 

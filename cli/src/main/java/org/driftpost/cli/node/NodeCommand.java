@@ -20,7 +20,6 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A command on an existing node, which behaves the same whether or not its daemon runs. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public abstract class NodeCommand implements Callable<Integer> {
   @Mixin protected final NodeOptions options = new NodeOptions();
 

@@ -15,7 +15,6 @@ import picocli.CommandLine.Parameters;
     name = "position",
     description = "Tell the node where it is.",
     subcommands = PositionCommand.SetPosition.class)
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class PositionCommand {
   private PositionCommand() {}
 

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code driftpost run} for a modem on a serial port. See docs/radio.md. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RadioOptions {
   @Option(
       names = "--serial",

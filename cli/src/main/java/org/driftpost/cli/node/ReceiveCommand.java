@@ -14,7 +14,6 @@ import picocli.CommandLine.Option;
 @Command(
     name = "receive",
     description = "Print each new, unexpired message once. The messages stay in the inbox.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ReceiveCommand extends NodeCommand {
   private static final int BATCH_SIZE = 500;
 

@@ -30,7 +30,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "run",
     description = "Run the node's daemon, which meets peers and serves the API and the chat page.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RunCommand implements Callable<Integer> {
   private static final int MAX_PORT = 65535;
 

@@ -28,7 +28,6 @@ import picocli.CommandLine.Parameters;
       "   or: driftpost send [OPTIONS] (--to NAME | --to-file NAMES.csv)... TEXT"
     },
     description = "Store a message of at most 230 bytes for delivery, and print its ID.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SendCommand extends NodeCommand {
   @Parameters(
       paramLabel = "NAME TEXT",

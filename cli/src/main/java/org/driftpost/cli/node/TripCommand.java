@@ -16,7 +16,6 @@ import picocli.CommandLine.Parameters;
     name = "trip",
     description = "State a trip to another zone.",
     subcommands = {TripCommand.SetTrip.class, TripCommand.ClearTrip.class})
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class TripCommand {
   private TripCommand() {}
 

@@ -103,6 +103,8 @@ class NodeCommandsTest {
 
     Files.writeString(names, "name\nnew\nnew\n");
     other.checkFailure(1, "line 3", "invite", "export", "" + names, "--out=" + root.resolve("x"));
+    Files.writeString(names, "name\nOkello, P.\n");
+    other.checkFailure(1, "line 2", "invite", "export", "" + names, "--out=" + root.resolve("x"));
     assertThat(other.runJson("contact", "list")).hasSize(2);
   }
 
