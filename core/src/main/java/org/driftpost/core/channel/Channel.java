@@ -25,6 +25,9 @@ final class Channel {
   /** The secret of this node's invitation, until it is used. */
   byte @Nullable [] invitationSecret;
 
+  /** Whether the invitation comes from a backup, and so may have been used since. */
+  boolean invitationRestored;
+
   /** The hash of the accepted invitation's secret, to refuse a second use. */
   long acceptedInvitationHash;
 
@@ -115,11 +118,17 @@ final class Channel {
         return;
       }
     }
-    if (receiveChains.size() == MAX_RECEIVE_CHAINS) {
-      receiveChains.remove(receiveChains.get(0).kind == ReceiveChain.Kind.RECOVERY ? 1 : 0);
+    if (receiveChains.size() >= MAX_RECEIVE_CHAINS) {
+      receiveChains.stream().filter(this::isDroppable).findFirst().ifPresent(receiveChains::remove);
     }
     int index = kind == ReceiveChain.Kind.RECOVERY ? 0 : receiveChains.size();
     receiveChains.add(index, new ReceiveChain(this, kind, sessionId, keys));
+  }
+
+  private boolean isDroppable(ReceiveChain chain) {
+    return chain.kind == ReceiveChain.Kind.REPLY
+        ? handshakes.stream().noneMatch(handshake -> handshake.sessionId == chain.sessionId)
+        : chain.kind != ReceiveChain.Kind.RECOVERY;
   }
 
   @Nullable PendingHandshake findHandshake(ReceiveChain.Kind kind) {

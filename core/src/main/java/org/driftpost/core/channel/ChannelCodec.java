@@ -12,6 +12,7 @@ final class ChannelCodec {
   private static final int FIRST_INITIATOR = 1;
   private static final int REPLY_OWED = 2;
   private static final int HAS_SEND_CHAIN = 4;
+  private static final int INVITATION_RESTORED = 8;
 
   private ChannelCodec() {}
 
@@ -23,6 +24,7 @@ final class ChannelCodec {
     output.put(
         (byte)
             ((channel.firstInitiator ? FIRST_INITIATOR : 0)
+                | (channel.invitationRestored ? INVITATION_RESTORED : 0)
                 | (channel.replyOwed ? REPLY_OWED : 0)
                 | (channel.sendChain != null ? HAS_SEND_CHAIN : 0)));
     Fields.putOptional(output, channel.staticPrivateKey);
@@ -51,6 +53,7 @@ final class ChannelCodec {
     channel.introducerName = Fields.getString(input);
     int flags = input.get();
     channel.firstInitiator = (flags & FIRST_INITIATOR) != 0;
+    channel.invitationRestored = (flags & INVITATION_RESTORED) != 0;
     channel.replyOwed = (flags & REPLY_OWED) != 0;
     channel.staticPrivateKey = Fields.getOptional(input);
     channel.peerStaticKey = Fields.getOptional(input);

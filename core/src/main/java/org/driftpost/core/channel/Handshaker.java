@@ -2,9 +2,7 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.ReceiveChain.Kind;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
@@ -18,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshaker {
   private static final byte[] PROLOGUE = "driftpost channel 1".getBytes(UTF_8);
-
-  /** Message 1 carries the early secret, the first epoch of the session's chains, and the time. */
-  private static final int PAYLOAD_BYTES = Fields.KEY_BYTES + 2 + 4;
 
   private final Services services;
   private final Identity identity;
@@ -41,6 +36,7 @@ final class Handshaker {
   void awaitInitiation(Channel channel, Invitation invitation) {
     channel.staticPrivateKey = identity.getPrivateKey();
     channel.invitationSecret = invitation.secret;
+    channel.invitationRestored = false;
     channel.announcedZones = services.getOwnZones();
     channel.addReceiveChain(Kind.INVITATION, 0, invitation.createKeyChain());
     channels.markRekeyed();
@@ -58,7 +54,8 @@ final class Handshaker {
             channel,
             Kind.INVITATION,
             invitation.secret,
-            new SendChain(invitation.createKeyChain()));
+            new SendChain(invitation.createKeyChain()),
+            0);
     setRecoveryKey(channel, earlySecret, true);
   }
 
@@ -68,14 +65,16 @@ final class Handshaker {
     byte[] forward = Kdf.derive(secret, "driftpost import initiator");
     byte[] backward = Kdf.derive(secret, "driftpost import responder");
     setRecoveryKey(channel, secret, initiator);
-    channel.setSendChain(createFinalChain(initiator ? forward : backward, epoch), sessionId, true);
-    channel.addReceiveChain(
-        Kind.FINAL, sessionId, createFinalChain(initiator ? backward : forward, epoch));
-    channels.markRekeyed();
+    byte[][] keys = initiator ? new byte[][] {forward, backward} : new byte[][] {backward, forward};
+    setFinalChains(channel, sessionId, keys, epoch);
   }
 
   /** Abandons the send chain, whose addresses may have been used, and starts a new handshake. */
   void startRecovery(Channel channel) {
+    startRecovery(channel, 0);
+  }
+
+  private void startRecovery(Channel channel, long supersededSessionId) {
     byte[] recoveryKey = channel.recoveryKey;
     if (recoveryKey == null) {
       return;
@@ -86,7 +85,7 @@ final class Handshaker {
         previous != null
             ? previous.chain
             : new SendChain(createRecoveryChain(recoveryKey, channel.firstInitiator));
-    initiate(channel, Kind.RECOVERY, deriveRecoverySecret(recoveryKey), chain);
+    initiate(channel, Kind.RECOVERY, deriveRecoverySecret(recoveryKey), chain, supersededSessionId);
   }
 
   /** Handles a Noise message that arrived on {@code chain}; returns whether it was accepted. */
@@ -112,24 +111,21 @@ final class Handshaker {
   }
 
   /** Queues message 1, switches to the early chain, and returns the early secret. */
-  private byte[] initiate(Channel channel, Kind kind, byte[] presharedKey, SendChain chain) {
-    byte[] earlySecret = services.random().nextBytes(Fields.KEY_BYTES);
-    int epoch = getFirstEpoch();
+  private byte[] initiate(
+      Channel channel, Kind kind, byte[] presharedKey, SendChain chain, long supersededSessionId) {
+    Initiation initiation =
+        new Initiation(
+            services.random().nextBytes(Fields.KEY_BYTES), getFirstEpoch(), supersededSessionId);
     byte[] secrets =
-        ByteBuffer.allocate(2 * Fields.KEY_BYTES + PAYLOAD_BYTES)
-            .put(services.random().nextBytes(Fields.KEY_BYTES))
-            .put(presharedKey)
-            .put(earlySecret)
-            .putShort((short) epoch)
-            .putInt((int) services.getNowSeconds())
-            .array();
-    byte[] message = createInitiator(channel, secrets).writeMessage(getPayload(secrets));
+        org.bouncycastle.util.Arrays.concatenate(
+            services.random().nextBytes(Fields.KEY_BYTES), presharedKey, initiation.encode());
+    byte[] message = createInitiator(channel, secrets).writeMessage(initiation.encode());
     long sessionId = getSessionId(message);
     queue(channel, new PendingHandshake(kind, sessionId, chain, message, secrets));
-    channel.setSendChain(createEarlyChain(earlySecret, epoch), sessionId, false);
-    channel.addReceiveChain(Kind.REPLY, sessionId, createReplyChain(earlySecret, epoch));
+    channel.setSendChain(initiation.createEarlyChain(), sessionId, false);
+    channel.addReceiveChain(Kind.REPLY, sessionId, initiation.createReplyChain());
     channels.markRekeyed();
-    return earlySecret;
+    return initiation.earlySecret;
   }
 
   private boolean handleInitiation(ReceiveChain chain, Packet packet) {
@@ -150,64 +146,55 @@ final class Handshaker {
         new NoiseHandshake(
             Pattern.IK_PSK1, false, PROLOGUE, ephemeralKey, privateKey, null, presharedKey);
     byte[] payload = noise.readMessage(packet.body);
-    if (payload == null || payload.length < PAYLOAD_BYTES) {
+    if (payload == null || payload.length < Initiation.ENCODED_BYTES) {
       return false;
     }
     byte[] expectedKey = StaticKeys.getPeerKey(channel);
     if (expectedKey != null && !Arrays.equals(expectedKey, noise.getRemoteStaticKey())) {
       return false;
     }
-    answerInitiation(chain, packet, noise, payload);
+    answerInitiation(chain, packet, noise, Initiation.decode(payload));
     return true;
   }
 
   private void answerInitiation(
-      ReceiveChain chain, Packet packet, NoiseHandshake noise, byte[] payload) {
+      ReceiveChain chain, Packet packet, NoiseHandshake noise, Initiation initiation) {
     Channel channel = chain.channel;
     long sessionId = getSessionId(packet.body);
-    byte[] earlySecret = Arrays.copyOf(payload, Fields.KEY_BYTES);
-    int epoch = getPayloadEpoch(payload);
-    channel.addReceiveChain(Kind.EARLY, sessionId, createEarlyChain(earlySecret, epoch));
+    channel.addReceiveChain(Kind.EARLY, sessionId, initiation.createEarlyChain());
     channels.markRekeyed();
-
-    // The lost disk may have answered this message already, with another ephemeral key.
-    long startSeconds =
-        chain.kind == Kind.RECOVERY ? getPayloadSeconds(payload) : packet.sealedSeconds;
-    boolean precedesRestore = startSeconds <= identity.getRestoreSeconds();
     PendingHandshake crossed = channel.findHandshake(chain.kind);
-    boolean hasLowerKey =
-        crossed != null && StaticKeys.hasLowerKey(channel, noise.getRemoteStaticKey());
-    if (crossed != null
-        && (chain.kind == Kind.RECOVERY
-            ? isLaterRecovery(crossed, startSeconds, hasLowerKey)
-            : precedesRestore || hasLowerKey)) {
-      queue(channel, crossed);
-      return;
+    if (crossed != null && crossed.sessionId != initiation.supersededSessionId) {
+      boolean wins = StaticKeys.hasLowerKey(channel, noise.getRemoteStaticKey());
+      if (chain.kind == Kind.RECOVERY
+          && wins
+          && getInitiation(crossed).supersededSessionId != sessionId) {
+        // The contact's lost disk may have answered the pending message, but not a new one.
+        startRecovery(channel, sessionId);
+        return;
+      }
+      if (chain.kind == Kind.RECOVERY || wins) {
+        queue(channel, crossed);
+        return;
+      }
     }
     if (chain.kind == Kind.INVITATION) {
       channel.peerStaticKey = noise.getRemoteStaticKey();
       channel.invitationSecret = null;
-      setRecoveryKey(channel, earlySecret, false);
+      setRecoveryKey(channel, initiation.earlySecret, false);
     }
     channel.handshakeFloorSeconds = packet.sealedSeconds;
     channel.handshakes.clear();
     identity.requestErasure();
-    if (precedesRestore) {
+    if (chain.kind == Kind.INVITATION && channel.invitationRestored) {
+      // The lost disk may have answered this message already, with another ephemeral key.
       startRecovery(channel);
       return;
     }
     byte[] message = noise.writeMessage(new byte[0]);
-    byte[][] keys = noise.splitKeys();
-    channel.setSendChain(createFinalChain(keys[0], epoch), sessionId, true);
-    channel.addReceiveChain(Kind.FINAL, sessionId, createFinalChain(keys[1], epoch));
-    SendChain replyChain = new SendChain(createReplyChain(earlySecret, epoch));
+    setFinalChains(channel, sessionId, noise.splitKeys(), initiation.firstEpoch);
+    SendChain replyChain = new SendChain(initiation.createReplyChain());
     queue(channel, new PendingHandshake(Kind.REPLY, sessionId, replyChain, message, new byte[0]));
-  }
-
-  /** Of two crossed recoveries the later wins, because no lost disk can have answered it. */
-  private static boolean isLaterRecovery(PendingHandshake own, long peerSeconds, boolean winsTie) {
-    long ownSeconds = getPayloadSeconds(getPayload(own.initiatorSecrets));
-    return ownSeconds == peerSeconds ? winsTie : ownSeconds > peerSeconds;
   }
 
   private boolean handleReply(ReceiveChain chain, Packet packet) {
@@ -223,36 +210,33 @@ final class Handshaker {
 
   private boolean completeHandshake(Channel channel, PendingHandshake handshake, Packet packet) {
     NoiseHandshake noise = createInitiator(channel, handshake.initiatorSecrets);
-    byte[] payload = getPayload(handshake.initiatorSecrets);
-    noise.writeMessage(payload);
+    Initiation initiation = getInitiation(handshake);
+    noise.writeMessage(initiation.encode());
     if (noise.readMessage(packet.body) == null) {
       return false;
     }
-    int epoch = getPayloadEpoch(payload);
-    byte[][] keys = noise.splitKeys();
-    // A late reply to the first handshake must not bring back the keys that a recovery replaced.
-    channel.handshakes.removeIf(
-        pending -> pending.equals(handshake) || pending.kind == Kind.INVITATION);
-    channel.addReceiveChain(Kind.FINAL, handshake.sessionId, createFinalChain(keys[1], epoch));
+    channel.handshakes.remove(handshake);
     PendingHandshake recovery = channel.findHandshake(Kind.RECOVERY);
-    if (recovery == null) {
-      channel.setSendChain(createFinalChain(keys[0], epoch), handshake.sessionId, true);
-    } else {
+    if (recovery != null) {
       // The lost disk may have sent on these keys. The contact now has the recovery key.
-      ReceiveChain[] chains = channel.receiveChains.toArray(new ReceiveChain[0]);
-      for (ReceiveChain chain : chains) {
-        if (chain.sessionId == recovery.sessionId) {
-          channel.receiveChains.remove(chain);
-          channel.receiveChains.add(chain);
-        }
-      }
       queue(channel, recovery);
+    } else {
+      channel.handshakes.clear();
+      setFinalChains(channel, handshake.sessionId, noise.splitKeys(), initiation.firstEpoch);
     }
     channel.invitationSecret = null;
     channel.handshakeFloorSeconds = Math.max(channel.handshakeFloorSeconds, packet.sealedSeconds);
     identity.requestErasure();
-    channels.markRekeyed();
     return true;
+  }
+
+  /** {@code keys} holds the sending transport key, then the receiving one. */
+  private void setFinalChains(Channel channel, long sessionId, byte[][] keys, int firstEpoch) {
+    String label = "driftpost final";
+    channel.setSendChain(KeyChain.createRatcheted(keys[0], label, firstEpoch), sessionId, true);
+    channel.addReceiveChain(
+        Kind.FINAL, sessionId, KeyChain.createRatcheted(keys[1], label, firstEpoch));
+    channels.markRekeyed();
   }
 
   /** Makes {@code handshake} pending and due now. */
@@ -291,16 +275,9 @@ final class Handshaker {
         Arrays.copyOfRange(secrets, Fields.KEY_BYTES, 2 * Fields.KEY_BYTES));
   }
 
-  private static byte[] getPayload(byte[] secrets) {
-    return Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
-  }
-
-  private static int getPayloadEpoch(byte[] payload) {
-    return Pack.bigEndianToShort(payload, Fields.KEY_BYTES) & 0xffff;
-  }
-
-  private static long getPayloadSeconds(byte[] payload) {
-    return Pack.bigEndianToInt(payload, Fields.KEY_BYTES + 2) & 0xffffffffL;
+  private static Initiation getInitiation(PendingHandshake handshake) {
+    byte[] secrets = handshake.initiatorSecrets;
+    return Initiation.decode(Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length));
   }
 
   /** Returns a nonzero even number; a chain ID uses bit 0. */
@@ -316,17 +293,5 @@ final class Handshaker {
     return KeyChain.createPermanent(
         recoveryKey,
         fromInitiator ? "driftpost recovery initiator" : "driftpost recovery responder");
-  }
-
-  private static KeyChain createEarlyChain(byte[] earlySecret, int epoch) {
-    return KeyChain.createRatcheted(earlySecret, "driftpost early", epoch);
-  }
-
-  private static KeyChain createReplyChain(byte[] earlySecret, int epoch) {
-    return KeyChain.createRatcheted(earlySecret, "driftpost reply", epoch);
-  }
-
-  private static KeyChain createFinalChain(byte[] transportKey, int epoch) {
-    return KeyChain.createRatcheted(transportKey, "driftpost final", epoch);
   }
 }

@@ -215,8 +215,9 @@ final class Inbox {
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
       return false;
     }
-    while (usedBytes + recordBytes > quotaBytes || !services.reserveSpace(bodyLength)) {
-      if (read.isEmpty()) {
+    // Only the quota drops history: a full disk or a full commit is no reason to lose it.
+    while (usedBytes + recordBytes > quotaBytes) {
+      if (read.isEmpty() || !services.store().canStage(recordBytes)) {
         return false;
       }
       if (isHeadExpired(read, services.clock().getConfirmedSeconds())) {
@@ -225,7 +226,7 @@ final class Inbox {
         hide(read.remove());
       }
     }
-    return true;
+    return services.reserveSpace(bodyLength);
   }
 
   private void index(Entry entry) {

@@ -50,6 +50,7 @@ final class Maintenance {
     for (Channel channel : channels.getAll()) {
       services.commitIfStagingIsFull();
       recoverChannel(channel);
+      channel.invitationRestored = channel.invitationSecret != null;
       for (PendingHandshake handshake : channel.handshakes) {
         if (handshake.kind == ReceiveChain.Kind.INVITATION) {
           // The lost disk may have used this epoch's next addresses.

@@ -48,7 +48,8 @@ final class Scheduler {
         && ownZones == previousZones) {
       return;
     }
-    channels.active.removeIf(channel -> !(channel.active = hasWork(channel)));
+    channels.active.forEach(channel -> channel.active = hasWork(channel));
+    channels.active.removeIf(channel -> !channel.active);
     long nextDueSeconds = nowSeconds + SCAN_PERIOD_SECONDS;
     for (Channel channel : channels.getAll()) {
       if (channel.recoveryKey != null) {
@@ -73,6 +74,7 @@ final class Scheduler {
     if (isDue(getDueSeconds(channel))
         || zoneUpdater.isOutdated(channel, ownZones)
         || channel.sendChain == null) {
+      services.commitIfStagingIsFull();
       if (!services.reserveSpace(0)) {
         return nowSeconds + RETRY_SECONDS;
       }

@@ -132,8 +132,7 @@ final class Transmitter {
         return false;
       }
     }
-    return services.store().hasDiskSpace()
-        && services.reserveSpace(zones.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+    return services.reserveSpace(zones.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
   private byte[] seal(

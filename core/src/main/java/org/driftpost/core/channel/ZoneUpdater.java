@@ -29,12 +29,15 @@ final class ZoneUpdater {
     if (!isOutdated(channel, ownZones)) {
       return false;
     }
-    boolean covered = Zones.coversAll(channel.announcedZones, ownZones);
-    if (!covered) {
+    // A new home that the contact has confirmed as a trip zone needs no update.
+    boolean unconfirmed =
+        channel.zoneUpdateDueSeconds != Epochs.NEVER
+            || !Zones.coversAll(channel.announcedZones, ownZones);
+    if (unconfirmed) {
       channel.zoneUpdateCount = 0;
       channel.zoneUpdateDueSeconds = services.drawDelayedSeconds(0, 0.25);
     }
-    if (hasMoved(channel, ownZones) && channel.zoneUpdateDueSeconds != Epochs.NEVER) {
+    if (unconfirmed && hasMoved(channel, ownZones)) {
       searchContact(channel);
     }
     channel.announcedZones = ownZones;

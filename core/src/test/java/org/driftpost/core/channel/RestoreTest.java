@@ -143,7 +143,7 @@ class RestoreTest extends EndpointPairFixture {
 
   @Test
   void randomRestoresOnBothSidesDeliverNothingTwiceAndConverge() {
-    for (int seed = 0; seed < Integer.getInteger("restoreSeedCount", 20); seed++) {
+    for (int seed = 0; seed < 120; seed++) {
       Random random = new Random(seed * 7919L);
       alice = new TestEndpoint(clock, NETWORK, 1000 + seed);
       bob = new TestEndpoint(clock, NETWORK, 900_000 + seed);
