@@ -57,6 +57,10 @@ public final class EnvelopeState {
     return (state & ~COUNT_LIMIT) | count;
   }
 
+  static long withZone(long state, int zone) {
+    return (state & ~(0xffffL << ZONE_SHIFT)) | (long) zone << ZONE_SHIFT;
+  }
+
   static long withFlags(long state, int flags) {
     return state | (long) flags << FLAGS_SHIFT;
   }

@@ -8,6 +8,7 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
@@ -21,6 +22,7 @@ import org.driftpost.core.time.NodeClock;
 public final class EnvelopeStore {
   private final RecordStore records;
   private final NodeClock clock;
+  private final ZoneMap zones;
   private final NodeListener listener;
   private final Counters counters;
   private final EnvelopeIndex index;
@@ -30,7 +32,9 @@ public final class EnvelopeStore {
 
   private long nextExpirySeconds;
 
-  public EnvelopeStore(RecordStore records, NodeClock clock, Platform platform, Counters counters) {
+  public EnvelopeStore(
+      RecordStore records, NodeClock clock, ZoneMap zones, Platform platform, Counters counters) {
+    this.zones = zones;
     this.records = records;
     this.clock = clock;
     this.listener = platform.listener();
@@ -60,7 +64,7 @@ public final class EnvelopeStore {
           fields.get(first + 1),
           fields.get(first + 2),
           fields.get(first + 3),
-          records.getState(id));
+          resolveZone(records.getState(id)));
     }
   }
 
@@ -98,7 +102,7 @@ public final class EnvelopeStore {
     long address = Envelope.getAddress(buffer, offset);
     long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
     int zone = Envelope.getZone(buffer, offset);
-    long state = EnvelopeState.create(clock.getNowSeconds(), zone, flags, count);
+    long state = resolveZone(EnvelopeState.create(clock.getNowSeconds(), zone, flags, count));
     int id = records.insert(RecordType.ENVELOPE, buffer, offset, length, state);
     nextExpirySeconds = Math.min(nextExpirySeconds, expirySeconds);
     counters.add(Counter.ENVELOPES_STORED, 1);
@@ -165,6 +169,14 @@ public final class EnvelopeStore {
     index.remove(slot);
     counters.add(getCounter(reason), 1);
     listener.onEnvelopeRemoved(index.getAddress(slot), reason);
+  }
+
+  /** An envelope for a zone that an update retired belongs to the zone that took over its area. */
+  private long resolveZone(long state) {
+    int zone = EnvelopeState.getZone(state);
+    return zone < zones.getZoneCount()
+        ? EnvelopeState.withZone(state, zones.resolveZone(zone))
+        : state;
   }
 
   private void setState(int slot, long state) {

@@ -84,7 +84,9 @@ final class HandoffReceiver {
       node.envelopes.add(buffer, offset, 0, EnvelopeState.DEPOSITED);
       return null;
     }
-    boolean local = Envelope.getZone(buffer, offset) == node.router.getCurrentZone();
+    boolean local =
+        node.network.getZoneMap().resolveZone(Envelope.getZone(buffer, offset))
+            == node.router.getCurrentZone();
     int flags = exchangeFlags | (local ? 0 : EnvelopeState.TAKEN_IN_TRANSIT);
     HandoffLedger.Handoff handoff =
         node.ledger.addProvisional(id, buffer, offset, givenCount, flags);

@@ -78,7 +78,7 @@ public final class NodeContext implements Carrier {
     clock = new NodeClock(platform.clock(), records);
     clock.update();
     router = new Router(network, role, records, clock, random);
-    envelopes = new EnvelopeStore(records, clock, platform, counters);
+    envelopes = new EnvelopeStore(records, clock, network.getZoneMap(), platform, counters);
     index = envelopes.getIndex();
     ledger = new HandoffLedger(envelopes, platform, network);
     eviction = new EvictionPolicy(records, envelopes, clock, router, network, role);

@@ -7,8 +7,12 @@ import java.util.Map;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -60,6 +64,21 @@ class RelayPrivacyTest {
     network.meet(alice, resident);
     assertThat(alice.getCounts()).isEmpty();
     assertThat(countAnnounced(resident, planted)).isEqualTo(1);
+  }
+
+  @Test
+  void envelopeForARetiredZoneIsAnnouncedInTheZoneThatTookOver() {
+    List<byte[]> envelopes = network.createEnvelopes(1, 0, network.getZone(2));
+    TestDevice box = network.addRelay(1);
+    new ScriptedPeer(network, Role.PHONE, TestLink.WIFI).offer(envelopes, 0).visit(box);
+    NetworkBuilder update =
+        NetworkBuilder.startUpdate(new SeededRandom(1).nextBytes(32), network.file);
+    for (int site = 0; site < 2; site++) {
+      Position position = TestNetwork.getPosition(site);
+      update.keepRelay(new RelaySite("site" + site, position, 200), position);
+    }
+    box.node.updateNetwork(update.build());
+    assertThat(countAnnounced(box, envelopes)).isEqualTo(1);
   }
 
   private long countAnnounced(TestDevice phone, List<byte[]> envelopes) {
