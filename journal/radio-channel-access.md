@@ -42,3 +42,9 @@ The test's minimums (0.6, 0.4 and 0.4) were set after these runs. The guesses be
 The wall clock cannot say how long the node was off: a box without a clock battery boots at a fixed
 date, and a wrong jump forward would clear the record. So downtime counts as zero. Airtime is saved
 in advance, 1/32 of the limit at a time, which avoids an fsync per frame.
+
+## Idle neighbors
+
+Two idle nodes at a 1% duty cycle used 24 s of their 36 s an hour. Stretching the link timeout, and
+with it the keepalive interval, to the allowance of 4 frames brought that to 12 s. Repeated rounds are
+spaced by the duty cycle too; that was in place before the first measurement.

@@ -7,6 +7,9 @@ final class LinkTimers {
   /** A sender on a half-duplex channel hears nothing during its burst, nor during other links'. */
   private static final int TIMEOUT_FRAMES = 96;
 
+  /** The timeout spans a duty cycle's allowance of this many frames, so keepalives take little. */
+  private static final int ALLOWANCE_FRAMES = 4;
+
   /** The peer's processing time, fsync included. An early probe costs only a 19-byte frame. */
   private static final long BASE_PROBE_MILLIS = 50;
 
@@ -25,7 +28,8 @@ final class LinkTimers {
 
   LinkTimers(LinkProperties properties, long nowMillis) {
     long frameMillis = 1000L * properties.mtuBytes() / properties.bytesPerSecond();
-    timeoutMillis = BASE_TIMEOUT_MILLIS + TIMEOUT_FRAMES * frameMillis;
+    double timeoutFrames = Math.max(TIMEOUT_FRAMES, ALLOWANCE_FRAMES / properties.dutyCycle());
+    timeoutMillis = BASE_TIMEOUT_MILLIS + (long) (timeoutFrames * frameMillis);
     firstProbeMillis = BASE_PROBE_MILLIS + PROBE_FRAMES * frameMillis;
     maxProbeMillis = timeoutMillis / PROBES_PER_TIMEOUT;
     probeIntervalMillis = firstProbeMillis;
