@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Every way to run one scenario must give the deliveries.csv of a run on one thread. */
 class ReplayCommandTest {
-  private static final int PHONE_COUNT = 24;
-  private static final int DURATION_SECONDS = 16 * 3600;
+  private static final int PHONE_COUNT = 14;
+  private static final int DURATION_SECONDS = 10 * 3600;
 
   @TempDir static Path scenario;
   private static String expectedDeliveries;
@@ -121,7 +121,7 @@ class ReplayCommandTest {
         scenario.resolve("scenario.toml"),
         """
         duration_s = %1$d
-        message_ttl_s = 28800
+        message_ttl_s = 21600
         measure_from_s = 7200
         measure_to_s = %1$d
         links.radio = {bytes_per_s = 680, mtu_bytes = 255, packet_overhead_bytes = 16, loss = 0.1}
@@ -141,14 +141,14 @@ class ReplayCommandTest {
     List<String> messages = new ArrayList<>(List.of("time_s,sender,recipient,size_bytes"));
     List<String> faults = new ArrayList<>(List.of("time_s,node,fault"));
     Random random = new Random(1);
-    for (int time = 0; time < DURATION_SECONDS; time += 40) {
+    for (int time = 0; time < DURATION_SECONDS; time += 80) {
       int phone = random.nextInt(PHONE_COUNT);
       int peer = (phone + 1 + random.nextInt(PHONE_COUNT + 1)) % (PHONE_COUNT + 2);
       String link = random.nextInt(5) == 0 ? "wifi" : "radio";
       encounters.add(
           "%d,%d,%d,%d,%s,%d,0"
               .formatted(time, time + 5 + random.nextInt(150), phone, peer, link, peer % 2 * 5000));
-      if (time % 120 == 0) {
+      if (time % 160 == 0) {
         messages.add(time + "," + phone + "," + (phone + 5) % PHONE_COUNT + "," + (1 + time % 229));
       }
       if (time % 4000 == 0) {

@@ -153,7 +153,7 @@ final class Attempt implements AutoCloseable {
               .whenComplete(
                   (response, failure) -> {
                     if (failure != null) {
-                      fail(worker, "failed: " + failure.getMessage(), -1);
+                      fail(worker, "failed: " + Transport.describeFailure(failure), -1);
                     }
                   }));
     }

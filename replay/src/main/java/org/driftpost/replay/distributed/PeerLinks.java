@@ -117,7 +117,10 @@ final class PeerLinks implements AutoCloseable {
   private void reportFailure(int worker, Throwable cause) {
     failureListener.accept(
         new Messages.Failure(
-            "lost its peer " + assignment.workers().get(worker) + ": " + cause.getMessage(),
+            "lost its peer "
+                + assignment.workers().get(worker)
+                + ": "
+                + Transport.describeFailure(cause),
             worker));
   }
 

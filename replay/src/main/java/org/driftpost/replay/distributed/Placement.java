@@ -1,50 +1,98 @@
 package org.driftpost.replay.distributed;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
-import org.driftpost.core.model.Position;
+import java.util.Map;
+import java.util.TreeMap;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.EventStream;
 import org.driftpost.replay.scenario.Scenario;
 
 /**
- * Assigns nodes to workers so that neighbours share a worker and the workers have equal work. The
- * nodes are ordered by area and home, and that order is cut into runs of equal weight.
+ * Assigns nodes to workers so that neighbours share a worker and the workers have equal work.
+ *
+ * <p>The workers are filled one after the other, area by area, with the largest villages that fit
+ * whole. A small village is split to fill the rest: the busy box of a large one is on the critical
+ * path, and each of its encounters with another worker costs about twenty round trips.
  */
 final class Placement {
   private static final int SAMPLE_SECONDS = 86_400;
-  private static final Position ORIGIN = new Position(0, 0);
 
-  private final Scenario scenario;
-  private final Integer[] order;
   private final long[] weights;
 
+  /** By area, its villages; a village is its relay box, then the phones nearest to it. */
+  private final List<List<List<Integer>>> areas;
+
+  /** The nodes of a village that have no worker yet. */
+  private final class Remainder {
+    final ArrayDeque<Integer> nodes;
+    long weight;
+
+    Remainder(List<Integer> village) {
+      nodes = new ArrayDeque<>(village);
+      weight = village.stream().mapToLong(node -> weights[node]).sum();
+    }
+  }
+
   Placement(Scenario scenario) {
-    this.scenario = scenario;
     weights = countEncounters(scenario);
-    order = IntStream.range(0, scenario.getNodeCount()).boxed().toArray(Integer[]::new);
-    sortByLocality(Arrays.asList(order));
+    Map<Integer, Map<Integer, List<Integer>>> villagesByArea = new TreeMap<>();
+    for (int node = 0; node < weights.length; node++) {
+      List<Integer> village =
+          villagesByArea
+              .computeIfAbsent(scenario.getNode(node).area(), area -> new TreeMap<>())
+              .computeIfAbsent(scenario.getNearestRelay(node), relay -> new ArrayList<>());
+      village.add(scenario.isRelay(node) ? 0 : village.size(), node);
+    }
+    areas = villagesByArea.values().stream().map(area -> List.copyOf(area.values())).toList();
   }
 
   /** Returns the worker of each node. Each worker gets a node if there are enough. */
   int[] assignNodes(int workerCount) {
-    long totalWeight = Arrays.stream(weights).sum();
-    int[] workers = new int[order.length];
-    long weightBefore = 0;
-    int worker = -1;
-    for (int index = 0; index < order.length; index++) {
-      long middle = weightBefore + weights[order[index]] / 2;
-      int fairWorker = (int) (middle * workerCount / totalWeight);
-      int lowestWorker = workerCount - (order.length - index);
-      worker = Math.min(worker + 1, Math.max(worker, Math.max(fairWorker, lowestWorker)));
-      workers[order[index]] = worker;
-      weightBefore += weights[order[index]];
+    int[] workers = new int[weights.length];
+    long unassignedWeight = Arrays.stream(weights).sum();
+    int unassignedCount = weights.length;
+    int worker = 0;
+    long roomWeight = unassignedWeight / workerCount;
+    for (List<List<Integer>> area : areas) {
+      List<Remainder> pending = new ArrayList<>(area.stream().map(Remainder::new).toList());
+      while (!pending.isEmpty()) {
+        long fairWeight = unassignedWeight / (workerCount - worker);
+        Remainder village = chooseVillage(pending, roomWeight, fairWeight);
+        boolean full = false;
+        while (!village.nodes.isEmpty() && !full) {
+          int node = village.nodes.remove();
+          workers[node] = worker;
+          village.weight -= weights[node];
+          roomWeight -= weights[node];
+          unassignedWeight -= weights[node];
+          int laterWorkerCount = workerCount - worker - 1;
+          full = --unassignedCount <= laterWorkerCount || roomWeight <= 0;
+          full &= laterWorkerCount > 0;
+        }
+        if (full) {
+          roomWeight = unassignedWeight / (workerCount - ++worker);
+        }
+        pending.removeIf(remainder -> remainder.nodes.isEmpty());
+      }
     }
     return workers;
+  }
+
+  /**
+   * Returns the largest village if the worker is nearly empty; else the largest that fits; else the
+   * smallest.
+   */
+  private static Remainder chooseVillage(
+      List<Remainder> pending, long roomWeight, long fairWeight) {
+    pending.sort(Comparator.comparingLong(remainder -> -remainder.weight));
+    return pending.stream()
+        .filter(remainder -> remainder.weight <= roomWeight || roomWeight >= fairWeight * 9 / 10)
+        .findFirst()
+        .orElse(pending.get(pending.size() - 1));
   }
 
   /** Returns one more than each node's encounters on the first day that has any. */
@@ -62,38 +110,5 @@ final class Placement {
       }
     }
     return counts;
-  }
-
-  /** Halves the nodes by area, else along the longer side of their bounding box, recursively. */
-  private void sortByLocality(List<Integer> nodes) {
-    ToIntFunction<Integer> byArea = node -> scenario.getNode(node).area();
-    ToIntFunction<Integer> byX = node -> getHome(node).xMetres();
-    ToIntFunction<Integer> byY = node -> getHome(node).yMetres();
-    ToIntFunction<Integer> key =
-        getSpan(nodes, byArea) > 0 ? byArea : getSpan(nodes, byX) > getSpan(nodes, byY) ? byX : byY;
-    if (getSpan(nodes, key) == 0) {
-      return;
-    }
-    nodes.sort(Comparator.comparingInt(key));
-    // The cut is the change of key nearest to the middle, so that a village stays whole.
-    int cut = 0;
-    for (int index = 1; index < nodes.size(); index++) {
-      if (key.applyAsInt(nodes.get(index)) != key.applyAsInt(nodes.get(index - 1))
-          && Math.abs(2 * index - nodes.size()) < Math.abs(2 * cut - nodes.size())) {
-        cut = index;
-      }
-    }
-    sortByLocality(nodes.subList(0, cut));
-    sortByLocality(nodes.subList(cut, nodes.size()));
-  }
-
-  private static long getSpan(List<Integer> nodes, ToIntFunction<Integer> key) {
-    IntSummaryStatistics statistics = nodes.stream().mapToInt(key).summaryStatistics();
-    return (long) statistics.getMax() - statistics.getMin();
-  }
-
-  private Position getHome(int node) {
-    Position home = scenario.getNode(node).position();
-    return home == null ? ORIGIN : home;
   }
 }

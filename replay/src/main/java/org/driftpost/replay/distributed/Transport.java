@@ -12,10 +12,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.logging.InternalLoggerFactory;
+import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +34,11 @@ final class Transport implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 1 << 30;
   private static final int AUTHENTICATION_TIMEOUT_MILLIS = 60_000;
   private static final int PINGS_PER_TIMEOUT = 4;
+
+  static {
+    // Netty would pick SLF4J, which is on the class path without a provider and warns about that.
+    InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
+  }
 
   private final String token;
   private final EventLoopGroup eventLoops;
@@ -51,6 +60,17 @@ final class Transport implements AutoCloseable {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       throw cause instanceof IOException ioCause ? ioCause : new IOException(cause);
     }
+  }
+
+  /** Returns the message of the innermost cause of {@code failure}, for the user. */
+  static String describeFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      return describeFailure(cause);
+    }
+    return failure instanceof ReadTimeoutException
+        ? "no answer within the timeout"
+        : Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
   }
 
   /** Starts to serve {@code address}, and returns it with the port that was bound. */

@@ -60,7 +60,8 @@ final class WorkerPool {
       try {
         members.add(Transport.getResult(join.getValue()));
       } catch (IOException e) {
-        lastProblem = "worker " + join.getKey() + " is unavailable: " + e.getMessage();
+        lastProblem =
+            "worker " + join.getKey() + " is unavailable: " + Transport.describeFailure(e);
         progress.onNotice(lastProblem);
         failureCounts.putIfAbsent(join.getKey(), 0);
       }
