@@ -26,3 +26,14 @@ isolated. That box gets the envelopes for its own zone, but none for zones beyon
 
 The privacy figures are in the journal entry on the adversaries, and the cost in delivery in the one on
 routing.
+
+## Imports
+
+Boxes that pose as phones planted one single copy for each nearby zone. The copy for the phone's home
+zone stayed with it, and its announcement at home then identified it. Hiding imports for 4 h after
+entering a zone did not help, since the next box encounter is often later. Now the importer never
+announces such an envelope, and gives it whole to the first phone that stays (`hide_imports`). On
+`valleys` at scale 0.05, seed 1, that costs 0.2 points in 72 h (98.3 to 98.1) and 0.05 MB a day.
+
+It exposed a fault: a recipient that was handed a first message before its handshake kept the only
+copy without recognizing it. Nodes now test what they carry against their own expected addresses.

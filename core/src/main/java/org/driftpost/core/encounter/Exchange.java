@@ -248,6 +248,7 @@ final class Exchange implements Link.Handler {
     if (parts != null) {
       parts.giver().close();
       parts.receiver().close();
+      node.carriedDelivery.deliverIfDue(node.clock.getNowSeconds());
     }
     node.records.commit();
   }

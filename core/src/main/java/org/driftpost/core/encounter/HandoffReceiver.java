@@ -62,7 +62,9 @@ final class HandoffReceiver {
       int offset = batch.offsets()[item];
       int givenCount = batch.getGivenCount(item);
       // A recipient carries its own envelope like any other, so the giver learns nothing.
-      node.deliverIfOwn(batch.buffer(), offset);
+      if (node.deliverIfOwn(batch.buffer(), offset)) {
+        node.carriedDelivery.requestScan();
+      }
       try {
         if (admit(batch.buffer(), offset, givenCount)) {
           handoffs[item] = storeItem(id, batch.buffer(), offset, givenCount);

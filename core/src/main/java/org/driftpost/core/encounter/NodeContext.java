@@ -42,6 +42,7 @@ public final class NodeContext implements Carrier {
   final HandoffLedger ledger;
   final EvictionPolicy eviction;
   final PeerHistory history;
+  final CarriedDelivery carriedDelivery;
   final RequestLimiter requestLimiter = new RequestLimiter();
   final boolean baseline;
 
@@ -85,6 +86,7 @@ public final class NodeContext implements Carrier {
     history = new PeerHistory(records, clock, network.getInt(Setting.PRIVACY_DELAY_SECONDS));
     endpoint =
         new Endpoint(create, network, records, clock, random, platform.listener(), counters, this);
+    carriedDelivery = new CarriedDelivery(envelopes, endpoint);
     if (records.isRollbackPossible()) {
       // A lost deduplication entry or address index has the same effect as an old disk.
       endpoint.handleRestore();
@@ -101,8 +103,9 @@ public final class NodeContext implements Carrier {
 
       ledger.rescaleCounts(scaler);
     }
+    boolean delivered = carriedDelivery.deliverIfDue(clock.getNowSeconds());
     endpoint.runDueTasks();
-    if (changeCount != previousChangeCount) {
+    if (delivered || changeCount != previousChangeCount) {
       records.commit();
     }
   }
