@@ -33,3 +33,12 @@ and two were errors in the simulator's own model. Six were handshake bugs after 
 - **One:** a restored node answered a recovery that its lost disk had answered too, because the repeat
   carried a new sealing time. The two sides held different keys for one session. Message 1 now carries
   its start time, and the later of two crossed recoveries wins.
+
+The next 100,000 had one more error in the model, and one bug: a repeat of message 1 that was sealed under a
+clock 15 hours ahead passed the time floor after its handshake had completed, and got a second answer with
+new keys. A session with a final chain is now never answered again.
+
+One failure in the third 100,000 is not fixed. A handshake sealed 22 hours ahead arrived after the handshake
+of a second restore, and won. Only clocks order two handshakes from one restored image, so it became a stated
+limit, and the liveness check exempts a node that was restored twice and has had a clock ahead. Seven more
+failures came from a new check that was too strict: the owner's own data had filled a 32 KB store.

@@ -137,7 +137,10 @@ final class Handshaker {
       return true;
     }
     byte[] presharedKey = getPresharedKey(chain);
-    if (presharedKey == null || packet.sealedSeconds <= channel.handshakeFloorSeconds) {
+    // The floor alone misses a repeat that was sealed while the contact's clock was ahead.
+    if (presharedKey == null
+        || packet.sealedSeconds <= channel.handshakeFloorSeconds
+        || isAnswered(channel, sessionId)) {
       return false;
     }
     byte[] ephemeralKey = services.random().nextBytes(Fields.KEY_BYTES);
@@ -155,6 +158,11 @@ final class Handshaker {
     }
     answerInitiation(chain, packet, noise, Initiation.decode(payload));
     return true;
+  }
+
+  private static boolean isAnswered(Channel channel, long sessionId) {
+    return channel.receiveChains.stream()
+        .anyMatch(chain -> chain.kind == Kind.FINAL && chain.sessionId == sessionId);
   }
 
   private void answerInitiation(

@@ -99,6 +99,23 @@ class RestoreTest extends EndpointPairFixture {
   }
 
   @Test
+  void repeatOfACompletedRecoveryFromAClockThatWasAheadIsIgnored() {
+    importChannel();
+    bob.restore(bob.storage);
+    List<byte[]> initiation = bob.takeEnvelopes();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 24_000L * HOUR_SECONDS);
+    List<byte[]> repeat = bob.takeEnvelopes();
+    assertThat(repeat).isNotEmpty();
+    clock.setWallMillis(correctMillis + 1000);
+    alice.fetch(initiation);
+    assertChannelWorks();
+    clock.advanceSeconds(12 * HOUR_SECONDS);
+    assertThat(alice.fetch(repeat)).isEqualTo(1);
+    assertChannelWorks();
+  }
+
+  @Test
   void restoreUnderAnUntrustedClockTakesEffectOnceItIsSet() {
     importChannel();
     MemoryStorage backup = bob.storage.copy();

@@ -2,7 +2,11 @@ package org.driftpost.replay.fault;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.carry.EnvelopeState;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 
 /** The last part of a run: no faults, and everyone meets until all that can arrive has arrived. */
 final class CalmPhase {
@@ -66,9 +70,9 @@ final class CalmPhase {
         && message.getExpirySeconds() > endSeconds;
   }
 
-  /** A backup from before a contact's first reply holds no channel that could be recovered. */
+  /** Returns whether one of the limits of a restore in docs/promises.md applies to the channel. */
   private static boolean isChannelLost(Device device, Device contact) {
-    return device.unansweredInRestoredDisk.contains(contact.name);
+    return device.unansweredInRestoredDisk.contains(contact.name) || device.mayHaveStaleHandshake;
   }
 
   /** Sends a new message on every channel, which shows that it survived the faults. */
@@ -79,10 +83,25 @@ final class CalmPhase {
           Message probe = population.sendMessage(sender, recipient, Envelope.MAX_TTL_SECONDS);
           if (probe.acknowledged) {
             required.add(probe);
+          } else if (!String.valueOf(probe.refusal).contains("await a receipt")
+              && carriesForeignEnvelope(sender)) {
+            // Only the owner's own data may fill the room for sending.
+            throw new Violation("liveness", probe + " is refused: " + probe.refusal);
           }
         }
       }
     }
+  }
+
+  private static boolean carriesForeignEnvelope(Device device) {
+    // Commits the evictions that the refused send staged.
+    device.getNode().close();
+    device.cyclePower();
+    RecordStore store = RecordStore.open(device.storage.copy(), NodeListener.NONE);
+    List<Long> states = new ArrayList<>();
+    store.forEach(
+        RecordType.ENVELOPE, (id, buffer, offset, length) -> states.add(store.getState(id)));
+    return states.stream().anyMatch(state -> !EnvelopeState.hasFlag(state, EnvelopeState.OWN));
   }
 
   private void meetInPairs() {

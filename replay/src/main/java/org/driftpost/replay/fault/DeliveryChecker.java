@@ -144,7 +144,7 @@ final class DeliveryChecker implements Device.Observer {
   private Message findMessage(ReceivedMessage received) {
     Message message = messagesByText.get(new String(received.text(), UTF_8));
     if (message == null
-        || message.refused
+        || message.refusal != null
         || message.recipient != device
         || !message.sender.name.equals(received.from())
         || (message.id != 0 && message.id != received.id())

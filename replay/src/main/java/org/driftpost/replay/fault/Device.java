@@ -55,6 +55,9 @@ final class Device {
   /** Whether the node took a wrong time, or a later one, as the time of a restore. */
   boolean restoredWithWrongClock;
 
+  /** Whether a lost disk may have sealed a handshake that looks newer than the current one. */
+  boolean mayHaveStaleHandshake;
+
   /** Counts the restarts. An encounter belongs to one generation. */
   int generation;
 
@@ -64,6 +67,7 @@ final class Device {
   private @Nullable Node node;
   private int site;
   private boolean restorePending;
+  private int restoreCount;
 
   Device(World world, NetworkFile network, String name, Role role, long capacityBytes, int site) {
     this.world = world;
@@ -133,6 +137,7 @@ final class Device {
         unansweredInRestoredDisk.add(contact.name());
       }
     }
+    mayHaveStaleHandshake |= ++restoreCount > 1 && clock.wasAhead();
     restoredWithWrongClock |= clock.wasWrong();
     // The node refuses messages from the second of the restore too.
     world.nowMillis += 1000;
@@ -191,7 +196,7 @@ final class Device {
         if (!reloadsItself) {
           openNode();
         }
-        getNode().getStatus();
+        getNode().setPosition(Topology.getPosition(site));
         storage.cancelFault();
         checkNode();
         storage.clearInjectedError();
@@ -218,7 +223,6 @@ final class Device {
       node.handleRestore();
       restorePending = false;
     }
-    node.setPosition(Topology.getPosition(site));
   }
 
   private void checkNode() {

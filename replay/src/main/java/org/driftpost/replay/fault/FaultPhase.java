@@ -241,6 +241,7 @@ final class FaultPhase {
 
   private void reconnectContact(Device device, Device contact) {
     List<String> invitations = new ArrayList<>();
+    contact.moveTo(contact.homeSite);
     contact.callNode(
         node -> {
           Messenger messenger = node.getMessenger();

@@ -10,6 +10,7 @@ final class FaultyClock implements Clock {
   private long driftStartMillis;
   private double driftRate;
   private boolean wasBehind;
+  private boolean wasAhead;
   private boolean wasWrong;
 
   FaultyClock(World world) {
@@ -26,12 +27,17 @@ final class FaultyClock implements Clock {
     this.driftRate = driftRate;
     driftStartMillis = world.nowMillis;
     wasWrong |= !isCorrect();
+    wasAhead |= offsetMillis > 0 || driftRate > 0;
     // A clock at the epoch is not counted, since a node can always tell that it is wrong.
     wasBehind |= (offsetMillis < 0 && getWallMillis() > 0) || driftRate < 0;
   }
 
   boolean wasWrong() {
     return wasWrong;
+  }
+
+  boolean wasAhead() {
+    return wasAhead;
   }
 
   boolean wasBehind() {

@@ -1,5 +1,7 @@
 package org.driftpost.replay.fault;
 
+import org.jspecify.annotations.Nullable;
+
 /** One call of {@code send}, and what became of it. */
 final class Message {
   final Device sender;
@@ -20,7 +22,7 @@ final class Message {
   long id;
 
   boolean acknowledged;
-  boolean refused;
+  @Nullable String refusal;
   boolean delivered;
   boolean handedOut;
 

@@ -38,7 +38,7 @@ final class OutboxChecker implements Device.Observer {
           || (message.acknowledged && message.id != sent.id())) {
         throw new Violation("P1", device.name + " lists message " + sent.id() + ", never sent so");
       }
-      if (message.refused) {
+      if (message.refusal != null) {
         throw new Violation("P1", message + " was refused, but is in the outbox");
       }
       if (sent.state() == SentMessage.State.DELIVERED && !message.delivered) {

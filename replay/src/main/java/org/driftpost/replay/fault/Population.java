@@ -113,7 +113,7 @@ final class Population {
             world.count(Statistic.ACKNOWLEDGED_SENDS);
             world.log(() -> message + " has ID " + message.id + " and TTL " + ttlSeconds);
           } catch (RefusedException e) {
-            message.refused = true;
+            message.refusal = String.valueOf(e.getMessage());
             world.count(Statistic.REFUSED_SENDS);
             world.log(() -> message + " is refused: " + e.getMessage());
           }
