@@ -178,7 +178,7 @@ final class Scheduler {
     }
     long dueSeconds =
         entry.sealedSeconds
-            + (Timeouts.getReplyTimeoutSeconds(services, channel) << entry.timeoutCount);
+            + (Timeouts.getReceiptTimeoutSeconds(services, channel) << entry.timeoutCount);
     boolean inTime =
         Math.max(dueSeconds, nowSeconds) + Timeouts.getDelaySeconds(services, channel)
             < entry.expirySeconds;

@@ -12,6 +12,8 @@ final class Timeouts {
   private static final int LOCAL_DELAY_SECONDS = 6 * Epochs.HOUR_SECONDS;
   private static final int REMOTE_DELAY_SECONDS = 18 * Epochs.HOUR_SECONDS;
 
+  private static final double CONTROL_TIMEOUT_FACTOR = 1.5;
+
   private Timeouts() {}
 
   /** Returns the expected one-way delay, on the assumption that both directions are alike. */
@@ -23,13 +25,22 @@ final class Timeouts {
     return local ? LOCAL_DELAY_SECONDS : REMOTE_DELAY_SECONDS;
   }
 
-  /** Returns how long a reply may take before it is overdue. */
+  /** Returns how long the reply to a handshake or a zone update may take. */
   static long getReplyTimeoutSeconds(Services services, Channel channel) {
+    return getTimeoutSeconds(services, channel, CONTROL_TIMEOUT_FACTOR);
+  }
+
+  /** Returns how long a message's receipt may take. A needless re-send costs far more airtime. */
+  static long getReceiptTimeoutSeconds(Services services, Channel channel) {
+    return getTimeoutSeconds(
+        services, channel, services.network().get(Setting.RESEND_TIMEOUT_FACTOR));
+  }
+
+  private static long getTimeoutSeconds(Services services, Channel channel, double roundTripCount) {
     NetworkFile network = services.network();
     double receiptDelaySeconds =
         network.get(Setting.RECEIPT_DELAY_FACTOR) * network.get(Setting.PRIVACY_DELAY_SECONDS);
     double roundTripSeconds = 2 * getDelaySeconds(services, channel) + receiptDelaySeconds;
-    return (long) (roundTripSeconds * network.get(Setting.RESEND_TIMEOUT_FACTOR))
-        + Epochs.HOUR_SECONDS;
+    return (long) (roundTripSeconds * roundTripCount) + Epochs.HOUR_SECONDS;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
@@ -111,9 +112,11 @@ final class Transmitter {
 
   /** Returns the contact's trip zone, if there is one, and its home zone. */
   int[] getDestinations(Channel channel) {
-    int home = Zones.getHome(channel.peerZones);
-    int trip = Zones.getTrip(channel.peerZones);
-    return trip == Zones.NONE || !services.hasZones() ? new int[] {home} : new int[] {trip, home};
+    int home = resolveZone(Zones.getHome(channel.peerZones));
+    int trip = resolveZone(Zones.getTrip(channel.peerZones));
+    return trip == Zones.NONE || trip == home || !services.hasZones()
+        ? new int[] {home}
+        : new int[] {trip, home};
   }
 
   /** Sets the fields that describe the sender at this moment. */
@@ -124,6 +127,12 @@ final class Transmitter {
     packet.replyRequested =
         channel.zoneUpdateDueSeconds != Epochs.NEVER
             || channel.findHandshake(ReceiveChain.Kind.REPLY) != null;
+  }
+
+  /** Replaces a zone that the network has retired. One that this node does not know yet stays. */
+  private int resolveZone(int zone) {
+    ZoneMap map = services.network().getZoneMap();
+    return zone < map.getZoneCount() ? map.resolveZone(zone) : zone;
   }
 
   private boolean canSend(SendChain chain, int[] zones) {

@@ -65,10 +65,7 @@ final class ZoneUpdater {
    * each one's updates go to a zone that the other has left, and nothing else reconnects them.
    */
   private void searchContact(Channel channel) {
-    if (channel.envelopeRate < services.network().get(Setting.ZONE_SEARCH_MIN_RATE)
-        && channel.pendingMessages.isEmpty()) {
-      return;
-    }
+
     int zoneCount = services.network().getInt(Setting.ZONE_SEARCH_COUNT);
     int origin = Zones.getHome(channel.peerZones);
     transmitter.sendSearch(

@@ -22,15 +22,13 @@ public enum Setting {
   RECEIPT_DELAY_FACTOR(1, 0, 24),
 
   /** A message is re-sent when its receipt takes this many of the channel's round trips. */
-  RESEND_TIMEOUT_FACTOR(1.5, 0.1, 100),
+  RESEND_TIMEOUT_FACTOR(3, 0.1, 100),
 
   /** The most re-sends of one message for an overdue receipt. */
   MAX_RESENDS(2, 0, 16),
 
   /** The zones in which a phone that has moved looks for a contact who may have moved too. */
   ZONE_SEARCH_COUNT(12, 0, 24),
-
-  ZONE_SEARCH_MIN_RATE(0, 0, 100),
 
   /** What each channel adds to the budget of address tests per announcement. */
   ADDRESS_TESTS_PER_CHANNEL(10, 1, 4096),

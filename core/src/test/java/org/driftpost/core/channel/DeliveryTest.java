@@ -74,7 +74,7 @@ class DeliveryTest extends EndpointPairFixture {
     List<byte[]> original = alice.takeEnvelopes();
     TestEndpoint.exchangeDirectly(alice, bob, 4);
     assertThat(bob.receiveTexts()).containsExactly("first");
-    clock.advanceSeconds(2 * DAY_SECONDS);
+    clock.advanceSeconds(60 * HOUR_SECONDS);
     List<byte[]> resent = alice.takeEnvelopes();
     assertThat(resent).hasSize(1);
     for (int i = 0; i < 1000; i++) {
@@ -82,7 +82,7 @@ class DeliveryTest extends EndpointPairFixture {
     }
     bob.fetch(alice.takeEnvelopes());
     assertThat(bob.receiveTexts()).hasSize(1000);
-    clock.advanceSeconds(DAY_SECONDS - 1);
+    clock.advanceSeconds(12 * HOUR_SECONDS - 1);
     bob.restart();
     assertThat(bob.fetch(original) + bob.fetch(resent)).isEqualTo(1);
     assertThat(bob.receiveTexts()).isEmpty();

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.NetworkFixtures;
+import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.network.Setting;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,25 @@ class ZoneUpdateTest extends EndpointPairFixture {
     List<byte[]> envelopes = alice.takeEnvelopes();
     assertThat(envelopes).map(envelope -> Envelope.getZone(envelope, 0)).containsExactly(3, 0);
     assertThat(bob.fetch(envelopes)).isEqualTo(2);
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void messageForARetiredZoneGoesToItsSuccessor() {
+    NetworkBuilder update = NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, NETWORK);
+    for (int zone = 1; zone < TestEndpoint.ZONE_COUNT; zone++) {
+      RelaySite site = NetworkFixtures.createSite(zone * 4000, 0, 150);
+      update.keepRelay(site, site.position());
+    }
+    NetworkFile network = update.build();
+    alice = new TestEndpoint(clock, network, 1);
+    bob = new TestEndpoint(clock, network, 2);
+    importChannel();
+    bob.homeZone = network.getZoneMap().resolveZone(0);
+    alice.homeZone = bob.homeZone;
+    assertThat(bob.homeZone).isNotZero();
+    alice.send("bob", "hello");
+    bob.fetch(alice.takeEnvelopes());
     assertThat(bob.receiveTexts()).containsExactly("hello");
   }
 
