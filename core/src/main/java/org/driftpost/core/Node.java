@@ -1,7 +1,10 @@
 package org.driftpost.core;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.driftpost.core.carry.EnvelopeIndex;
 import org.driftpost.core.carry.EnvelopeState;
 import org.driftpost.core.channel.Messenger;
@@ -20,6 +23,7 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +83,14 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeContext loadContext(RecordStore records, boolean create) {
-    byte[] nodeBody = readBody(records, RecordType.NODE);
-    if (nodeBody[0] != NODE_RECORD_VERSION) {
-      throw new StorageException(
-          "node record version " + nodeBody[0] + " is newer than this release", null);
-    }
-    Role role = nodeBody[1] == 1 ? Role.RELAY : Role.PHONE;
-    NetworkFile network = NetworkFile.decode(readBody(records, RecordType.NETWORK));
+    Role role = decodeRecord(records, RecordType.NODE, Node::decodeRole);
+    NetworkFile network = decodeRecord(records, RecordType.NETWORK, NetworkFile::decode);
     return new NodeContext(platform, records, role, network, counters, create);
+  }
+
+  private static Role decodeRole(byte[] body) {
+    ByteBuffer input = RecordBody.open(body, 0, body.length, NODE_RECORD_VERSION);
+    return input.get() == 1 ? Role.RELAY : Role.PHONE;
   }
 
   /** Registers the side protocols in wire order, and returns the one that the node also calls. */
@@ -110,17 +114,20 @@ public final class Node implements AutoCloseable {
   private static int findRecordId(RecordStore records, RecordType type) {
     int[] recordId = {-1};
     records.forEach(type, (id, buffer, offset, length) -> recordId[0] = id);
-    if (recordId[0] < 0) {
-      throw new StorageException("the store has no " + type + " record", null);
-    }
     return recordId[0];
   }
 
-  private static byte[] readBody(RecordStore records, RecordType type) {
-    int id = findRecordId(records, type);
-    byte[] body = new byte[records.getLength(id)];
-    records.read(id, body, 0);
-    return body;
+  private static <T> T decodeRecord(
+      RecordStore records, RecordType type, Function<byte[], T> decoder) {
+    List<T> values = new ArrayList<>();
+    records.forEach(
+        type,
+        (id, buffer, offset, length) ->
+            values.add(decoder.apply(Arrays.copyOfRange(buffer, offset, offset + length))));
+    if (values.isEmpty()) {
+      throw new StorageException("the store has no " + type + " record", null);
+    }
+    return values.get(0);
   }
 
   /** Returns the components, reloaded if they are out of date, with the clock read. */

@@ -7,6 +7,7 @@ import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.NodeListener;
@@ -49,6 +50,9 @@ public final class EnvelopeStore {
     records.forEach(
         RecordType.ENVELOPE,
         (id, buffer, offset, length) -> {
+          if (length == 0 || Envelope.getLength(buffer[offset]) != length) {
+            throw new MalformedDataException("the length does not match the size class");
+          }
           order.add(EnvelopeState.getArrivalMinutes(records.getState(id)) << 32 | fields.size());
           fields.add(id, Envelope.getAddress(buffer, offset));
           fields.add(

@@ -115,13 +115,19 @@ public final class EvictionPolicy {
     }
   }
 
+  /** Under a wrong clock the node admits any expiry, which must not hold its room for ever. */
+  private boolean isOutsideLifetime(long remainingSeconds) {
+    return remainingSeconds <= 0
+        || (remainingSeconds > Envelope.MAX_REMAINING_SECONDS && clock.isTrusted());
+  }
+
   private boolean isInTier(EnvelopeIndex index, int slot, Tier tier) {
     long state = index.getState(slot);
     if (EnvelopeState.hasFlag(state, EnvelopeState.OWN)) {
       return false;
     }
     return switch (tier) {
-      case EXPIRED -> index.getExpirySeconds(slot) <= clock.getNowSeconds();
+      case EXPIRED -> isOutsideLifetime(index.getExpirySeconds(slot) - clock.getNowSeconds());
       case DEPOSIT -> EnvelopeState.getCount(state) == 0;
       case LONG_ANNOUNCED ->
           EnvelopeState.getZone(state) == router.getHomeZone()

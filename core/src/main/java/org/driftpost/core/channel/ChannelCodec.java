@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.store.RecordBody;
 
 /** The body of a {@code CHANNEL} record. */
 final class ChannelCodec {
@@ -48,7 +49,7 @@ final class ChannelCodec {
   }
 
   static Channel decode(byte[] buffer, int offset, int length) {
-    ByteBuffer input = Fields.openRecord(buffer, offset, length, VERSION);
+    ByteBuffer input = RecordBody.open(buffer, offset, length, VERSION);
     Channel channel = new Channel(input.getLong(), Fields.getString(input));
     channel.introducerName = Fields.getString(input);
     int flags = input.get();

@@ -2,10 +2,11 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.Buffer;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.crypto.Sha256;
-import org.driftpost.core.model.StorageException;
 import org.jspecify.annotations.Nullable;
 
 /** The big-endian fields that the channel layer's packets and records share. */
@@ -41,6 +42,14 @@ final class Fields {
     return getBytes(input, getUnsignedByte(input));
   }
 
+  static void skipVariable(ByteBuffer input) {
+    int length = getUnsignedByte(input);
+    if (length > input.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    ((Buffer) input).position(input.position() + length);
+  }
+
   /** Writes null as an empty field. */
   static void putOptional(ByteBuffer output, byte @Nullable [] bytes) {
     putVariable(output, bytes == null ? new byte[0] : bytes);
@@ -66,16 +75,5 @@ final class Fields {
 
   static long hash64(byte[] bytes) {
     return Sha256.hash64(bytes, 0, bytes.length);
-  }
-
-  /** Returns a record's body, positioned after its version byte. */
-  static ByteBuffer openRecord(byte[] buffer, int offset, int length, int expectedVersion) {
-    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
-    int version = getUnsignedByte(input);
-    if (version != expectedVersion) {
-      throw new StorageException(
-          "a channel record has version " + version + ", expected " + expectedVersion, null);
-    }
-    return input;
   }
 }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +107,7 @@ final class Identity {
   }
 
   private void decode(int id, byte[] buffer, int offset, int length) {
-    ByteBuffer input = Fields.openRecord(buffer, offset, length, VERSION);
+    ByteBuffer input = RecordBody.open(buffer, offset, length, VERSION);
     recordId = id;
     privateKey = Fields.getBytes(input, Fields.KEY_BYTES);
     restoreSeconds = Fields.getSeconds(input);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ final class Inbox {
         .forEach(
             RecordType.INBOX,
             (recordId, buffer, offset, length) -> {
-              ByteBuffer input = Fields.openRecord(buffer, offset, length, VERSION);
+              ByteBuffer input = RecordBody.open(buffer, offset, length, VERSION);
               Entry entry = new Entry();
               entry.recordId = recordId;
               entry.state = services.store().getState(recordId);
@@ -77,7 +78,10 @@ final class Inbox {
               entry.messageId = input.getLong();
               entry.expirySeconds = Fields.getSeconds(input);
               input.getLong();
-              entry.from = entry.channel != null ? entry.channel.name : Fields.getString(input);
+              String from = Fields.getString(input);
+              entry.from = entry.channel != null ? entry.channel.name : from;
+              // Skipping the text finds a truncated record now, not in a later listing.
+              Fields.skipVariable(input);
               entries.add(entry);
             });
     entries.sort(Comparator.comparingLong(entry -> entry.state));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,7 @@ final class Outbox {
         .forEach(
             RecordType.OUTBOX,
             (recordId, buffer, offset, length) -> {
-              Entry entry =
-                  decode(Fields.openRecord(buffer, offset, length, VERSION), channelsById);
+              Entry entry = decode(RecordBody.open(buffer, offset, length, VERSION), channelsById);
               entry.recordId = recordId;
               entry.state = services.store().getState(recordId);
               loaded.add(entry);
@@ -295,7 +295,9 @@ final class Outbox {
     entry.index = input.getInt();
     entry.timeoutCount = input.get();
     input.getInt();
-    entry.to = entry.channel != null ? entry.channel.name : Fields.getString(input);
+    String to = Fields.getString(input);
+    entry.to = entry.channel != null ? entry.channel.name : to;
+    Fields.skipVariable(input);
     return entry;
   }
 

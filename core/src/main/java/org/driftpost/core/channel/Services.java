@@ -9,6 +9,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 
@@ -100,6 +101,6 @@ record Services(
   ByteBuffer readRecord(int recordId, int version) {
     byte[] body = new byte[store.getLength(recordId)];
     store.read(recordId, body, 0);
-    return Fields.openRecord(body, 0, body.length, version);
+    return RecordBody.open(body, 0, body.length, version);
   }
 }

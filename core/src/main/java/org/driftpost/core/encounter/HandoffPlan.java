@@ -76,7 +76,7 @@ final class HandoffPlan {
   int getGivenCount(int slot, int count) {
     long state = node.index.getState(slot);
     long remainingSeconds = node.index.getExpirySeconds(slot) - nowSeconds;
-    if (count == 0 || remainingSeconds <= 0) {
+    if (count <= 0 || remainingSeconds <= 0) {
       return NOT_OFFERED;
     }
     int zone = EnvelopeState.getZone(state);

@@ -25,10 +25,6 @@ final class HandoffReceiver {
   /** A byte that displaces another counts this many times, so one visit cannot flush a store. */
   private static final int EVICTION_COST_FACTOR = 4;
 
-  /** The longest lifetime of an honest envelope, plus a day for the difference between clocks. */
-  private static final long MAX_REMAINING_SECONDS =
-      Envelope.MAX_TTL_SECONDS + Envelope.MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
-
   private final NodeContext node;
   private final IntHashSet exchangedHandles;
   private final int exchangeFlags;
@@ -100,7 +96,7 @@ final class HandoffReceiver {
   private boolean admit(byte[] buffer, int offset, int givenCount) {
     long remainingSeconds = Envelope.getExpirySeconds(buffer, offset) - node.clock.getNowSeconds();
     if (remainingSeconds <= 0
-        || (remainingSeconds > MAX_REMAINING_SECONDS && node.clock.isTrusted())
+        || (remainingSeconds > Envelope.MAX_REMAINING_SECONDS && node.clock.isTrusted())
         || Envelope.getZone(buffer, offset) >= node.network.getZoneMap().getZoneCount()
         || (givenCount == HandoffPlan.DEPOSIT && node.role != Role.RELAY)) {
       return false;

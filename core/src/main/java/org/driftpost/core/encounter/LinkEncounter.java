@@ -6,7 +6,10 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Exchange} on a {@link Link}. A protocol error or a failed store ends it. */
+/**
+ * An {@link Exchange} on a {@link Link}. Any exception ends it, because answers match their records
+ * by order alone: after a skipped acknowledgment, the next would confirm the wrong batch.
+ */
 public final class LinkEncounter implements Encounter {
   private final NodeContext node;
   private final Exchange exchange;
@@ -34,6 +37,8 @@ public final class LinkEncounter implements Encounter {
     } catch (MalformedDataException e) {
       handleProtocolError();
       return false;
+    } catch (RuntimeException e) {
+      throw closeAfter(e);
     }
   }
 
@@ -44,7 +49,12 @@ public final class LinkEncounter implements Encounter {
 
   @Override
   public int pollTransmit(byte[] frame) {
-    int length = isClosed() ? 0 : link.pollTransmit(frame);
+    int length;
+    try {
+      length = isClosed() ? 0 : link.pollTransmit(frame);
+    } catch (RuntimeException e) {
+      throw closeAfter(e);
+    }
     if (length > 0) {
       node.counters.add(Counter.FRAMES_SENT, 1);
       node.counters.add(Counter.FRAME_BYTES_SENT, length);
@@ -76,6 +86,8 @@ public final class LinkEncounter implements Encounter {
       link.handleTimeout();
     } catch (MalformedDataException e) {
       handleProtocolError();
+    } catch (RuntimeException e) {
+      throw closeAfter(e);
     }
     if (link.isClosed()) {
       close();
@@ -104,6 +116,15 @@ public final class LinkEncounter implements Encounter {
     if (wasOpen) {
       exchange.close();
     }
+  }
+
+  private RuntimeException closeAfter(RuntimeException failure) {
+    try {
+      close();
+    } catch (RuntimeException e) {
+      failure.addSuppressed(e);
+    }
+    return failure;
   }
 
   private void handleProtocolError() {

@@ -77,6 +77,10 @@ final class PeerAnnouncement {
     }
   }
 
+  int getValueBits() {
+    return valueBits;
+  }
+
   boolean isComplete() {
     return complete;
   }

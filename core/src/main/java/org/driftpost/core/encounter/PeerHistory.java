@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import org.driftpost.core.encounter.wire.Claim;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
@@ -19,7 +20,8 @@ final class PeerHistory {
   private static final long AGE_BAND_SECONDS = 18 * 3600;
 
   private static final int TIME_WARNING_SCORE = 3;
-  private static final int RECORD_BYTES = 2 * Long.BYTES + 3;
+  private static final int RECORD_VERSION = 1;
+  private static final int RECORD_BYTES = 1 + 2 * Long.BYTES + 3;
 
   private final RecordStore records;
   private final NodeClock clock;
@@ -91,7 +93,7 @@ final class PeerHistory {
   }
 
   private void load(int id, byte[] buffer, int offset, int length) {
-    ByteBuffer body = ByteBuffer.wrap(buffer, offset, length);
+    ByteBuffer body = RecordBody.open(buffer, offset, length, RECORD_VERSION);
     recordId = id;
     balanceStartSeconds = body.getLong();
     newestBandReadSeconds = body.getLong();
@@ -103,17 +105,13 @@ final class PeerHistory {
   private void save() {
     byte[] body =
         ByteBuffer.allocate(RECORD_BYTES)
+            .put((byte) RECORD_VERSION)
             .putLong(balanceStartSeconds)
             .putLong(newestBandReadSeconds)
             .put((byte) relayBalance)
             .put((byte) nextAgeBand)
             .put((byte) lastOwedAgeBand)
             .array();
-    if (recordId >= 0) {
-      records.replace(recordId, body);
-    } else if (records.getLiveBytes() + RecordStore.getRecordBytes(RECORD_BYTES)
-        <= records.getLiveLimitBytes()) {
-      recordId = records.insert(RecordType.PEER_HISTORY, body, 0, body.length, 0);
-    }
+    recordId = records.tryPut(recordId, RecordType.PEER_HISTORY, body);
   }
 }

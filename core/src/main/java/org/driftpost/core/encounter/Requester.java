@@ -7,6 +7,7 @@ import java.util.Arrays;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +52,11 @@ final class Requester {
     if (node.baseline && !announcement.isComplete()) {
       return null;
     }
-    findMatches();
-    int coverCount = node.privacyEnabled ? sampleRequestCount() : 0;
     boolean limited = node.privacyEnabled && !node.baseline;
+    if (!limited || isWithinSettings()) {
+      findMatches();
+    }
+    int coverCount = node.privacyEnabled ? sampleRequestCount() : 0;
     LongArrayList entries = new LongArrayList();
     while (entries.size() < (limited ? coverCount : Request.MAX_ENTRY_COUNT)
         && !pendingMatches.isEmpty()) {
@@ -71,6 +74,18 @@ final class Requester {
     // Sorted, so that the order does not tell matches from decoys.
     Arrays.sort(sortedEntries);
     return entries.isEmpty() ? null : new Request(sortedEntries).encode();
+  }
+
+  /**
+   * Shorter or more entries than the network allows match many addresses falsely. Requesting those
+   * would use up their daily limits, and with them the owner's receiving.
+   */
+  private boolean isWithinSettings() {
+    NetworkFile network = node.network;
+    return peerRole == Role.RELAY
+        ? announcement.getValueBits() >= network.getInt(Setting.RELAY_ENTRY_BITS)
+        : announcement.getValueBits() >= network.getInt(Setting.PHONE_ENTRY_BITS)
+            && announcement.getEntryCount() <= network.getInt(Setting.PHONE_ANNOUNCEMENT_ENTRIES);
   }
 
   private void addEntry(LongArrayList entries, long entry) {

@@ -16,6 +16,10 @@ public final class Envelope {
   /** The most by which the header's randomized expiry may follow the exact one. */
   public static final int MAX_EXPIRY_SLACK_SECONDS = 4 * 3600;
 
+  /** The longest lifetime of an honest envelope, plus a day for the difference between clocks. */
+  public static final int MAX_REMAINING_SECONDS =
+      MAX_TTL_SECONDS + MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
+
   private static final int VERSION = 1;
   private static final int[] SIZE_CLASS_BYTES = {112, 184, MAX_BYTES};
   private static final int SECONDS_PER_HOUR = 3600;

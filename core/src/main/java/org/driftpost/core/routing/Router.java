@@ -175,15 +175,6 @@ public final class Router {
   }
 
   private void storeHistory() {
-    byte[] body = history.encode();
-    try {
-      if (recordId == NO_RECORD) {
-        recordId = store.insert(RecordType.MOVEMENT, body, 0, body.length, 0);
-      } else {
-        store.replace(recordId, body);
-      }
-    } catch (RefusedException storeIsFull) {
-      // The history stays valid in memory, and the next change stores all of it.
-    }
+    recordId = store.tryPut(recordId, RecordType.MOVEMENT, history.encode());
   }
 }

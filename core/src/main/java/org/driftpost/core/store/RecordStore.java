@@ -2,9 +2,11 @@ package org.driftpost.core.store;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
@@ -149,7 +151,7 @@ public final class RecordStore {
 
   /**
    * Visits the live records of {@code type}: envelopes segment by segment, other types in ID order.
-   * The visitor may change the store.
+   * The visitor may change the store. Its failure to decode a body is a {@link StorageException}.
    */
   public void forEach(RecordType type, Visitor visitor) {
     checkNotFailed();
@@ -169,11 +171,23 @@ public final class RecordStore {
         continue;
       }
       byte[] body = findStagedBody(id);
-      if (body != null) {
-        visitor.visitRecord(id, body, 0, body.length);
-      } else {
-        int offset = readCommitted(visitReader, id, inBulk);
-        visitor.visitRecord(id, visitReader.getBuffer(), offset, index.getLength(id));
+      try {
+        if (body != null) {
+          visitor.visitRecord(id, body, 0, body.length);
+        } else {
+          int offset = readCommitted(visitReader, id, inBulk);
+          visitor.visitRecord(id, visitReader.getBuffer(), offset, index.getLength(id));
+        }
+      } catch (BufferUnderflowException | IndexOutOfBoundsException | MalformedDataException e) {
+        throw new StorageException(
+            "The store's "
+                + type
+                + " record "
+                + id
+                + " of "
+                + getLength(id)
+                + " bytes cannot be decoded; another release of Driftpost may have written it",
+            e instanceof MalformedDataException ? e : null);
       }
     }
   }
@@ -225,6 +239,22 @@ public final class RecordStore {
     int oldBytes = budget.getChargedBytes(typeCode, getLength(id));
     checkRoom(typeCode, body.length, oldBytes, findStagedBody(id) == null ? 0 : oldBytes);
     stageBody(stageBodyRemoval(id), body.clone());
+  }
+
+  /**
+   * Replaces record {@code id}, or inserts one if {@code id} is negative, and returns the ID. A
+   * full store is left unchanged, which suits state that is rewritten whole at its next change.
+   */
+  public int tryPut(int id, RecordType type, byte[] body) {
+    try {
+      if (id < 0) {
+        return insert(type, body, 0, body.length, 0);
+      }
+      replace(id, body);
+      return id;
+    } catch (RefusedException storeIsFull) {
+      return id;
+    }
   }
 
   /** Never refused. */
@@ -283,6 +313,7 @@ public final class RecordStore {
       throw recordFailure(e);
     }
     staged = null;
+    rollbackPossible = false;
     compactor.setRollbackPending(false);
     listener.onCommitted();
     try {

@@ -69,6 +69,20 @@ class AdmissionTest {
   }
 
   @Test
+  void envelopesAdmittedUnderAWrongClockDoNotFillTheStoreForEver() {
+    TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
+    long correctMillis = network.clock.getWallMillis();
+    network.clock.setWallMillis(correctMillis + 3650 * 86_400_000L);
+    fillStore(box, 1, 1);
+    assertThat(flood(box, 1, 1)).isZero();
+
+    network.clock.setWallMillis(correctMillis + 3_600_000);
+    box.node.confirmWallClock();
+
+    assertThat(flood(box, 1, 1)).isPositive();
+  }
+
+  @Test
   void storedCountEqualsCarriedPlusRemoved() {
     TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
     for (int day = 0; day < 5; day++) {

@@ -44,6 +44,7 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
   private final Link link;
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private final ArrayDeque<byte[]> items = new ArrayDeque<>();
+  private Page announcement = createPage(31, 1, 2, 3, 4, 5, 6, 7, 8);
   private boolean accepting;
   private boolean batchOpen;
   private int storedCount;
@@ -67,6 +68,16 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
   public ScriptedPeer acceptBatches() {
     accepting = true;
     return this;
+  }
+
+  /** Replaces the announcement with one page of {@code values}. */
+  public ScriptedPeer announce(int valueBits, int... values) {
+    announcement = createPage(valueBits, values);
+    return this;
+  }
+
+  private static Page createPage(int valueBits, int... values) {
+    return new Page(true, valueBits, RicePage.encode(values, 0, values.length, valueBits));
   }
 
   /** Adds a record to send after the hello. */
@@ -132,8 +143,7 @@ public final class ScriptedPeer implements Encounter, Link.Handler {
     if (network.file.getDesign() == Design.BASELINE) {
       records.add(new Page(true, 31, BinaryFuseFilter.build(new long[0], 0)).encode());
     } else if (hello.role() == Role.PHONE) {
-      int[] values = {1, 2, 3, 4, 5, 6, 7, 8};
-      records.add(new Page(true, 31, RicePage.encode(values, 0, values.length, 31)).encode());
+      records.add(announcement.encode());
     }
   }
 

@@ -1,0 +1,58 @@
+package org.driftpost.core.encounter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+class EncounterFaultTest {
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+
+  @Test
+  void announcementWithShortEntriesDoesNotStopReceiving() {
+    TestDevice alice = network.addPhone(0);
+    TestDevice bob = network.addPhone(0);
+    TestDevice carrier = network.addPhone(0);
+    TestDevice box = network.addRelay(0);
+    network.connect(alice, "alice", bob, "bob");
+    alice.send("bob", "hello");
+    network.meet(alice, carrier);
+    network.meet(carrier, box);
+
+    for (int visit = 0; visit < 400; visit++) {
+      ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI);
+      assertThat(peer.announce(12, IntStream.range(0, 1024).toArray()).visit(bob).requests)
+          .isNotEmpty();
+    }
+    network.meet(bob, box);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void exceptionInsideABatchClosesTheEncounter() {
+    NodeListener failing =
+        new NodeListener() {
+          @Override
+          public void onEnvelopeStored(long address, int zone) {
+            throw new IllegalStateException("injected");
+          }
+        };
+    Encounter encounter =
+        network.addDevice(Role.PHONE, 0, 100_000, failing).node.startEncounter(TestLink.WIFI);
+    ScriptedPeer peer =
+        new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
+            .offer(network.createEnvelopes(1, 0, network.getZone(0)), 1);
+    TestLink link = new TestLink(network.clock, TestLink.WIFI, peer, encounter);
+
+    assertThatThrownBy(() -> link.runFor(5, true)).hasMessage("injected");
+    assertThat(encounter.isClosed()).isTrue();
+  }
+}
