@@ -19,10 +19,10 @@ public enum Setting {
   RECEIPTS(1, 0, 1),
 
   /** The mean delay of a stand-alone receipt, in privacy delays. Longer delays batch more. */
-  RECEIPT_DELAY_FACTOR(1, 0, 24),
+  RECEIPT_DELAY_FACTOR(2, 0, 24),
 
   /** A message is re-sent when its receipt takes this many of the channel's round trips. */
-  RESEND_TIMEOUT_FACTOR(3, 0.1, 100),
+  RESEND_TIMEOUT_FACTOR(2.5, 0.1, 100),
 
   /** The most re-sends of one message for an overdue receipt. */
   MAX_RESENDS(2, 0, 16),

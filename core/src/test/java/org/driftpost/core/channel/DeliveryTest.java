@@ -31,7 +31,7 @@ class DeliveryTest extends EndpointPairFixture {
     bob.fetch(envelopes);
     bob.restart();
     assertThat(bob.takeEnvelopes()).as("a receipt waits for its privacy delay").isEmpty();
-    exchangeEnvelopes(8);
+    exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
   }
 

@@ -10,6 +10,10 @@ abstract class EndpointPairFixture {
   static final int HOUR_SECONDS = TestEndpoint.HOUR_SECONDS;
   static final int DAY_SECONDS = TestEndpoint.DAY_SECONDS;
   static final int TTL_SECONDS = TestEndpoint.TTL_SECONDS;
+
+  /** The longest receipt delay, and an hourly exchange for each direction. */
+  static final int RECEIPT_HOURS = 12 + 3;
+
   static final NetworkFile NETWORK = TestEndpoint.createNetworkBuilder().build();
 
   final SettableClock clock = new SettableClock();
@@ -36,7 +40,7 @@ abstract class EndpointPairFixture {
     clock.advanceSeconds(1);
     alice.send("bob", "to bob");
     bob.send("alice", "to alice");
-    exchangeEnvelopes(12);
+    exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(bob.receiveTexts()).containsExactly("to bob");
     assertThat(alice.receiveTexts()).containsExactly("to alice");
     assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);

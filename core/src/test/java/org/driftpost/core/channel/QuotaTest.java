@@ -20,7 +20,7 @@ class QuotaTest extends EndpointPairFixture {
         .hasMessageContaining("full");
     alice.restart();
     int storedCount = alice.getOutboxStates().size();
-    exchangeEnvelopes(8);
+    exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(bob.deliveredIds).hasSize(storedCount).isNotEmpty();
     assertChannelWorks();
   }
@@ -33,7 +33,7 @@ class QuotaTest extends EndpointPairFixture {
     List<byte[]> envelopes = alice.takeEnvelopes();
     int acceptedCount = bob.fetch(envelopes);
     assertThat(acceptedCount).isBetween(1, 299);
-    exchangeEnvelopes(8);
+    exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(alice.getOutboxStates())
         .filteredOn(SentMessage.State.DELIVERED::equals)
         .hasSize(acceptedCount);

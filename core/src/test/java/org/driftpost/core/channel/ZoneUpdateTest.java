@@ -74,7 +74,7 @@ class ZoneUpdateTest extends EndpointPairFixture {
   @Test
   void messagesGoToBothZonesDuringATrip() {
     bob.tripZone = 3;
-    exchangeEnvelopes(12);
+    exchangeEnvelopes(RECEIPT_HOURS);
     alice.send("bob", "hello");
     List<byte[]> envelopes = alice.takeEnvelopes();
     assertThat(envelopes).map(envelope -> Envelope.getZone(envelope, 0)).containsExactly(3, 0);
