@@ -12,6 +12,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.host.StatedPosition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -87,8 +88,7 @@ public final class InitCommand implements Callable<Integer> {
 
   private void setPosition(Node node) {
     if (position != null) {
-      node.setPosition(
-          node.getNetwork().getProjection().toPosition(position.latitude(), position.longitude()));
+      StatedPosition.setPosition(node, position.latitude(), position.longitude());
     }
   }
 

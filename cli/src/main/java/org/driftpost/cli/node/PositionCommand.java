@@ -29,7 +29,8 @@ public final class PositionCommand {
 
   @Command(
       name = "set",
-      description = "Set the position, and print its zone. The node stores only the zone.",
+      description =
+          "Set the position, and print its zone. The node stores only the zone. The first position also sets the home zone, where contacts send to.",
       modelTransformer = NegativeLatitudeSupport.class)
   static final class SetPosition extends NodeCommand {
     @Parameters(

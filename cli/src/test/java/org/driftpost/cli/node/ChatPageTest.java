@@ -10,11 +10,9 @@ import com.google.zxing.common.HybridBinarizer;
 import com.google.zxing.qrcode.QRCodeReader;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import org.driftpost.daemon.Daemon;
 import org.junit.jupiter.api.AfterEach;
@@ -25,8 +23,6 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Uses the chat page in headless Chromium, on a phone-sized screen. */
 class ChatPageTest {
@@ -37,24 +33,8 @@ class ChatPageTest {
 
   @BeforeEach
   void startBrowser() {
-    File chromium = findOnPath("chromium");
-    File driver = findOnPath("chromedriver");
-    assumeTrue(chromium != null && driver != null, "chromium or chromedriver is not on PATH");
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(chromium)
-            .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run")
-            .addArguments("--disable-background-networking", "--disable-component-update")
-            .addArguments("--disable-sync", "--disable-dev-shm-usage");
-    options.setExperimentalOption(
-        "mobileEmulation",
-        Map.of("deviceMetrics", Map.of("width", 390, "height", 660, "pixelRatio", 2)));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver).build(), options);
+    browser = TestBrowser.tryStart();
+    assumeTrue(browser != null, "chromium or chromedriver is not on PATH");
   }
 
   @AfterEach
@@ -150,13 +130,5 @@ class ChatPageTest {
   private void waitForText(String selector, String text) throws Exception {
     TestNode.waitUntil(
         selector + " shows " + text, () -> findElement(selector).getText().contains(text));
-  }
-
-  private static File findOnPath(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElse(null);
   }
 }

@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.WeakHashMap;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
@@ -152,11 +150,6 @@ public final class NetworkFile {
 
   public int getInt(Setting setting) {
     return (int) Math.round(get(setting));
-  }
-
-  /** Returns the overridden settings by name, those unknown to this version included. */
-  public SortedMap<String, Double> getOverrides() {
-    return Collections.unmodifiableSortedMap(content.settings());
   }
 
   public ZoneMap getZoneMap() {

@@ -147,10 +147,6 @@ public enum Setting {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  public double getDefaultValue() {
-    return defaultValue;
-  }
-
   /** Throws {@link RefusedException} if {@code value} is outside this setting's range. */
   public void checkValue(double value) {
     if (!(value >= minimum && value <= maximum)) {

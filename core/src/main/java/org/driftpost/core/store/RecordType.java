@@ -11,7 +11,6 @@ public enum RecordType {
   PEER_HISTORY(15),
 
   IDENTITY(16),
-  INVITATION(17),
   CHANNEL(18),
   INBOX(19),
   OUTBOX(20);

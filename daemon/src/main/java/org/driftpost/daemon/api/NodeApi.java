@@ -25,6 +25,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.time.NodeClock;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.SocketAddresses;
+import org.driftpost.daemon.host.StatedPosition;
 import org.driftpost.daemon.storage.Backup;
 import org.jspecify.annotations.Nullable;
 
@@ -143,10 +144,8 @@ public final class NodeApi {
   }
 
   private JsonNode setPosition(Parameters parameters) {
-    node.setPosition(
-        node.getNetwork()
-            .getProjection()
-            .toPosition(parameters.getDouble("latitude"), parameters.getDouble("longitude")));
+    StatedPosition.setPosition(
+        node, parameters.getDouble("latitude"), parameters.getDouble("longitude"));
     return Json.createObject().put("current_zone", node.getStatus().currentZone());
   }
 

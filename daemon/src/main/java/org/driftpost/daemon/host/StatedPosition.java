@@ -1,0 +1,42 @@
+package org.driftpost.daemon.host;
+
+import java.util.Locale;
+import org.driftpost.core.Node;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.ZoneMap;
+
+/** A position that the owner typed, which unlike a satellite fix may have a wrong sign or order. */
+public final class StatedPosition {
+  private static final double MAX_FIRST_DISTANCE_METRES = 300_000;
+
+  private StatedPosition() {}
+
+  /** Sets the position durably. The first one becomes the home zone, so it must be near a box. */
+  public static void setPosition(Node node, double latitude, double longitude) {
+    Position position = node.getNetwork().getProjection().toPosition(latitude, longitude);
+    if (node.getStatus().homeZone() < 0) {
+      checkDistance(node.getNetwork().getZoneMap(), position);
+    }
+    node.setPosition(position);
+    node.runDueTasks();
+  }
+
+  private static void checkDistance(ZoneMap zones, Position position) {
+    double metres =
+        zones.getSites(zones.findZone(position)).stream()
+            .mapToDouble(
+                site ->
+                    Math.hypot(
+                        site.xMetres() - position.xMetres(), site.yMetres() - position.yMetres()))
+            .min()
+            .orElse(0);
+    if (metres > MAX_FIRST_DISTANCE_METRES) {
+      throw new RefusedException(
+          String.format(
+              Locale.ROOT,
+              "the position is %.0f km from the nearest relay box, and would become the home zone; check the order (latitude first) and the signs",
+              metres / 1000));
+    }
+  }
+}
