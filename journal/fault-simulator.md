@@ -42,3 +42,6 @@ One failure in the third 100,000 is not fixed. A handshake sealed 22 hours ahead
 of a second restore, and won. Only clocks order two handshakes from one restored image, so it became a stated
 limit, and the liveness check exempts a node that was restored twice and has had a clock ahead. Seven more
 failures came from a new check that was too strict: the owner's own data had filled a 32 KB store.
+
+The fourth 100,000 found a breach of P3 in code that was minutes old: closing an encounter delivered carried
+envelopes by the time of its last frame, so after a pause or a clock jump it could deliver late.

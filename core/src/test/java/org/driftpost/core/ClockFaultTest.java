@@ -114,6 +114,28 @@ class ClockFaultTest {
     assertThat(alice.receiveTexts()).containsExactly("from the restored node");
   }
 
+  @Test
+  void closingAnEncounterAfterAPauseDeliversNothingThatExpiredDuringIt() {
+    for (int frameCount = 0; frameCount < 40; frameCount++) {
+      TestNetwork fresh = new TestNetwork(NetworkFile.getAdHoc(), 1);
+      TestDevice sender = fresh.addPhone(0);
+      TestDevice recipient = fresh.addPhone(0);
+      TestDevice carrier = fresh.addPhone(0);
+      String invitation = recipient.node.getMessenger().createInvitation("sender");
+      sender.node.getMessenger().acceptInvitation("recipient", invitation);
+      sender.node.getMessenger().send("recipient", new byte[1], 600, null);
+      fresh.meet(sender, carrier);
+      TestLink link = new TestLink(carrier, recipient, TestLink.WIFI);
+      for (int i = 0; i < frameCount; i++) {
+        link.step();
+      }
+      int deliveredCount = recipient.node.getMessenger().listInbox(null, 10).size();
+      fresh.clock.advanceSeconds(700);
+      link.close();
+      assertThat(recipient.node.getMessenger().listInbox(null, 10)).hasSize(deliveredCount);
+    }
+  }
+
   private void stepWallClock(long millis) {
     clock.setWallMillis(clock.getWallMillis() + millis);
   }

@@ -248,6 +248,8 @@ final class Exchange implements Link.Handler {
     if (parts != null) {
       parts.giver().close();
       parts.receiver().close();
+      // The host may close long after the last frame, and expiry is judged now.
+      node.clock.update();
       node.carriedDelivery.deliverIfDue(node.clock.getNowSeconds());
     }
     node.records.commit();
