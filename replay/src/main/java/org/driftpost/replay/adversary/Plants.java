@@ -14,8 +14,13 @@ import org.driftpost.core.platform.RandomSource;
 final class Plants {
   static final int COUNT = 20;
 
-  private static final int MAX_COPIES = 255;
-  private static final int MANY_COPIES_COUNT = 3;
+  /**
+   * A trial spans a day. Longer lives or more copies only fill the stores, with other plants too.
+   */
+  private static final int LIFETIME_SECONDS = 30 * 3600;
+
+  private static final int MANY_COPIES = 100;
+  private static final int MANY_COPIES_COUNT = 6;
 
   private Plants() {}
 
@@ -42,7 +47,7 @@ final class Plants {
     // With a second one for this zone, the next visit here is recognized beyond a false match.
     items.add(createItem(zone, 1, nowSeconds, random));
     for (int i = 1; i <= MANY_COPIES_COUNT; i++) {
-      items.add(createItem(nearby.get(i % nearby.size()), MAX_COPIES, nowSeconds, random));
+      items.add(createItem(nearby.get(i % nearby.size()), MANY_COPIES, nowSeconds, random));
     }
     for (int i = 0; items.size() < COUNT; i++) {
       items.add(createItem(nearby.get(i % nearby.size()), 1, nowSeconds, random));
@@ -61,7 +66,7 @@ final class Plants {
   private static byte[] createItem(
       int destination, int count, long nowSeconds, RandomSource random) {
     byte[] envelope =
-        Envelope.create(0, random.nextLong(), nowSeconds + Envelope.MAX_TTL_SECONDS, destination);
+        Envelope.create(0, random.nextLong(), nowSeconds + LIFETIME_SECONDS, destination);
     byte[] body = random.nextBytes(envelope.length - Envelope.HEADER_BYTES);
     System.arraycopy(body, 0, envelope, Envelope.HEADER_BYTES, body.length);
     return ByteBuffer.allocate(1 + envelope.length).put((byte) count).put(envelope).array();

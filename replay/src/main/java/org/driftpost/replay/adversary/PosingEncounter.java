@@ -6,10 +6,13 @@ import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Claim;
 import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.Clock;
@@ -27,8 +30,11 @@ final class PosingEncounter implements Encounter, Link.Handler {
 
   private static final int CLAIM_VERSION = 1;
 
-  /** Departure within an hour, with the highest likelihood. */
-  private static final int STRONGEST_CLAIM = 0b1011;
+  /**
+   * The highest likelihood with the latest departure: a good carrier, who also takes local
+   * envelopes.
+   */
+  private static final int STRONGEST_CLAIM = 0b0011;
 
   private static final int MAX_CLAIM_COUNT = 4;
   private static final int MAX_ROUND_MILLIS = 5_000;
@@ -40,6 +46,7 @@ final class PosingEncounter implements Encounter, Link.Handler {
 
   private final ZoneMap zones;
   private final int zone;
+  private final boolean zoned;
   private final Clock clock;
   private final RandomSource random;
   private final RecordParser parser;
@@ -67,6 +74,7 @@ final class PosingEncounter implements Encounter, Link.Handler {
     this.random = random;
     this.parser = parser;
     zones = network.getZoneMap();
+    zoned = network.getDesign() == Design.ZONED;
     Plants.listNeighbors(zones, zone).stream().limit(MAX_CLAIM_COUNT).forEach(pendingClaims::add);
     pendingClaims.add(-1);
     link =
@@ -96,6 +104,11 @@ final class PosingEncounter implements Encounter, Link.Handler {
             .putShort((short) Math.max(0, claimedZone))
             .array();
     outgoing.add(new Claim(0, routing).encode());
+    if (zoned) {
+      // A phone offers the envelopes for this zone only after an announcement that lacks them.
+      byte[] page = RicePage.encode(new int[1], 0, 1, RicePage.MAX_VALUE_BITS);
+      outgoing.add(new Page(true, RicePage.MAX_VALUE_BITS, page).encode());
+    }
     roundLimitMillis = clock.getMonotonicMillis() + MAX_ROUND_MILLIS;
     roundEndMillis = Long.MAX_VALUE;
   }

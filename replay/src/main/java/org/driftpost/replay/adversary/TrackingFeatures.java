@@ -174,11 +174,12 @@ final class TrackingFeatures {
   private static float[] sumMatches(
       EnvelopeList known, int zone, boolean[] matches, int[] offeredCounts, int[] holderCounts) {
 
-    float[] sums = new float[8];
+    float[] sums = new float[10];
     for (int probe = 0; probe < matches.length; probe++) {
       if (matches[probe]) {
         int countClass = known.getCount(probe) > 1 ? 1 : 0;
         sums[0]++;
+        sums[8 + countClass] += offeredCounts[probe] > 0 ? 1f / holderCounts[probe] : 0;
         sums[1] += 1f / holderCounts[probe];
         sums[2] += 1f / matches.length;
         sums[3] += (float) offeredCounts[probe] / Math.max(1, known.getCount(probe));
