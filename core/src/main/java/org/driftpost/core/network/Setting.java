@@ -48,7 +48,7 @@ public enum Setting {
   TRANSIT_COPIES(52, 1, 255),
 
   /** Scales the initial copies of a receipt or a zone update. */
-  CONTROL_COPY_SHARE(0.4, 0, 1),
+  CONTROL_COPY_SHARE(0.25, 0, 1),
 
   /** In its destination zone, a resident stops spraying an envelope at this count. */
   WAIT_COPIES(2, 1, 127),
@@ -60,7 +60,7 @@ public enum Setting {
   SPREAD_COPIES(14, 1, 255),
 
   /** The exponential growth of a count per unit of route cost covered; 0 conserves counts. */
-  COPY_GROWTH_RATE(0.33, 0, 1),
+  COPY_GROWTH_RATE(0.3, 0, 1),
 
   /** A stay this long away from home makes that zone the phone's second receiving zone. */
   LONG_STAY_HOURS(7, 1, 24),
@@ -83,7 +83,7 @@ public enum Setting {
   RELAY_ENTRY_BITS(23, 16, 31),
 
   /** The most entries in a phone's announcement. */
-  PHONE_ANNOUNCEMENT_ENTRIES(1024, 32, 65_536),
+  PHONE_ANNOUNCEMENT_ENTRIES(3072, 32, 65_536),
 
   /** The most airtime for a phone's announcement. */
   PHONE_ANNOUNCEMENT_SECONDS(2, 0.1, 60),
@@ -92,13 +92,13 @@ public enum Setting {
   RELAY_ANNOUNCEMENT_SECONDS(11, 0.1, 60),
 
   /** The mean number of entries, matches and decoys together, in a request to a phone. */
-  PHONE_REQUEST_MEAN(3, 1, 128),
+  PHONE_REQUEST_MEAN(2, 1, 128),
 
   /** The same for each page that a box announces. */
   RELAY_REQUEST_MEAN(4, 1, 128),
 
   /** The most envelopes that a phone deposits with a box in one round. */
-  MAX_DEPOSITS(96, 0, 100_000),
+  MAX_DEPOSITS(384, 0, 100_000),
 
   /** An envelope held for longer is likely in the box already, beyond its announcement. */
   MAX_DEPOSIT_AGE_HOURS(36, 0, 100),
