@@ -23,3 +23,7 @@ directly. `receive --wait` polls: a long request would hand messages to a client
 - An idempotency key alone returned the first ID for a different text, which lost that text silently. The key is now scoped by recipient and text.
 - Captured packets separated two phones perfectly (Mann-Whitney z = 4.82, the maximum for 16 encounters each): one frame had 73 bytes for one and 76 for the other.
   Only phones without a position fix asked a box for its signed beacon. Now every phone asks, which costs a box one signature and one beacon per encounter.
+
+**Send latency** is in `docs/api.md`. Two earlier runs, whose fsync was measured afterwards rather than alternately, had a p99 during encounters of 12.8 ms (load average 40,
+fsync 7.2 ms) and 34.0 ms (load average 65, fsync 7.9 ms). Raising the priority changed little. `strace -c` over 1,000 sends on a full box counted 1,050 `fdatasync`,
+50 `fsync` and 25 `unlink` calls, so compaction falls inside the 99th percentile. Compacting after the response rather than before the commit is untried.

@@ -35,7 +35,7 @@ public final class DaemonBenchmark {
   private static final int MESSAGES_PER_PHONE = 8000;
   private static final int CONTACT_COUNT = 40;
   private static final int SAMPLE_COUNT = 1000;
-  private static final int SAMPLE_INTERVAL_MILLIS = 20;
+  private static final int SAMPLE_INTERVAL_MILLIS = 5;
 
   private DaemonBenchmark() {}
 
@@ -61,7 +61,7 @@ public final class DaemonBenchmark {
         measureSends("idle", daemon);
         measureSendsDuringEncounters(daemon, phones);
       }
-      measureSync(root.resolve("sync"));
+
     } finally {
       phones.forEach(DaemonProcess::close);
       PrivateFiles.deleteTree(root);
@@ -146,32 +146,37 @@ public final class DaemonBenchmark {
     }
   }
 
+  /** Alternates sends with plain syncs of the same size, so that both meet the same disk load. */
   private static void measureSends(String label, DaemonProcess daemon) throws Exception {
     ObjectNode message = Json.createObject().put("to", "c0").put("text", "x".repeat(230));
-    measureLatency("send, " + label, () -> daemon.execute(Route.SEND_MESSAGE, message));
-  }
-
-  private static void measureSync(Path file) throws Exception {
+    double[] sendMillis = new double[SAMPLE_COUNT];
+    double[] syncMillis = new double[SAMPLE_COUNT];
+    Path file = daemon.getDirectory().getPath().resolveSibling("sync");
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      measureLatency(
-          "append and fdatasync",
-          () -> {
-            int length = channel.write(ByteBuffer.allocate(700));
-            channel.force(false);
-            return length;
-          });
+      for (int i = 0; i < SAMPLE_COUNT; i++) {
+        sendMillis[i] = measureMillis(() -> daemon.execute(Route.SEND_MESSAGE, message));
+        syncMillis[i] =
+            measureMillis(
+                () -> {
+                  int length = channel.write(ByteBuffer.allocate(700));
+                  channel.force(false);
+                  return length;
+                });
+      }
     }
+    printPercentiles("send, " + label, sendMillis);
+    printPercentiles("append and fdatasync, " + label, syncMillis);
   }
 
-  private static void measureLatency(String label, Callable<?> operation) throws Exception {
-    double[] millis = new double[SAMPLE_COUNT];
-    for (int i = 0; i < SAMPLE_COUNT; i++) {
-      Thread.sleep(SAMPLE_INTERVAL_MILLIS);
-      long startNanos = System.nanoTime();
-      operation.call();
-      millis[i] = (System.nanoTime() - startNanos) / 1e6;
-    }
+  private static double measureMillis(Callable<?> operation) throws Exception {
+    Thread.sleep(SAMPLE_INTERVAL_MILLIS);
+    long startNanos = System.nanoTime();
+    operation.call();
+    return (System.nanoTime() - startNanos) / 1e6;
+  }
+
+  private static void printPercentiles(String label, double[] millis) {
     Arrays.sort(millis);
     System.out.printf(
         Locale.ROOT,

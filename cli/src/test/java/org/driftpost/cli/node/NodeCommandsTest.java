@@ -49,12 +49,14 @@ class NodeCommandsTest {
       node.checkFailure(2, "not a duration", "send", "b", "x", "--ttl", "soon");
       node.checkFailure(2, "quotes", "send", "b", "two", "words");
 
+      assertThat(node.run("status")).doesNotContain("outbox is nearly full");
       int acceptedCount = 0;
       while (node.tryRun("send", "b", "x".repeat(230)).exitStatus() == 0) {
         assertThat(++acceptedCount).isLessThan(64_000 / 230);
       }
       node.checkFailure(1, "full", "send", "b", "x".repeat(230));
       assertThat(node.runJson("outbox")).isNotEmpty().hasSize(acceptedCount);
+      assertThat(node.run("status")).contains("outbox is nearly full");
     }
   }
 

@@ -50,4 +50,7 @@ public interface Messenger {
 
   /** Returns the newest {@code maxCount} sent messages, oldest first. */
   List<SentMessage> listOutbox(@Nullable String contactName, int maxCount);
+
+  /** Returns the share of the outbox that pending messages fill. Near 1, sends are refused. */
+  double getOutboxUsedShare();
 }

@@ -99,7 +99,7 @@ final class Outbox {
     int bytes =
         messageCount * RecordStore.getRecordBytes(FIXED_BYTES + 2 + Channels.MAX_NAME_BYTES)
             + bodyLength;
-    long quotaBytes = (long) (services.store().getLiveLimitBytes() * STORE_SHARE);
+    long quotaBytes = getQuotaBytes();
     if (usedBytes + bytes > quotaBytes) {
       removeFinished(quotaBytes - bytes - quotaBytes / 16);
     }
@@ -218,6 +218,20 @@ final class Outbox {
   }
 
   /** Removes the oldest acknowledged or expired messages until {@code targetBytes} remain. */
+  /** Returns the share of the quota that cannot be freed for a new message. */
+  double getPendingShare() {
+    long confirmedSeconds = services.clock().getConfirmedSeconds();
+    long pendingBytes = 0;
+    for (Entry entry : entries) {
+      pendingBytes += entry.isPending(confirmedSeconds) ? getRecordBytes(entry) : 0;
+    }
+    return (double) pendingBytes / getQuotaBytes();
+  }
+
+  private long getQuotaBytes() {
+    return (long) (services.store().getLiveLimitBytes() * STORE_SHARE);
+  }
+
   private void removeFinished(long targetBytes) {
     long confirmedSeconds = services.clock().getConfirmedSeconds();
     for (int remaining = entries.size(); remaining > 0; remaining--) {

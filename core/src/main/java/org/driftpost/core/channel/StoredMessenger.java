@@ -175,6 +175,11 @@ final class StoredMessenger implements Messenger {
     return components.outbox.list(contactName, maxCount);
   }
 
+  @Override
+  public double getOutboxUsedShare() {
+    return components.outbox.getPendingShare();
+  }
+
   private String invite(Channel channel) {
     Invitation invitation =
         new Invitation(

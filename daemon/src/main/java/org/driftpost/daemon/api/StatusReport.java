@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Role;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.SocketAddresses;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The node's status for its owner, with a warning for each thing that needs attention. */
 final class StatusReport {
   private static final double NEARLY_FULL_SHARE = 0.85;
+  private static final long LOW_DISK_BYTES = 1_000_000;
 
   private StatusReport() {}
 
@@ -49,12 +49,29 @@ final class StatusReport {
     for (Counter counter : Counter.values()) {
       counters.put(NodeApi.formatName(counter), node.getCounters().get(counter));
     }
-    addWarnings(report.putArray("warnings"), status, host.wasRestored());
+    ArrayNode warnings = report.putArray("warnings");
+    addStorageWarnings(warnings, status, host);
+    addWarnings(warnings, status, host.wasRestored());
     return report;
   }
 
   private static @Nullable Integer toZone(int zone) {
     return zone < 0 ? null : zone;
+  }
+
+  /** Strangers' envelopes give way to the owner's data, so a full store alone needs no warning. */
+  private static void addStorageWarnings(ArrayNode warnings, NodeStatus status, HostedNode host) {
+    if (host.getNode().getMessenger().getOutboxUsedShare() > NEARLY_FULL_SHARE) {
+      addWarning(
+          warnings, "outbox_full", "The outbox is nearly full. New messages may be refused.");
+    }
+    if (host.getStore().getUsableDiskBytes() < LOW_DISK_BYTES) {
+      addWarning(warnings, "disk_full", "The disk is nearly full. Free some space.");
+    }
+    if (status.damagedRegionCount() > 0) {
+      addWarning(
+          warnings, "storage_damaged", "Part of the store was damaged, and its records are lost.");
+    }
   }
 
   private static void addWarnings(ArrayNode warnings, NodeStatus status, boolean restored) {
@@ -66,16 +83,6 @@ final class StatusReport {
     }
     if (status.peersDisagreeOnTime()) {
       addWarning(warnings, "clock_differs", "Nearby devices show another time. Check the clock.");
-    }
-    // A full store is the normal state of a relay box.
-    if (status.role() == Role.PHONE
-        && status.usedBytes() > NEARLY_FULL_SHARE * status.capacityBytes()) {
-      addWarning(
-          warnings, "storage_full", "The store is nearly full. New messages may be refused.");
-    }
-    if (status.damagedRegionCount() > 0) {
-      addWarning(
-          warnings, "storage_damaged", "Part of the store was damaged, and its records are lost.");
     }
     if (restored) {
       addWarning(

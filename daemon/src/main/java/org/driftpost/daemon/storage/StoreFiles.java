@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class StoreFiles implements Closeable {
   private static final String KEY_NAME = ".encryption-key";
 
+  private final Path directory;
   private final FileStorage files;
   private final Storage storage;
   private final RestoreMarker marker;
 
   private StoreFiles(Path directory, byte @Nullable [] key) throws IOException {
+    this.directory = directory;
     files = new FileStorage(directory);
     storage = key == null ? files : new EncryptedStorage(files, key);
     marker = new RestoreMarker(directory);
@@ -45,6 +47,10 @@ public final class StoreFiles implements Closeable {
 
   public Storage getStorage() {
     return storage;
+  }
+
+  public long getUsableDiskBytes() {
+    return directory.toFile().getUsableSpace();
   }
 
   public boolean isEncrypted() {
