@@ -15,8 +15,8 @@ final class AddressRanking {
   /** The baseline design tests this many addresses in each of a channel's four live epochs. */
   static final int BASELINE_WINDOW = 16;
 
-  /** How long an envelope typically waits in the zone before an announcement shows it. */
-  private static final int FETCH_SECONDS = 4 * Epochs.HOUR_SECONDS;
+  /** How long an envelope may wait in the zone before an announcement shows it. */
+  private static final int FETCH_SECONDS = 16 * Epochs.HOUR_SECONDS;
 
   private static final double UNKNOWN_DELAY_WEIGHT = 0.4;
   private static final double MIN_WEIGHT = 0.05;

@@ -18,13 +18,13 @@ final class AddressTable {
   private static final int RANKING_PERIOD_SECONDS = 6 * Epochs.HOUR_SECONDS;
 
   /** The tests per channel that override the settings' limit on a node with very many channels. */
-  private static final int MIN_TESTS_PER_CHANNEL = 5;
+  private static final int MIN_TESTS_PER_CHANNEL = 4;
 
   /** A box announces most of its zone's envelopes, so it is worth more tests than a phone. */
   private static final int RELAY_FACTOR = 2;
 
-  /** The depth of the ranking. Rare tests of deep indexes find what a run of losses hides. */
-  private static final int RANKED_PER_CHANNEL = 22;
+  /** The least budget against a box. Tests of deep indexes find what a run of losses hides. */
+  private static final int MIN_RELAY_TESTS_PER_CHANNEL = 24;
 
   /** The budget of a node without channels; each channel adds to it, up to the settings. */
   private static final int MIN_BUDGET = 256;
@@ -63,12 +63,12 @@ final class AddressTable {
     }
     int budget = getBudget(announcer);
     addresses.add(following.addresses, 0, following.size);
-    // Three tiers: every time, about every third time, and as often as the rest of the budget
+    // Three tiers: every time, about every fourth time, and as often as the rest of the budget
     // allows.
     int fixedEnd = Math.min(ranked.size, getFixedCount(budget));
-    int frequentEnd = Math.min(ranked.size, fixedEnd + budget);
-    int spareCount = Math.max(budget / 5, budget - fixedEnd - following.size);
-    int rareCount = Math.min(spareCount / 3, ranked.size - frequentEnd);
+    int frequentEnd = Math.min(ranked.size, fixedEnd + budget / 2);
+    int spareCount = Math.max(budget / 10, budget - fixedEnd - following.size);
+    int rareCount = Math.min(spareCount / 5, ranked.size - frequentEnd);
     addresses.add(ranked.addresses, 0, fixedEnd);
     frequentOffset =
         addRotating(fixedEnd, frequentEnd, frequentOffset, spareCount - rareCount, addresses);
@@ -187,7 +187,7 @@ final class AddressTable {
             channels.getAll(),
             (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1,
             getFixedCount(getBudget(Role.PHONE)),
-            Math.max(getBudget(Role.RELAY), RANKED_PER_CHANNEL * channels.getAll().size()));
+            getBudget(Role.RELAY));
     // A random start keeps a node that restarts often from testing the same part each time.
     frequentOffset = services.random().nextInt(ranked.size + 1);
     rareOffset = frequentOffset;
@@ -203,11 +203,14 @@ final class AddressTable {
         MIN_BUDGET + (long) channelCount * network.getInt(Setting.ADDRESS_TESTS_PER_CHANNEL);
     int limit =
         Math.max(network.getInt(Setting.MAX_ADDRESS_TESTS), MIN_TESTS_PER_CHANNEL * channelCount);
-    return (int) Math.min(budget, limit) * (announcer == Role.RELAY ? RELAY_FACTOR : 1);
+    int phoneBudget = (int) Math.min(budget, limit);
+    return announcer == Role.PHONE
+        ? phoneBudget
+        : Math.max(RELAY_FACTOR * phoneBudget, MIN_RELAY_TESTS_PER_CHANNEL * channelCount);
   }
 
-  private int getFixedCount(int budget) {
-    return services.hasZones() ? budget * 3 / 5 : budget - budget / 5;
+  private static int getFixedCount(int budget) {
+    return budget - budget / 5;
   }
 
   private long getPeriod() {

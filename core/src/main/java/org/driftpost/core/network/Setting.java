@@ -33,8 +33,8 @@ public enum Setting {
   /** What each channel adds to the budget of address tests per announcement. */
   ADDRESS_TESTS_PER_CHANNEL(10, 1, 4096),
 
-  /** The largest budget of address tests against a phone; against a box it is doubled. */
-  MAX_ADDRESS_TESTS(2250, 64, 1e6),
+  /** The largest budget of address tests against a phone; a box gets at least twice that. */
+  MAX_ADDRESS_TESTS(1950, 64, 1e6),
 
   // Routing.
 

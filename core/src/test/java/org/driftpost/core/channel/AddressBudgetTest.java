@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class AddressBudgetTest {
   @Test
   void fourHundredChannelsStayWithinTheBudgetAndLoseUnderOnePoint() {
-    LookupBenchmark.Result result = new LookupBenchmark(Design.ZONED, 400, 0.1, 1).run(4);
+    LookupBenchmark.Result result =
+        new LookupBenchmark(Design.ZONED, 400, LookupBenchmark.SPARSE, 1).run(4);
     assertThat(result.meanTestCount()).isLessThanOrEqualTo(2500);
     assertThat(result.deliveredPercent()).isGreaterThan(result.unboundedPercent() - 1);
     assertThat(result.unboundedPercent()).isGreaterThan(70);
@@ -16,7 +17,8 @@ class AddressBudgetTest {
 
   @Test
   void baselineTestsSixtyFourAddressesPerChannel() {
-    LookupBenchmark.Result result = new LookupBenchmark(Design.BASELINE, 40, 0.1, 1).run(1);
+    LookupBenchmark.Result result =
+        new LookupBenchmark(Design.BASELINE, 40, LookupBenchmark.DENSE, 1).run(1);
     assertThat(result.meanTestCount() / 40).isBetween(64.0, 68.0);
   }
 }

@@ -33,12 +33,18 @@ public final class LookupBenchmark {
   private static final double MESSAGES_PER_CHANNEL_DAY = 1.25;
   private static final double RELAY_SHARE = 0.05;
 
-  // The probability that an announcement holds an envelope that has reached the zone.
-  private static final double PHONE_HOLDING_PROBABILITY = 0.08;
+  /** The probability that a box announces an envelope that has reached the zone. */
   private static final double RELAY_HOLDING_PROBABILITY = 0.6;
 
   /** The strangers' entries among which each test is looked up. */
   private static final int ANNOUNCEMENT_ENTRY_COUNT = 512;
+
+  /** The probabilities that an envelope is lost, and that a phone announces one that is not. */
+  record Conditions(double lossProbability, double phoneHoldingProbability) {}
+
+  static final Conditions DENSE = new Conditions(0.1, 0.08);
+  static final Conditions LOSSY = new Conditions(0.3, 0.08);
+  static final Conditions SPARSE = new Conditions(0.1, 0.02);
 
   /** The figures of one run. Delivery is in percent of the measured messages. */
   record Result(
@@ -62,7 +68,7 @@ public final class LookupBenchmark {
 
   private final SettableClock clock = new SettableClock();
   private final Random random;
-  private final double lossProbability;
+  private final Conditions conditions;
   private final TestEndpoint recipient;
   private final List<Sender> senders = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
@@ -73,8 +79,8 @@ public final class LookupBenchmark {
   private long testNanos;
   private long strangerMatchCount;
 
-  LookupBenchmark(Design design, int channelCount, double lossProbability, long seed) {
-    this.lossProbability = lossProbability;
+  LookupBenchmark(Design design, int channelCount, Conditions conditions, long seed) {
+    this.conditions = conditions;
     random = new Random(seed);
     strangerEntries = LongHashSet.from(random.longs(ANNOUNCEMENT_ENTRY_COUNT).toArray());
     NetworkFile network =
@@ -92,21 +98,21 @@ public final class LookupBenchmark {
 
   public static void main(String[] arguments) {
     System.out.println(
-        "design   channels loss  tests  us/announcement  72 h (unbounded)  24 h (unbounded)");
+        "design   channels  loss  holding   tests      us  72 h (unbounded)  24 h (unbounded)");
     // The first run compiles the code.
-    Result unused = new LookupBenchmark(Design.ZONED, 400, 0.1, 0).run(2);
+    Result unused = new LookupBenchmark(Design.ZONED, 400, DENSE, 0).run(2);
     for (int channelCount : new int[] {30, 400, 4000}) {
-      for (double lossProbability : new double[] {0.1, 0.3}) {
-        for (Design design :
-            arguments.length == 0 ? Design.values() : new Design[] {Design.valueOf(arguments[0])}) {
+      for (Conditions conditions : List.of(DENSE, LOSSY, SPARSE)) {
+        for (Design design : Design.values()) {
           int measuredDays = channelCount == 4000 ? 2 : 16;
           Result result =
-              new LookupBenchmark(design, channelCount, lossProbability, 7).run(measuredDays);
+              new LookupBenchmark(design, channelCount, conditions, 7).run(measuredDays);
           System.out.printf(
-              "%-8s %8d %4.1f %6.0f %16.0f  %6.2f (%6.2f)   %6.2f (%6.2f)%n",
+              "%-8s %8d %5.2f %8.2f %7.0f %7.0f  %6.2f (%6.2f)   %6.2f (%6.2f)%n",
               design,
               channelCount,
-              lossProbability,
+              conditions.lossProbability(),
+              conditions.phoneHoldingProbability(),
               result.meanTestCount(),
               result.meanMicros(),
               result.deliveredPercent(),
@@ -144,7 +150,7 @@ public final class LookupBenchmark {
         continue;
       }
       // Half of the losses take a whole burst, and half a single envelope.
-      boolean burstLost = random.nextDouble() < lossProbability / 2;
+      boolean burstLost = random.nextDouble() < conditions.lossProbability() / 2;
       do {
         sender.endpoint().send("recipient", "message");
         Transfer transfer = new Transfer();
@@ -152,7 +158,7 @@ public final class LookupBenchmark {
         transfer.measured = measured;
         transfer.createdSeconds = nowSeconds;
         long delaySeconds = (long) (sender.delaySeconds() * Math.exp(0.5 * random.nextGaussian()));
-        boolean lost = random.nextDouble() < lossProbability / 2 || burstLost;
+        boolean lost = random.nextDouble() < conditions.lossProbability() / 2 || burstLost;
         transfer.arrivalSeconds = lost ? Long.MAX_VALUE : nowSeconds + delaySeconds;
         transfers.add(transfer);
       } while (random.nextBoolean());
@@ -160,7 +166,8 @@ public final class LookupBenchmark {
   }
 
   private void announce(Role role) {
-    double probability = role == Role.RELAY ? RELAY_HOLDING_PROBABILITY : PHONE_HOLDING_PROBABILITY;
+    double probability =
+        role == Role.RELAY ? RELAY_HOLDING_PROBABILITY : conditions.phoneHoldingProbability();
     Map<Long, Transfer> announced = new HashMap<>();
     for (Transfer transfer : transfers) {
       if (transfer.arrivalSeconds <= nowSeconds
