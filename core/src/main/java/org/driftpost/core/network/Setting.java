@@ -38,7 +38,9 @@ public enum Setting {
 
   // Routing.
 
-  /** The copies with which an envelope starts in the baseline design, or with one zone. */
+  /**
+   * The copies with which an envelope starts in the baseline design, or while the zone is unknown.
+   */
   INITIAL_COPIES(16, 1, 255),
 
   /** The initial copies for the sender's zone, and the most that a carrier brings into a zone. */

@@ -95,7 +95,7 @@ public final class Router {
 
   /** Returns the unadjusted count of a new envelope; {@code control} if it holds no message. */
   public int getInitialCopies(int destinationZone, boolean control) {
-    if (!isRoutingByZone()) {
+    if (network.getDesign() == Design.BASELINE || getCurrentZone() == NO_ZONE) {
       return network.getInt(Setting.INITIAL_COPIES);
     }
     boolean local = destinationZone == getCurrentZone();

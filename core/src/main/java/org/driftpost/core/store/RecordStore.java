@@ -28,6 +28,9 @@ public final class RecordStore {
     void visitRecord(int id, byte[] buffer, int offset, int length);
   }
 
+  /** The file that holds disk space and no data, so a backup can omit it. */
+  public static final String RESERVE_FILE_NAME = "reserve";
+
   /** The largest read buffer that an idle store keeps, in bytes. */
   private static final int RETAINED_BUFFER_BYTES = 512;
 

@@ -8,7 +8,7 @@ import org.driftpost.core.platform.Storage;
  * it a full disk would also block removals and compaction.
  */
 final class ReserveFile {
-  private static final String NAME = "reserve";
+  private static final String NAME = RecordStore.RESERVE_FILE_NAME;
 
   private final Storage storage;
   private long sizeBytes;

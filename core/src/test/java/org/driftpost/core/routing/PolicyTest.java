@@ -34,6 +34,16 @@ class PolicyTest {
   }
 
   @Test
+  void oneZoneStartsWithTheLocalCopiesAndBaselineWithSixteen() {
+    NetworkFile oneZone = NetworkFile.getAdHoc();
+    RouterFixture baseline = createPhone(createBuilder().setDesign(Design.BASELINE).build());
+
+    assertThat(new RouterFixture(oneZone).router.getInitialCopies(0, false))
+        .isEqualTo(oneZone.getInt(Setting.LOCAL_COPIES));
+    assertThat(baseline.router.getInitialCopies(0, false)).isEqualTo(16);
+  }
+
+  @Test
   void baselineAndOneZoneSprayHalfToEveryPeer() {
     for (RouterFixture sprayer :
         new RouterFixture[] {
@@ -41,7 +51,6 @@ class PolicyTest {
           new RouterFixture(NetworkFile.getAdHoc())
         }) {
       HandoffPolicy policy = sprayer.createPolicy(createDeparture(1));
-      assertThat(sprayer.router.getInitialCopies(0, false)).isEqualTo(16);
       assertThat(policy.getCopiesToGive(0, 16, TTL_SECONDS)).isEqualTo(8);
       assertThat(policy.getCopiesToGive(0, 1, TTL_SECONDS)).isZero();
     }

@@ -16,6 +16,7 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.RecordStore;
 
 /**
  * A snapshot of a store: a ZIP archive of its plaintext files. A backup file is a line that names
@@ -45,6 +46,9 @@ public final class Backup {
         zip.putNextEntry(new ZipEntry(ENCRYPTED_ENTRY));
       }
       for (String name : storage.listFiles()) {
+        if (name.equals(RecordStore.RESERVE_FILE_NAME)) {
+          continue;
+        }
         byte[] content = new byte[Math.toIntExact(storage.getSize(name))];
         storage.read(name, 0, content, 0, content.length);
         zip.putNextEntry(new ZipEntry(name));
