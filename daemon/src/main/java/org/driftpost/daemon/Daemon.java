@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -56,7 +57,10 @@ public final class Daemon implements Closeable {
     this.log = log;
     try {
       EventStream events = new EventStream();
-      HostedNode host = addResource(openNode(directory, secretSource, events));
+      Path auditPath = settings.auditLog();
+      NodeListener listener =
+          auditPath == null ? events : addResource(new AuditLog(auditPath, events, log));
+      HostedNode host = addResource(openNode(directory, secretSource, listener));
       loop = addResource(new EventLoop(host.getNode(), host.getClock(), log));
       udp = new UdpTransport(loop, settings.listenAddress(), settings.discoveryPort());
       loop.addTransport(udp);

@@ -1,11 +1,23 @@
 package org.driftpost.daemon;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a daemon listens. Port 0 in an address picks a free port; 0 for discovery disables it. */
 public record DaemonSettings(
     InetSocketAddress listenAddress,
     List<InetSocketAddress> peers,
     int discoveryPort,
-    InetSocketAddress apiAddress) {}
+    InetSocketAddress apiAddress,
+    @Nullable Path auditLog) {
+  /** Creates settings without an audit log. */
+  public DaemonSettings(
+      InetSocketAddress listenAddress,
+      List<InetSocketAddress> peers,
+      int discoveryPort,
+      InetSocketAddress apiAddress) {
+    this(listenAddress, peers, discoveryPort, apiAddress, null);
+  }
+}

@@ -84,6 +84,13 @@ public final class RunCommand implements Callable<Integer> {
 
   @Mixin private final RadioOptions radioOptions = new RadioOptions();
 
+  // Off by default, because the log shows which envelopes the node wrote and carried.
+  @Option(
+      names = "--audit-log",
+      paramLabel = "FILE",
+      description = "For tests: log envelope counts and handoffs to the new FILE. It is sensitive.")
+  private @Nullable Path auditLog;
+
   @Option(
       names = "--exit-with-stdin",
       description = "Stop when standard input closes, and so when the parent process dies.")
@@ -104,7 +111,7 @@ public final class RunCommand implements Callable<Integer> {
           spec.commandLine(),
           "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
     }
-    DaemonSettings settings = new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress);
+    DaemonSettings settings = new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
     DataDirectory directory = DataDirectory.find(options.getPath());
     try (Daemon daemon =
         new Daemon(directory, () -> options.loadSecret(false), settings, createExtensions(), log)) {

@@ -68,6 +68,10 @@ public final class EnvelopeIndex {
     return slot >= 0 && isLive(slot) ? slot : ABSENT;
   }
 
+  long getDigest(int slot) {
+    return digests[slot];
+  }
+
   int findByDigest(long digest) {
     for (int i = getTableIndex(digest); table[i] != 0; i = (i + 1) & (table.length - 1)) {
       int slot = table[i] - 1;

@@ -69,6 +69,8 @@ public final class EnvelopeStore {
           fields.get(first + 2),
           fields.get(first + 3),
           resolveZone(records.getState(id)));
+      listener.onEnvelopeLoaded(
+          fields.get(first + 2), EnvelopeState.getCount(records.getState(id)));
     }
   }
 
@@ -111,6 +113,7 @@ public final class EnvelopeStore {
     nextExpirySeconds = Math.min(nextExpirySeconds, expirySeconds);
     counters.add(Counter.ENVELOPES_STORED, 1);
     listener.onEnvelopeStored(address, zone);
+    listener.onCountChanged(digest, count);
     return index.add(id, address, digest, expirySeconds, state);
   }
 
@@ -154,6 +157,7 @@ public final class EnvelopeStore {
     long state = index.getState(slot);
     int count = Math.min(EnvelopeState.COUNT_LIMIT, EnvelopeState.getCount(state) + change);
     setState(slot, EnvelopeState.withCount(state, count));
+    listener.onCountChanged(index.getDigest(slot), count);
   }
 
   /** Locks copies, or unlocks them if {@code change} is negative. Locked envelopes stay stored. */
@@ -170,6 +174,7 @@ public final class EnvelopeStore {
 
   void remove(int slot, RemovalReason reason) {
     records.remove(index.getRecordId(slot));
+    listener.onCountChanged(index.getDigest(slot), 0);
     index.remove(slot);
     counters.add(getCounter(reason), 1);
     listener.onEnvelopeRemoved(index.getAddress(slot), reason);

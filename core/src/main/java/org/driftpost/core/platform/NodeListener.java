@@ -24,6 +24,15 @@ public interface NodeListener {
 
   default void onEnvelopeRemoved(long address, RemovalReason reason) {}
 
+  /** The loaded store has {@code count} copies of the envelope whose hash is {@code digest}. */
+  default void onEnvelopeLoaded(long digest, int count) {}
+
+  /**
+   * The node staged a new {@code count} for an envelope, or 0 to remove it. The handoff step or the
+   * removal that caused the change, if any, is reported next.
+   */
+  default void onCountChanged(long digest, int count) {}
+
   /** A step of a handoff of {@code givenCount} copies changed the node's count. */
   default void onHandoffStep(
       long handoffId, long address, HandoffStep step, int givenCount, int countChange) {}

@@ -1,0 +1,84 @@
+"""A node's record, parsed for the checks, and the report that they fill."""
+
+import collections
+import dataclasses
+import datetime
+import math
+
+
+class Report:
+    def __init__(self):
+        self.violations = []
+        self.figures = collections.Counter()
+
+    def add_violation(self, check, description):
+        self.violations.append((check, description))
+        self.figures[f"violations_{check}"] += 1
+
+
+@dataclasses.dataclass
+class Call:
+    """One API call. Without a response, status is None and the call may still have taken effect."""
+
+    method: str
+    path: str
+    request: object
+    start: float
+    end: float = math.inf
+    status: int | None = None
+    response: object = None
+
+
+@dataclasses.dataclass
+class Restore:
+    """The node lost its writes from snapshot_time to begin_time, and served again at ready_time."""
+
+    snapshot_time: float
+    begin_time: float
+    ready_time: float = math.inf
+
+
+class History:
+    def __init__(self, name, events):
+        self.name = name
+        self.events = events
+        self.restores = []
+        calls = {}
+        snapshot_time = down_time = None
+        for event in events:
+            kind, time = event["kind"], event["time"]
+            if kind == "request":
+                calls[event["sequence"]] = Call(event["method"], event["path"], event["body"], time)
+            elif kind == "response":
+                call = calls[event["request"]]
+                call.end, call.status, call.response = time, event["status"], event["body"]
+            elif kind == "kill":
+                down_time = time
+            elif kind == "snapshot":
+                snapshot_time = down_time
+            elif kind == "restore_begin":
+                self.restores.append(Restore(snapshot_time, time))
+            elif kind == "ready" and self.restores:
+                self.restores[-1].ready_time = min(self.restores[-1].ready_time, time)
+        self.calls = list(calls.values())
+
+    def list_events(self, kind):
+        return [event for event in self.events if event["kind"] == kind]
+
+    def list_calls(self, path):
+        return [call for call in self.calls if call.path == path]
+
+    def list_successful_calls(self, path):
+        return [call for call in self.list_calls(path) if call.status == 200]
+
+    def is_rolled_back(self, call, observation_time):
+        """Returns whether a restore before observation_time can have undone what call showed."""
+        return any(
+            restore.snapshot_time <= call.end
+            and call.start <= restore.begin_time <= observation_time
+            for restore in self.restores
+        )
+
+
+def parse_time(text):
+    return datetime.datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()

@@ -1,0 +1,97 @@
+"""The load client: sends, receives, moves and changes peers through the HTTP API."""
+
+import random
+import time
+import uuid
+
+from plan import get_longitude, get_node_name
+
+MAX_TEXT_BYTES = 230
+LONG_TTL_SECONDS = 259_200
+SHORT_TTL_PROBABILITY = 0.3
+MAX_SHORT_TTL_SECONDS = 40
+MAX_SEND_ATTEMPTS = 5
+TRAVEL_SLOT_SECONDS = 20
+TRAVEL_PROBABILITY = 0.25
+# Multi-byte characters, and characters that JSON escapes.
+ALPHABET = 'abcdefghijklmnopqrstuvwxyz 0123456789"\\\n<é水🙂'
+
+
+def create_message(contacts):
+    """The text starts with the idempotency key, so the checker can identify it without an ID."""
+    key = uuid.uuid4().hex[:16]
+    text = key + "".join(random.choices(ALPHABET, k=random.randrange(MAX_TEXT_BYTES)))
+    is_short = random.random() < SHORT_TTL_PROBABILITY
+    return {
+        "to": get_node_name(random.choice(contacts)),
+        "text": text.encode()[:MAX_TEXT_BYTES].decode(errors="ignore"),
+        "ttl_seconds": random.randint(1, MAX_SHORT_TTL_SECONDS) if is_short else LONG_TTL_SECONDS,
+        "idempotency_key": key,
+    }
+
+
+class LoadClient:
+    """Each public method is the body of one thread."""
+
+    def __init__(self, plan, index, daemon, record, get_elapsed_seconds):
+        self._plan = plan
+        self._index = index
+        self._daemon = daemon
+        self._record = record
+        self._get_elapsed_seconds = get_elapsed_seconds
+
+    def send_messages(self):
+        contacts = self._plan.list_contacts(self._index)
+        while contacts and self._get_elapsed_seconds() < self._plan.fault_seconds:
+            self._send_message(create_message(contacts))
+            time.sleep(random.expovariate(self._plan.sends_per_second))
+
+    def _send_message(self, message):
+        self._daemon.ready.wait()
+        restore = self._record.find_last_event("restore_begin")
+        for _ in range(MAX_SEND_ATTEMPTS):
+            status, _ = self._daemon.call_api("POST", "/v1/messages", message)
+            # A key holds only while its message is in the outbox, which expiry or a restore ends.
+            if status in (200, 409) or message["ttl_seconds"] != LONG_TTL_SECONDS:
+                return
+            time.sleep(0.3)
+            self._daemon.ready.wait()
+            if restore is not self._record.find_last_event("restore_begin"):
+                return
+
+    def receive_messages(self):
+        end_seconds = self._plan.fault_seconds + self._plan.calm_seconds
+        while self._plan.list_contacts(self._index) and self._get_elapsed_seconds() < end_seconds:
+            self._daemon.ready.wait()
+            self._daemon.call_api("POST", "/v1/receive", {})
+            # The long intervals let some messages expire in the inbox.
+            time.sleep(random.choice((0.1, 0.1, 0.5, 3)))
+
+    def update_links(self, forwarder):
+        applied = {}
+        while True:
+            self._daemon.ready.wait()
+            elapsed_seconds = self._get_elapsed_seconds()
+            peers = self._plan.list_peers(self._index, elapsed_seconds)
+            longitude = get_longitude(self._get_zone(elapsed_seconds))
+            for path, body in (
+                ("/v1/position", {"latitude": 0, "longitude": longitude}),
+                ("/v1/peers", {"peers": [forwarder.get_dial_address(peer) for peer in peers]}),
+            ):
+                # A restarted daemon has a new audit_path, and has forgotten its peers.
+                state = (self._daemon.audit_path, body)
+                if (
+                    applied.get(path) != state
+                    and self._daemon.call_api("PUT", path, body)[0] == 200
+                ):
+                    applied[path] = state
+            time.sleep(0.2)
+
+    def _get_zone(self, elapsed_seconds):
+        slot = int(elapsed_seconds / TRAVEL_SLOT_SECONDS)
+        generator = random.Random(f"{self._plan.seed} travel {self._index} {slot}")
+        can_travel = elapsed_seconds < self._plan.fault_seconds
+        if can_travel and not self._plan.is_relay(self._index):
+            if generator.random() < TRAVEL_PROBABILITY:
+                return generator.randrange(self._plan.zone_count)
+        return self._plan.get_home_zone(self._index)

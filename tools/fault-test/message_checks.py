@@ -1,0 +1,202 @@
+"""P1 and P3, judged from the clients' requests and responses alone."""
+
+import dataclasses
+import math
+
+from history import parse_time
+
+KEY_LENGTH = 16
+# The API's times are whole seconds.
+RESOLUTION_SECONDS = 1
+# The most that two machines' clocks may differ.
+CLOCK_SKEW_SECONDS = 0.25
+
+
+@dataclasses.dataclass
+class Message:
+    sender: str
+    request: dict
+    attempts: list = dataclasses.field(default_factory=list)
+    ids: set = dataclasses.field(default_factory=set)
+    handouts: list = dataclasses.field(default_factory=list)
+    delivery_time: float = math.inf
+
+    def __str__(self):
+        return f"message {self.request['idempotency_key']} ({self.sender} to {self.request['to']})"
+
+    def get_acknowledgment(self):
+        return next((call for call in self.attempts if call.status == 200), None)
+
+    def is_refused(self):
+        return all(call.status == 409 for call in self.attempts)
+
+    def get_earliest_expiry(self):
+        return self.attempts[0].start + self.request["ttl_seconds"] - RESOLUTION_SECONDS
+
+    def get_latest_expiry(self):
+        acknowledgment = self.get_acknowledgment()
+        return acknowledgment.end + self.request["ttl_seconds"] if acknowledgment else math.inf
+
+
+class MessageChecker:
+    def __init__(self, histories, report):
+        self._histories = histories
+        self._report = report
+        self._messages = {}
+
+    def check_messages(self):
+        for history in self._histories.values():
+            self._load_sends(history)
+        for history in self._histories.values():
+            self._check_inboxes(history)
+            self._check_handouts(history)
+        for history in self._histories.values():
+            self._check_outboxes(history)
+        for message in self._messages.values():
+            if len(message.ids) > 1:
+                self._report.add_violation("duplicate", f"{message} has the IDs {message.ids}")
+            self._check_outcome(message)
+
+    def _load_sends(self, history):
+        for call in history.list_calls("/v1/messages"):
+            key = call.request["idempotency_key"]
+            message = self._messages.setdefault(key, Message(history.name, call.request))
+            message.attempts.append(call)
+            if call.status == 200:
+                message.ids.add(call.response["id"])
+
+    def _identify_entry(self, entry, sender, recipient):
+        """Checks an entry of an outbox, inbox or handout, and returns its message or None."""
+        message = self._messages.get(entry["text"][:KEY_LENGTH])
+        if message is None or entry["text"] != message.request["text"]:
+            self._report.add_violation("altered", f"nobody sent {entry} ({sender} to {recipient})")
+            return None
+        if (sender, recipient) != (message.sender, message.request["to"]):
+            self._report.add_violation("misdirected", f"{message} shows {sender} to {recipient}")
+            return None
+        if message.is_refused():
+            self._report.add_violation("refused_but_stored", f"{message} has the ID {entry['id']}")
+        expiry = parse_time(entry["expires"])
+        if not message.get_earliest_expiry() <= expiry <= message.get_latest_expiry():
+            self._report.add_violation("wrong_expiry", f"{message} expires at {entry['expires']}")
+        message.ids.add(entry["id"])
+        return message
+
+    def _check_deliveries(self, history, entries):
+        """Returns the messages of an inbox listing or a handout, each with its entry."""
+        deliveries = []
+        for entry in entries:
+            if message := self._identify_entry(entry, entry["from"], history.name):
+                delivery_time = parse_time(entry["delivered"])
+                if delivery_time >= parse_time(entry["expires"]):
+                    self._report.add_violation("late", f"{message} was delivered expired: {entry}")
+                if message.delivery_time not in (math.inf, delivery_time):
+                    self._report.add_violation("duplicate", f"{message} has two delivery times")
+                message.delivery_time = min(message.delivery_time, delivery_time)
+                deliveries.append((message, entry))
+        if len({entry["id"] for entry in entries}) < len(entries):
+            self._report.add_violation("duplicate", f"{history.name} lists an ID twice")
+        return deliveries
+
+    def _check_inboxes(self, history):
+        for event in history.list_events("old_inbox"):
+            self._check_deliveries(history, event["messages"])
+        listings = history.list_successful_calls("/v1/inbox")
+        first_calls = {}
+        calls = listings + history.list_successful_calls("/v1/receive")
+        for call in sorted(calls, key=lambda call: call.end):
+            for entry in call.response:
+                first_calls.setdefault(entry["id"], (call, parse_time(entry["expires"])))
+        for listing in listings:
+            self._check_deliveries(history, listing.response)
+            listed_ids = {entry["id"] for entry in listing.response}
+            for message_id, (call, expiry) in first_calls.items():
+                if (
+                    message_id not in listed_ids
+                    and call.end < listing.start
+                    and listing.end < expiry
+                ):
+                    if not history.is_rolled_back(call, listing.end):
+                        self._report.add_violation(
+                            "inbox_loss", f"{history.name} lacks {message_id} at {listing.start}"
+                        )
+
+    def _check_handouts(self, history):
+        for call in history.list_successful_calls("/v1/receive"):
+            for message, entry in self._check_deliveries(history, call.response):
+                message.handouts.append(call)
+                if len(message.handouts) > 1:
+                    self._report.add_violation("duplicate", f"{message} was handed out again")
+                if call.start > parse_time(entry["expires"]):
+                    self._report.add_violation("late", f"{message} was handed out at {call.start}")
+
+    def _check_outboxes(self, history):
+        sent = [message for message in self._messages.values() if message.sender == history.name]
+        receipt_keys = set()
+        for listing in history.list_successful_calls("/v1/outbox"):
+            self._report.figures["outbox_listings"] += 1
+            for entry in listing.response:
+                message = self._identify_entry(entry, history.name, entry["to"])
+                if message and entry["state"] == "delivered":
+                    receipt_keys.add(entry["text"][:KEY_LENGTH])
+                    if message.delivery_time > listing.end + CLOCK_SKEW_SECONDS:
+                        self._report.add_violation("false_receipt", f"{message} at {listing.end}")
+                elif message and entry["state"] == "unconfirmed":
+                    if listing.end < message.get_earliest_expiry():
+                        self._report.add_violation("outbox_loss", f"{message} is unconfirmed early")
+            listed_keys = {entry["text"][:KEY_LENGTH] for entry in listing.response}
+            for message in sent:
+                if message.request["idempotency_key"] not in listed_keys:
+                    self._check_absence(history, message, listing)
+        self._report.figures["messages_with_receipt"] += len(receipt_keys)
+
+    def _check_absence(self, history, message, listing):
+        acknowledgment = message.get_acknowledgment()
+        if acknowledgment is None or acknowledgment.end >= listing.start:
+            return
+        if listing.end >= min(message.get_earliest_expiry(), message.delivery_time):
+            return
+        if not history.is_rolled_back(acknowledgment, listing.end):
+            self._report.add_violation("outbox_loss", f"{message} is absent at {listing.start}")
+
+    def _check_outcome(self, message):
+        """After the calm phase, each acknowledged, unexpired message must have arrived."""
+        figures = self._report.figures
+        acknowledgment = message.get_acknowledgment()
+        if acknowledgment is None:
+            figures["sends_refused" if message.is_refused() else "sends_indeterminate"] += 1
+            return
+        figures["sends_acknowledged"] += 1
+        figures["sends_acknowledged_on_retry"] += len(message.attempts) > 1
+        sender, recipient = self._histories[message.sender], self._histories[message.request["to"]]
+        schedule = sender.list_events("set_up")[0]
+        has_expired = message.get_earliest_expiry() <= schedule["end_time"]
+        latest_refusal = max((restore.ready_time for restore in recipient.restores), default=0)
+        is_refusable = message.attempts[0].start <= latest_refusal + RESOLUTION_SECONDS
+        if message.delivery_time < math.inf:
+            figures["messages_delivered"] += 1
+            figures["messages_delivered_by_carriers"] += (
+                message.delivery_time + RESOLUTION_SECONDS < schedule["calm_time"]
+            )
+            if message.handouts:
+                figures["messages_handed_out"] += 1
+            elif has_expired or is_refusable or self._has_lost_handout(recipient, message):
+                figures["messages_only_in_inbox"] += 1
+            else:
+                self._report.add_violation("not_handed_out", f"{message} is only in the inbox")
+        elif has_expired:
+            figures["messages_expired"] += 1
+        elif is_refusable or sender.is_rolled_back(acknowledgment, math.inf):
+            figures["messages_exempt_by_restore"] += 1
+        else:
+            self._report.add_violation("undelivered", f"{message} sent at {acknowledgment.end}")
+
+    @staticmethod
+    def _has_lost_handout(recipient, message):
+        """Returns whether a receive failed before the first one that had to return the message."""
+        for call in recipient.list_calls("/v1/receive"):
+            if call.status == 200 and call.start > message.delivery_time + RESOLUTION_SECONDS:
+                return False
+            if call.status != 200 and call.end >= message.delivery_time:
+                return True
+        return True

@@ -1,0 +1,83 @@
+"""The parameters that all nodes share. Every schedule is a function of the seed and the clock."""
+
+import dataclasses
+import json
+import random
+from pathlib import Path
+
+PLAN_FILE = "plan.json"
+NETWORK_FILE = "network/network.dpn"
+RELAY_INTERVAL = 7
+RESTORE_INTERVAL = 5
+PEER_SLOT_SECONDS = 4
+PARTITION_SLOT_SECONDS = 7
+PARTITION_PROBABILITY = 0.3
+ZONE_SPACING_DEGREES = 0.2
+
+
+@dataclasses.dataclass(frozen=True)
+class Plan:
+    node_count: int = 21
+    zone_count: int = 3
+    seed: int = 1
+    fault_seconds: int = 300
+    calm_seconds: int = 90
+    mean_uptime_seconds: float = 6.0
+    sends_per_second: float = 2.0
+    phone_storage_bytes: int = 1_500_000
+    relay_storage_bytes: int = 300_000
+
+    @staticmethod
+    def load(directory):
+        return Plan(**json.loads(Path(directory, PLAN_FILE).read_text()))
+
+    def save(self, directory):
+        Path(directory, PLAN_FILE).write_text(json.dumps(dataclasses.asdict(self), indent=2))
+
+    def is_relay(self, index):
+        return index % RELAY_INTERVAL == 2
+
+    def is_restorable(self, index):
+        """A restore exempts messages from some checks, so most nodes never have one."""
+        return index % RESTORE_INTERVAL == 1
+
+    def get_storage_bytes(self, index):
+        return self.relay_storage_bytes if self.is_relay(index) else self.phone_storage_bytes
+
+    def get_home_zone(self, index):
+        return index % self.zone_count
+
+    def list_contacts(self, index):
+        """Each phone has channels to the phones 1 and 3 positions away on a ring."""
+        if self.is_relay(index):
+            return []
+        phones = [other for other in range(self.node_count) if not self.is_relay(other)]
+        position = phones.index(index)
+        return sorted({phones[(position + d) % len(phones)] for d in (-3, -1, 1, 3)} - {index})
+
+    def list_peers(self, index, elapsed_seconds):
+        """Returns the nodes to dial. Contacts meet only in the calm phase, so carriers matter."""
+        contacts = self.list_contacts(index)
+        if elapsed_seconds >= self.fault_seconds:
+            return [other for other in contacts if other > index]
+        others = [other for other in range(self.node_count) if other not in (index, *contacts)]
+        slot = int(elapsed_seconds / PEER_SLOT_SECONDS + index / self.node_count)
+        return random.Random(f"{self.seed} peers {index} {slot}").sample(
+            others, min(2, len(others))
+        )
+
+    def get_partition_side(self, elapsed_seconds):
+        """Returns the nodes on one side of the current partition, or an empty set."""
+        slot = int(elapsed_seconds / PARTITION_SLOT_SECONDS)
+        generator = random.Random(f"{self.seed} partition {slot}")
+        if elapsed_seconds >= self.fault_seconds or generator.random() >= PARTITION_PROBABILITY:
+            return set()
+        return set(generator.sample(range(self.node_count), self.node_count // 2))
+
+
+def get_node_name(index):
+    return f"n{index:02d}"
+
+
+def get_longitude(zone):
+    return zone * ZONE_SPACING_DEGREES

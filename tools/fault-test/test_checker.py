@@ -1,0 +1,286 @@
+"""Each check passes a correct record, and fails on a planted violation."""
+
+import datetime
+import json
+import tempfile
+import unittest
+from pathlib import Path
+
+from checker import check_records
+
+END_TIME = 1000
+TEXT = "0123456789abcdef hello"
+GIVER_LOG = "open\ncount e 16\ncommit\ncount e 8\nstep SUBTRACT h 8\ncommit\n"
+PROVISIONAL_LOG = "open\ncount e 4\nstep PROVISIONAL_ADD h 8\n"
+RECEIVER_LOG = PROVISIONAL_LOG + "commit\ncount e 9\nstep FINAL_ADD h 8\ncommit\n"
+
+
+def format_time(seconds):
+    return datetime.datetime.fromtimestamp(seconds, datetime.timezone.utc).isoformat()
+
+
+class FakeNode:
+    def __init__(self):
+        self.events = []
+        self.audit_logs = {}
+        self.daemon_log = ""
+        self.final_listings = {"inbox": [], "outbox": [], "status": {"damaged_region_count": 0}}
+        self.add_event(0, "set_up", capacity_bytes=99, node_count=2, calm_time=9, end_time=END_TIME)
+
+    def add_event(self, time, kind, **fields):
+        self.events.append({"sequence": len(self.events), "time": time, "kind": kind, **fields})
+        return len(self.events) - 1
+
+    def add_call(self, time, resource, response, request=None, status=200):
+        sequence = self.add_event(time, "request", method="", path=f"/v1/{resource}", body=request)
+        self.add_event(time + 0.1, "response", request=sequence, status=status, body=response)
+
+    def add_audit_logs(self, *texts):
+        for text in texts:
+            self.audit_logs[self.add_event(1, "start")] = "version 1\n" + text
+
+    def add_restore(self, snapshot_time, restore_time, *audit_logs):
+        self.add_event(snapshot_time, "kill", was_ready=True)
+        self.add_event(snapshot_time, "snapshot")
+        self.add_event(restore_time, "restore_begin")
+        self.add_audit_logs(*audit_logs)
+        self.add_event(restore_time + 1, "ready")
+
+    def write_record(self, directory):
+        for resource, response in self.final_listings.items():
+            self.add_call(END_TIME + 1, resource, response)
+        self.add_event(END_TIME + 2, "finish")
+        directory.mkdir()
+        (directory / "record.jsonl").write_text("".join(json.dumps(e) + "\n" for e in self.events))
+        (directory / "daemon.log").write_text(self.daemon_log)
+        for sequence, text in self.audit_logs.items():
+            (directory / f"audit-{sequence}.log").write_text(text)
+
+
+class CheckerTestCase(unittest.TestCase):
+    def setUp(self):
+        self.alice, self.bob = FakeNode(), FakeNode()
+
+    def assert_violations(self, *expected_checks, requirements=None):
+        with tempfile.TemporaryDirectory() as directory:
+            self.alice.write_record(Path(directory, "alice"))
+            self.bob.write_record(Path(directory, "bob"))
+            violations = check_records(Path(directory), requirements or {}).violations
+        self.assertEqual({check for check, _ in violations}, set(expected_checks), violations)
+
+
+class MessageTest(CheckerTestCase):
+    def send_message(self, ttl_seconds=5000, status=200):
+        """Alice sends at time 10, and keeps the message in her outbox."""
+        request = {"to": "bob", "text": TEXT, "ttl_seconds": ttl_seconds}
+        request["idempotency_key"] = TEXT[:16]
+        self.alice.add_call(10, "messages", {"id": "1"}, request, status)
+        entry = {"id": "1", "text": TEXT, "expires": format_time(10 + ttl_seconds)}
+        self.sent = {**entry, "to": "bob", "state": "sent"}
+        self.received = {**entry, "from": "alice", "delivered": format_time(20)}
+        self.alice.final_listings["outbox"] = [self.sent]
+
+    def deliver_message(self, receive_time=30):
+        self.bob.final_listings["inbox"] = [self.received]
+        self.bob.add_call(receive_time, "receive", [self.received])
+
+    def test_delivery_with_receipt_passes(self):
+        self.send_message()
+        self.deliver_message()
+        self.sent["state"] = "delivered"
+        self.assert_violations()
+
+    def test_expiry_without_delivery_passes(self):
+        self.send_message(ttl_seconds=5)
+        self.assert_violations()
+
+    def test_undelivered_message_fails(self):
+        self.send_message()
+        self.assert_violations("undelivered")
+
+    def test_absence_from_outbox_before_delivery_fails(self):
+        self.send_message()
+        self.alice.add_call(15, "outbox", [])
+        self.deliver_message()
+        self.assert_violations("outbox_loss")
+
+    def test_restore_exempts_send_after_snapshot(self):
+        self.send_message()
+        self.alice.final_listings["outbox"] = []
+        self.alice.add_restore(5, 15)
+        self.assert_violations()
+
+    def test_restore_does_not_exempt_send_before_snapshot(self):
+        self.send_message()
+        self.alice.final_listings["outbox"] = []
+        self.alice.add_restore(12, 15)
+        self.assert_violations("outbox_loss", "undelivered")
+
+    def test_restore_of_recipient_does_not_exempt_later_send(self):
+        self.bob.add_restore(1, 2)
+        self.send_message()
+        self.assert_violations("undelivered")
+
+    def test_second_handout_fails_even_after_restore(self):
+        self.send_message()
+        self.deliver_message()
+        self.bob.add_restore(15, 40)
+        self.deliver_message(receive_time=50)
+        self.assert_violations("duplicate")
+
+    def test_second_id_for_one_key_fails(self):
+        self.send_message()
+        self.deliver_message()
+        self.received["id"] = "2"
+        self.assert_violations("duplicate")
+
+    def test_altered_text_fails(self):
+        self.send_message()
+        self.deliver_message()
+        self.received["text"] += "!"
+        self.assert_violations("altered", "undelivered")
+
+    def test_wrong_sender_fails(self):
+        self.send_message()
+        self.deliver_message()
+        self.received["from"] = "carol"
+        self.assert_violations("misdirected", "undelivered")
+
+    def test_wrong_recipient_fails(self):
+        self.send_message()
+        self.deliver_message()
+        self.alice.add_call(40, "receive", [self.received])
+        self.assert_violations("misdirected", "inbox_loss")
+
+    def test_handout_after_expiry_fails(self):
+        self.send_message(ttl_seconds=15)
+        self.deliver_message(receive_time=25.1)
+        self.assert_violations("late")
+
+    def test_delivery_after_expiry_fails(self):
+        self.send_message(ttl_seconds=5)
+        self.bob.final_listings["inbox"] = [self.received]
+        self.assert_violations("late")
+
+    def test_extended_expiry_fails(self):
+        self.send_message(ttl_seconds=15)
+        self.deliver_message()
+        self.received["expires"] = format_time(40)
+        self.assert_violations("wrong_expiry")
+
+    def test_receipt_before_delivery_fails(self):
+        self.send_message()
+        self.alice.add_call(15, "outbox", [{**self.sent, "state": "delivered"}])
+        self.deliver_message()
+        self.assert_violations("false_receipt")
+
+    def test_stored_message_after_refusal_fails(self):
+        self.send_message(status=409)
+        self.assert_violations("refused_but_stored")
+
+    def test_message_that_leaves_inbox_fails(self):
+        self.send_message()
+        self.bob.add_call(30, "receive", [self.received])
+        self.assert_violations("inbox_loss")
+
+    def test_message_that_receive_skips_fails(self):
+        self.send_message()
+        self.bob.final_listings["inbox"] = [self.received]
+        self.bob.add_call(30, "receive", [])
+        self.assert_violations("not_handed_out")
+
+    def test_handout_lost_with_response_passes(self):
+        self.send_message()
+        self.bob.final_listings["inbox"] = [self.received]
+        self.bob.add_call(25, "receive", "ConnectionResetError", status=None)
+        self.bob.add_call(30, "receive", [])
+        self.assert_violations()
+
+
+class HandoffTest(CheckerTestCase):
+    def test_complete_handoff_passes(self):
+        self.alice.add_audit_logs(GIVER_LOG, "open\nloaded e 8\nclose\n")
+        self.bob.add_audit_logs(RECEIVER_LOG, "open\nloa", "open\nloaded e 9\nclose\n")
+        self.assert_violations()
+
+    def test_interrupted_commit_that_was_kept_passes(self):
+        self.alice.add_audit_logs("open\ncount e 16\ncommit\n")
+        self.bob.add_audit_logs(PROVISIONAL_LOG, "open\nloaded e 4\nclose\n")
+        self.assert_violations()
+
+    def test_subtraction_without_durable_provisional_copies_fails(self):
+        self.alice.add_audit_logs(GIVER_LOG)
+        self.bob.add_audit_logs(PROVISIONAL_LOG, "open\nclose\n")
+        self.assert_violations("handoff_order", "handoff_bound")
+
+    def test_adjustment_above_bound_fails(self):
+        self.alice.add_audit_logs(GIVER_LOG)
+        self.bob.add_audit_logs(RECEIVER_LOG.replace("e 9", "e 13"))
+        self.assert_violations("handoff_bound")
+
+    def test_repeated_step_fails(self):
+        self.alice.add_audit_logs(GIVER_LOG)
+        self.bob.add_audit_logs(RECEIVER_LOG + "count e 10\nstep FINAL_ADD h 8\ncommit\n")
+        self.assert_violations("handoff_order")
+
+    def test_lost_commit_fails(self):
+        self.alice.add_audit_logs(GIVER_LOG, "open\nloaded e 16\nclose\n")
+        self.bob.add_audit_logs(RECEIVER_LOG)
+        self.assert_violations("durability")
+
+    def test_partial_commit_fails(self):
+        self.alice.add_audit_logs("open\ncount e 1\ncount f 1\n", "open\nloaded e 1\nclose\n")
+        self.assert_violations("durability", "last_copy")
+
+    def test_adjustment_that_removes_last_copy_fails(self):
+        self.alice.add_audit_logs(
+            "open\ncount e 1\ncommit\ncount e 0\nstep SUBTRACT h 1\n"
+            "count e 0\nremoved HANDED_OVER\ncommit\n"
+        )
+        self.bob.add_audit_logs(
+            "open\ncount e 1\nstep PROVISIONAL_ADD h 1\ncommit\n"
+            "count e 0\nstep FINAL_ADD h 1\ncount e 0\nremoved ADJUSTED_TO_ZERO\ncommit\n"
+        )
+        self.assert_violations("last_copy")
+
+    def test_rescale_passes(self):
+        self.alice.add_audit_logs("open\ncount e 16\ncount e 40\nstep RESCALE 0 0\ncommit\n")
+        self.assert_violations()
+
+    def test_unexplained_count_change_fails(self):
+        self.alice.add_audit_logs("open\ncount e 16\ncount e 40\ncommit\n")
+        self.assert_violations("count")
+
+    def test_restored_copies_that_stay_fail(self):
+        self.alice.add_audit_logs("open\ncount e 16\ncommit\n")
+        self.alice.add_restore(5, 6, "open\nloaded e 16\ncommit\n")
+        self.assert_violations("restore")
+
+    def test_restore_response_without_restore_fails(self):
+        self.alice.add_audit_logs("open\ncount e 16\ncount e 0\nremoved RESTORED\ncommit\n")
+        self.assert_violations("restore")
+
+
+class DaemonTest(CheckerTestCase):
+    def test_files_above_cap_fail(self):
+        self.alice.add_event(5, "disk_usage", bytes=100)
+        self.assert_violations("disk_cap")
+
+    def test_damage_fails(self):
+        self.alice.add_call(5, "status", {"damaged_region_count": 1})
+        self.assert_violations("damage")
+
+    def test_disk_error_on_healthy_disk_fails(self):
+        self.alice.add_call(5, "receive", {}, status=507)
+        self.assert_violations("daemon")
+
+    def test_stack_trace_fails(self):
+        self.alice.daemon_log = "internal error\n\tat Example.run\n"
+        self.assert_violations("daemon")
+
+    def test_missing_final_listing_fails(self):
+        del self.bob.final_listings["outbox"]
+        self.assert_violations("incomplete")
+
+    def test_too_few_kills_fail(self):
+        self.assert_violations("coverage", requirements={"kills": 1})
