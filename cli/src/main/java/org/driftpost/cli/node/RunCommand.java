@@ -111,7 +111,8 @@ public final class RunCommand implements Callable<Integer> {
           spec.commandLine(),
           "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
     }
-    DaemonSettings settings = new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
+    DaemonSettings settings =
+        new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
     DataDirectory directory = DataDirectory.find(options.getPath());
     try (Daemon daemon =
         new Daemon(directory, () -> options.loadSecret(false), settings, createExtensions(), log)) {
