@@ -20,15 +20,15 @@ final class Plants {
   private static final int LIFETIME_SECONDS = 30 * 3600;
 
   private static final int MANY_COPIES = 100;
-  private static final int MANY_COPIES_COUNT = 6;
+  private static final int MANY_COPIES_COUNT = 12;
 
   private Plants() {}
 
   /**
    * Returns a batch of random bytes in the form of envelopes. A phone announces one only in its
-   * destination, and keeps a single copy if it is the best carrier or lives there. So each nearby
-   * zone gets one single copy, and the likeliest next zones also get many copies, which survive
-   * several handoffs.
+   * destination, and keeps a single copy if it is the best carrier or lives there. So the nearest
+   * zones get a single copy each. The other plants have many copies, of which the phone keeps some
+   * through several handoffs, and offers them again.
    *
    * @param claimedZone the zone that the phone may enter next, or -1
    */

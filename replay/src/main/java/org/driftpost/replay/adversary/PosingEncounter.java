@@ -30,11 +30,8 @@ final class PosingEncounter implements Encounter, Link.Handler {
 
   private static final int CLAIM_VERSION = 1;
 
-  /**
-   * The highest likelihood with the latest departure: a good carrier, who also takes local
-   * envelopes.
-   */
-  private static final int STRONGEST_CLAIM = 0b0011;
+  private static final int HIGHEST_LIKELIHOOD = 0b0011;
+  private static final int IMMINENT_DEPARTURE = 0b1000;
 
   private static final int MAX_CLAIM_COUNT = 4;
   private static final int MAX_ROUND_MILLIS = 5_000;
@@ -58,6 +55,7 @@ final class PosingEncounter implements Encounter, Link.Handler {
   private int peerRound = -1;
   private long roundLimitMillis;
   private boolean planted;
+  private int claimedZone;
   private long roundEndMillis = Long.MAX_VALUE;
   private boolean closed;
 
@@ -95,12 +93,23 @@ final class PosingEncounter implements Encounter, Link.Handler {
 
   private void startRound() {
     Integer nextClaim = pendingClaims.poll();
-    int claimedZone = nextClaim == null ? -1 : nextClaim;
+    claimedZone = nextClaim == null ? -1 : nextClaim;
     outgoing.add(
         new Hello(Role.PHONE, ++round, Hello.toCoarseTime(clock.getWallMillis() / 1000)).encode());
+    roundLimitMillis = clock.getMonotonicMillis() + MAX_ROUND_MILLIS;
+    roundEndMillis = Long.MAX_VALUE;
+  }
+
+  /**
+   * Answers the phone's claim. A phone that is about to leave yields its copies only to another
+   * that is; any other phone also offers its local envelopes to a peer that stays for now.
+   */
+  private void addClaim() {
+    boolean phoneLeaves = parser.get(Observation.Trait.CLAIM_LEVEL) >= IMMINENT_DEPARTURE;
+    int level = claimedZone < 0 ? 0 : HIGHEST_LIKELIHOOD | (phoneLeaves ? IMMINENT_DEPARTURE : 0);
     byte[] routing =
         ByteBuffer.allocate(CLAIM_BYTES)
-            .put((byte) ((CLAIM_VERSION << 4) | (claimedZone < 0 ? 0 : STRONGEST_CLAIM)))
+            .put((byte) ((CLAIM_VERSION << 4) | level))
             .putShort((short) Math.max(0, claimedZone))
             .array();
     outgoing.add(new Claim(0, routing).encode());
@@ -109,8 +118,6 @@ final class PosingEncounter implements Encounter, Link.Handler {
       byte[] page = RicePage.encode(new int[1], 0, 1, RicePage.MAX_VALUE_BITS);
       outgoing.add(new Page(true, RicePage.MAX_VALUE_BITS, page).encode());
     }
-    roundLimitMillis = clock.getMonotonicMillis() + MAX_ROUND_MILLIS;
-    roundEndMillis = Long.MAX_VALUE;
   }
 
   @Override
@@ -123,11 +130,14 @@ final class PosingEncounter implements Encounter, Link.Handler {
         }
       }
       case RecordKind.CLAIM -> {
+        if (peerRound == round) {
+          addClaim();
+        }
         if (!planted) {
           planted = true;
-          int claimedZone = (int) parser.get(Observation.Trait.CLAIM_ZONE);
+          int nextZone = (int) parser.get(Observation.Trait.CLAIM_ZONE);
           outgoing.add(
-              Plants.createBatch(zones, zone, claimedZone, clock.getWallMillis() / 1000, random));
+              Plants.createBatch(zones, zone, nextZone, clock.getWallMillis() / 1000, random));
         }
       }
       case RecordKind.BATCH -> outgoing.add(new BatchAnswer(1).encode(RecordKind.ACKNOWLEDGMENT));
