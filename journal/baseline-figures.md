@@ -1,7 +1,15 @@
 # Baseline figures
 
-The reference for every later gain is `replay --design baseline` at commit 98ba301: stochastic binary
-spray-and-wait with 16 copies, no receipts and no re-sends.
+The reference for every later gain is `replay --design baseline`: stochastic binary spray-and-wait with
+16 copies, no receipts and no re-sends. The tag `baseline` is commit b221a0e, where it gives, in percent
+within 24 h / 72 h and with no violation:
+
+| Scenario | Delivery | MB per phone-day | CPU ms per encounter |
+|---|---|---|---|
+| `valleys`, scale 0.05, seed 1 | 45.6 / 56.3 | 1.43 | 0.89 |
+| SocioPatterns workplace trace, imported with the defaults | 30.8 / 56.2 | 0.18 | 1.43 |
+
+The full-size figures are from commit 98ba301, a little earlier, with the same baseline rules.
 
 ## Full size
 
