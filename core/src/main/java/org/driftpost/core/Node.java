@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * next call reloads it from disk.
  */
 public final class Node implements AutoCloseable {
-  public static final int MAX_ENCOUNTER_COUNT = 32;
+  public static final int MAX_ENCOUNTER_COUNT = EncounterTable.CAPACITY;
 
   private static final byte NODE_RECORD_VERSION = 1;
 
@@ -47,7 +47,7 @@ public final class Node implements AutoCloseable {
 
   private final Platform platform;
   private final Counters counters = new Counters();
-  private final List<Encounter> encounters = new ArrayList<>();
+  private final EncounterTable encounters;
   private NodeContext context;
   private RelayBeacon relayBeacon;
 
@@ -56,6 +56,7 @@ public final class Node implements AutoCloseable {
 
   private Node(Platform platform, RecordStore records, boolean create) {
     this.platform = platform;
+    encounters = new EncounterTable(platform.clock());
     context = loadContext(records, create);
     relayBeacon = addExtensions(context);
   }
@@ -133,7 +134,7 @@ public final class Node implements AutoCloseable {
   /** Returns the components, reloaded if they are out of date, with the clock read. */
   private NodeContext getContext() {
     if (context.records.isFailed() || networkUpdated) {
-      closeEncounters();
+      encounters.closeAll();
       RecordStore records =
           context.records.isFailed()
               ? RecordStore.open(platform.storage(), platform.listener())
@@ -187,7 +188,7 @@ public final class Node implements AutoCloseable {
   /** Tells the node that its storage is an old copy. Call it right after {@link #open}. */
   public void handleRestore() {
     NodeContext node = getContext();
-    closeEncounters();
+    encounters.closeAll();
     node.envelopes.removeRestored();
     node.endpoint.handleRestore();
     node.records.commit();
@@ -236,8 +237,8 @@ public final class Node implements AutoCloseable {
   /** Starts an encounter with a peer known to be in range; null at the encounter limit. */
   public @Nullable Encounter startEncounter(LinkProperties properties) {
     byte[] networkKey = getNetworkKeys().get(0);
-    return countEncounters() < MAX_ENCOUNTER_COUNT
-        ? register(new LinkEncounter(context, properties, networkKey, true))
+    return encounters.canAdd()
+        ? encounters.add(new LinkEncounter(context, properties, networkKey, true))
         : null;
   }
 
@@ -247,14 +248,14 @@ public final class Node implements AutoCloseable {
    */
   public @Nullable Encounter acceptEncounter(LinkProperties properties, byte[] frame, int length) {
     List<byte[]> networkKeys = getNetworkKeys();
-    if (countEncounters() >= MAX_ENCOUNTER_COUNT) {
+    if (!encounters.canAdd()) {
       return null;
     }
     for (byte[] networkKey : networkKeys) {
       boolean beacon = Beacon.isBeacon(networkKey, frame, length);
       LinkEncounter encounter = new LinkEncounter(context, properties, networkKey, beacon);
       if (beacon || encounter.tryHandleFrame(frame, length)) {
-        return register(encounter);
+        return encounters.add(encounter);
       }
     }
     return null;
@@ -272,7 +273,7 @@ public final class Node implements AutoCloseable {
         node.records.getLiveBytes(),
         node.records.getDiskBytes(),
         node.records.getCapacityBytes(),
-        countEncounters(),
+        encounters.getOpenCount(),
         node.clock.isTrusted(),
         node.doPeersDisagreeOnTime(),
         node.records.getDamagedRegionCount());
@@ -297,7 +298,7 @@ public final class Node implements AutoCloseable {
   /** Closes the encounters and commits what is staged. */
   @Override
   public void close() {
-    closeEncounters();
+    encounters.closeAll();
     if (!context.records.isFailed()) {
       context.records.commit();
     }
@@ -306,22 +307,5 @@ public final class Node implements AutoCloseable {
   private List<byte[]> getNetworkKeys() {
     NodeContext node = getContext();
     return node.network.getNetworkKeys(node.clock.getNowSeconds());
-  }
-
-  private Encounter register(Encounter encounter) {
-    encounters.add(encounter);
-    return encounter;
-  }
-
-  private int countEncounters() {
-    encounters.removeIf(Encounter::isClosed);
-    return encounters.size();
-  }
-
-  private void closeEncounters() {
-    for (Encounter encounter : encounters) {
-      encounter.close();
-    }
-    encounters.clear();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.IntStream;
+import org.driftpost.core.Node;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.ScriptedPeer;
@@ -34,6 +35,21 @@ class EncounterFaultTest {
     network.meet(bob, box);
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void phonesThatStayInRangeDoNotShutOutANewOne() {
+    TestDevice box = network.addRelay(0);
+    for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT; i++) {
+      new TestLink(network.addPhone(0), box, TestLink.WIFI).runFor(1, true);
+    }
+    assertThat(box.node.startEncounter(TestLink.WIFI)).isNull();
+
+    network.clock.advanceSeconds(30);
+    byte[] beacon = network.addPhone(0).node.createBeacon();
+
+    assertThat(box.node.acceptEncounter(TestLink.WIFI, beacon, beacon.length)).isNotNull();
+    assertThat(box.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
   }
 
   @Test
