@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,8 @@ public final class TableReader implements AutoCloseable {
 
   /** Thousands set off by spaces or apostrophes, which are nowhere a decimal separator. */
   private static final Pattern GROUPED_DIGITS = Pattern.compile("\\d{1,3}([\\h']\\d{3}){1,5}");
+
+  private static final Pattern EXPONENT_FORM = Pattern.compile("[\\d.]{1,20}[eE]\\+?\\d{1,2}");
 
   private final Path file;
   private final List<String> names;
@@ -177,9 +180,8 @@ public final class TableReader implements AutoCloseable {
     String text = getText(column);
     long value;
     try {
-      boolean hasFraction = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
-      value = Long.parseLong(hasFraction ? ZERO_FRACTION.matcher(text).replaceFirst("") : text);
-    } catch (NumberFormatException e) {
+      value = parseLong(text);
+    } catch (NumberFormatException | ArithmeticException e) {
       if (!GROUPED_DIGITS.matcher(text).matches()) {
         throw createError(column, "an integer without separators");
       }
@@ -189,6 +191,17 @@ public final class TableReader implements AutoCloseable {
       throw createError(column, "from " + minimum + " to " + maximum);
     }
     return value;
+  }
+
+  private static long parseLong(String text) {
+    if (text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
+      // R and spreadsheets write 100000 as 1e+05.
+      return EXPONENT_FORM.matcher(text).matches()
+          ? new BigDecimal(text).longValueExact()
+          : Long.parseLong(text);
+    }
+    boolean hasFraction = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
+    return Long.parseLong(hasFraction ? ZERO_FRACTION.matcher(text).replaceFirst("") : text);
   }
 
   /** Returns the position in {@code xColumn} and the next column, or null if both are empty. */

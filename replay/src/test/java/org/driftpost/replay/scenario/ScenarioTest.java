@@ -35,7 +35,7 @@ class ScenarioTest {
       strings = {
         "start_s,end_s,node_a,node_b,link,x_m,y_m\n5,30,0,4,radio,7,-8\n",
         "\uFEFFExport\r\n\r\nLink;Start_S;End_S;\"Node A\";node_b;note;X_M;Y_M\r\n;;;\r\n Radio ;5,0;30;0;4;\"a;b\";7.2;-8",
-        "start_s\tend_s\tnode_a\tnode_b\tlink\tx_m\ty_m\n\n5.0\t30\t0\t4\tRADIO\t7\t-8\n\n"
+        "start_s\tend_s\tnode_a\tnode_b\tlink\tx_m\ty_m\n\n5.0\t3e+01\t0\t4\tRADIO\t7\t-8\n\n"
       })
   void savedVariantsGiveTheSameRows(String text) throws IOException {
     assertThat(
