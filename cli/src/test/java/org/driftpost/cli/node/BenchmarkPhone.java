@@ -9,6 +9,7 @@ import java.util.Random;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
@@ -19,9 +20,10 @@ import org.driftpost.daemon.host.SecureRandomSource;
 
 /** The size of a phone's data, which real sends and encounters create. */
 record BenchmarkPhone(int contactCount, int messageCount, int boxCount) {
-  static final byte[] TEXT =
+  private static final byte[] TEXT =
       "The road to the east villages is open again, so the truck leaves at seven.".getBytes(UTF_8);
-  static final Projection PROJECTION = Projection.centerOn(0, 0);
+  private static final Projection PROJECTION = Projection.centerOn(0, 0);
+  static final Position POSITION = PROJECTION.toPosition(1, 1);
   private static final long STORAGE_BYTES = 64_000_000;
   private static final int WRITING_CONTACT_COUNT = 40;
   private static final int MESSAGES_PER_REPLY = 20;
@@ -59,8 +61,8 @@ record BenchmarkPhone(int contactCount, int messageCount, int boxCount) {
   }
 
   private void fill(Node phone, Node peer) {
-    phone.setPosition(PROJECTION.toPosition(1, 1));
-    peer.setPosition(PROJECTION.toPosition(1, 1));
+    phone.setPosition(POSITION);
+    peer.setPosition(POSITION);
     int zone = phone.getStatus().homeZone();
     for (int contact = 0; contact < contactCount; contact++) {
       byte[] secret = new SecureRandomSource().nextBytes(32);

@@ -14,6 +14,8 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.core.Node;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.Route;
@@ -31,7 +33,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 public final class FeatureBenchmark {
   private static final List<String> INTERFACES =
       List.of("Library", "HTTP", "Command, daemon", "Command alone", "Chat page");
-  private static final int RUN_COUNT = 3;
+  private static final int RUN_COUNT = 5;
 
   /** The median milliseconds by feature and interface, one value for each phone. */
   private final Map<String, Map<String, List<String>>> results = new LinkedHashMap<>();
@@ -45,7 +47,7 @@ public final class FeatureBenchmark {
       Path root = Files.createTempDirectory("driftpost-benchmark-");
       try {
         size.createNodes(root.resolve("phone"), root.resolve("peer"));
-        benchmark.measureInterfaces(root.resolve("phone"), root.resolve("peer"));
+        benchmark.measureInterfaces(root.resolve("phone"));
       } finally {
         PrivateFiles.deleteTree(root);
       }
@@ -53,7 +55,7 @@ public final class FeatureBenchmark {
     benchmark.printTable();
   }
 
-  private void measureInterfaces(Path path, Path peerPath) throws Exception {
+  private void measureInterfaces(Path path) throws Exception {
     measure(
         "Open",
         "Library",
@@ -62,11 +64,11 @@ public final class FeatureBenchmark {
             return host.getNode().getStatus();
           }
         });
-    try (HostedNode host = openNode(path);
-        HostedNode peer = openNode(peerPath)) {
+    try (HostedNode host = openNode(path)) {
       System.err.println(host.getNode().getStatus());
-      measureLibrary(host, peer.getNode());
+      measureLibrary(host);
     }
+    measureEncounter(path);
     measureCommands("Command alone", path);
     Path logFile = path.resolveSibling("daemon.log");
     measure(
@@ -85,7 +87,7 @@ public final class FeatureBenchmark {
     }
   }
 
-  private void measureLibrary(HostedNode host, Node peer) {
+  private void measureLibrary(HostedNode host) {
     String column = "Library";
     Node node = host.getNode();
     measure("Status", column, node::getStatus);
@@ -97,12 +99,29 @@ public final class FeatureBenchmark {
     measure("Whole outbox", column, () -> node.getMessenger().listOutbox(null, Integer.MAX_VALUE));
     measure("Receive 100", column, () -> node.getMessenger().receive(100));
     measure("Backup", column, () -> Backup.createArchive(host.getStore()));
+  }
+
+  /** The first encounter after a start ranks the addresses of all contacts. */
+  private void measureEncounter(Path path) throws IOException {
+    Path boxPath = path.resolveSibling("box");
+    try (HostedNode host = openNode(path)) {
+      HostedNode.create(
+          boxPath,
+          null,
+          Role.RELAY,
+          8_000_000,
+          host.getNode().getNetwork(),
+          box -> box.setPosition(BenchmarkPhone.POSITION));
+    }
     measure(
-        "Encounter",
-        column,
+        "Open and meet a box",
+        "Library",
         () -> {
-          InProcessLink.runEncounter(node, peer);
-          return node;
+          try (HostedNode host = openNode(path);
+              HostedNode box = openNode(boxPath)) {
+            InProcessLink.runEncounter(host.getNode(), box.getNode());
+            return box;
+          }
         });
   }
 
@@ -199,7 +218,7 @@ public final class FeatureBenchmark {
     builder.environment().put("DRIFTPOST_PASSPHRASE", "benchmark passphrase");
     int exitStatus = builder.start().waitFor();
     if (exitStatus != 0) {
-      throw new IOException("exit status " + exitStatus);
+      throw new RefusedException("exit status " + exitStatus);
     }
     return exitStatus;
   }
@@ -216,9 +235,11 @@ public final class FeatureBenchmark {
       Arrays.sort(millis);
       double median = millis[RUN_COUNT / 2];
       result = String.format(Locale.ROOT, median < 10 ? "%.1f" : "%,.0f", median);
-    } catch (Exception e) {
+    } catch (RefusedException e) {
       System.err.println(e);
-      result = "fails";
+      result = "refused";
+    } catch (Exception e) {
+      throw new IllegalStateException(feature + " failed through " + column, e);
     }
     System.err.println(feature + ", " + column + ": " + result);
     results

@@ -295,10 +295,10 @@ final class Inbox {
     Fields.getBytes(input, 8 + 8 + 4);
     long createdSeconds = Fields.getSeconds(input);
     long deliveredSeconds = Fields.getSeconds(input);
-    String from = Fields.getString(input);
+    Fields.skipVariable(input);
     byte[] text = Fields.getVariable(input);
     return new ReceivedMessage(
-        entry.messageId, from, text, createdSeconds, deliveredSeconds, entry.expirySeconds);
+        entry.messageId, entry.from, text, createdSeconds, deliveredSeconds, entry.expirySeconds);
   }
 
   private void setState(Entry entry, long state) {

@@ -59,7 +59,9 @@ final class HttpApiClient {
         succeeded ? connection.getInputStream() : connection.getErrorStream()) {
       body = input == null ? new byte[0] : input.readAllBytes();
     }
-    if (body.length != connection.getContentLengthLong()) {
+    // Reading a chunked response, which states no length, fails by itself if it is cut off.
+    boolean chunked = "chunked".equals(connection.getHeaderField("Transfer-Encoding"));
+    if (!chunked && body.length != connection.getContentLengthLong()) {
       throw new IOException("the response was cut off after " + body.length + " bytes");
     }
     if (succeeded) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApiServer implements Closeable {
   private static final int THREAD_COUNT = EventStream.MAX_CLIENTS + 8;
   private static final int WRITE_BYTES = 16 * 1024;
+  private static final int MAX_BUFFERED_ITEM_COUNT = 1000;
+  private static final int CHUNKED_LENGTH = 0;
   private static final String JSON_TYPE = "application/json";
   private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
   // These hold nothing private, so they need no token.
@@ -146,6 +148,10 @@ public final class HttpApiServer implements Closeable {
     if (route.isBinary()) {
       String type = route == Route.GET_METRICS ? Metrics.CONTENT_TYPE : "application/zip";
       sendBytes(exchange, 200, type, result.binaryValue());
+    } else if (result.size() > MAX_BUFFERED_ITEM_COUNT) {
+      exchange.getResponseHeaders().set("Content-Type", JSON_TYPE);
+      exchange.sendResponseHeaders(200, CHUNKED_LENGTH);
+      Json.getMapper().writeValue(exchange.getResponseBody(), result);
     } else {
       sendBytes(exchange, 200, JSON_TYPE, Json.getMapper().writeValueAsBytes(result));
     }

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -205,8 +207,23 @@ public final class NodeApi {
     return HexFormat.of().toHexDigits(messageId);
   }
 
+  /**
+   * Returns a read-only view, because a tree of a large inbox takes six times the list's memory.
+   */
   private static <T> ArrayNode toArray(List<T> items, Function<T, ObjectNode> converter) {
-    return Json.createArray().addAll(items.stream().map(converter).toList());
+    return new ArrayNode(
+        JsonNodeFactory.instance,
+        new AbstractList<>() {
+          @Override
+          public JsonNode get(int index) {
+            return converter.apply(items.get(index));
+          }
+
+          @Override
+          public int size() {
+            return items.size();
+          }
+        });
   }
 
   private static ObjectNode toJson(Contact contact) {

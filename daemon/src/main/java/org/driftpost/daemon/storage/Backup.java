@@ -15,6 +15,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.RecordStore;
 
@@ -26,6 +27,7 @@ public final class Backup {
   private static final byte[] FILE_HEADER = "driftpost backup 1\n".getBytes(US_ASCII);
   // An empty entry, present if the source store was encrypted.
   private static final String ENCRYPTED_ENTRY = ".encrypted";
+  private static final int ENTRY_OVERHEAD_BYTES = 1024;
   private static final int COPY_BYTES = 64 * 1024;
 
   private final byte[] archive;
@@ -38,7 +40,7 @@ public final class Backup {
   /** Returns the archive of a store that no call is changing. */
   public static byte[] createArchive(StoreFiles store) throws IOException {
     Storage storage = store.getStorage();
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(estimateArchiveBytes(storage));
     try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
       // Most of a store is ciphertext, and the node waits while this runs.
       zip.setLevel(Deflater.NO_COMPRESSION);
@@ -56,6 +58,24 @@ public final class Backup {
       }
     }
     return bytes.toByteArray();
+  }
+
+  /** Refuses a store whose archive, which exists twice for a moment, could exhaust the heap. */
+  private static int estimateArchiveBytes(Storage storage) throws IOException {
+    long archiveBytes = 0;
+    for (String name : storage.listFiles()) {
+      archiveBytes += storage.getSize(name) + ENTRY_OVERHEAD_BYTES;
+    }
+    long limitBytes = Math.min(Runtime.getRuntime().maxMemory() / 4, Integer.MAX_VALUE / 2);
+    if (archiveBytes > limitBytes) {
+      throw new RefusedException(
+          "the store has "
+              + archiveBytes
+              + " bytes, but this process can back up at most "
+              + limitBytes
+              + ", a quarter of its heap; stop the daemon and repeat the command, or raise -Xmx in JAVA_OPTS");
+    }
+    return (int) archiveBytes;
   }
 
   public static Backup readFile(Path file, SecretSource secretSource) throws IOException {
