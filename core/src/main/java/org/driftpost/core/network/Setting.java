@@ -47,7 +47,7 @@ public enum Setting {
   LOCAL_COPIES(32, 1, 255),
 
   /** The initial copies for another zone. */
-  TRANSIT_COPIES(52, 1, 255),
+  TRANSIT_COPIES(50, 1, 255),
 
   /** Scales the initial copies of a receipt or a zone update. */
   CONTROL_COPY_SHARE(0.25, 0, 1),
@@ -85,10 +85,10 @@ public enum Setting {
   RELAY_ENTRY_BITS(23, 16, 31),
 
   /** The most entries in a phone's announcement. */
-  PHONE_ANNOUNCEMENT_ENTRIES(3072, 32, 65_536),
+  PHONE_ANNOUNCEMENT_ENTRIES(2048, 32, 65_536),
 
   /** The most airtime for a phone's announcement. */
-  PHONE_ANNOUNCEMENT_SECONDS(2, 0.1, 60),
+  PHONE_ANNOUNCEMENT_SECONDS(3.5, 0.1, 60),
 
   /** The most airtime for a box's announcement. */
   RELAY_ANNOUNCEMENT_SECONDS(11, 0.1, 60),
