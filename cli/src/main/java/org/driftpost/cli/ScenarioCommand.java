@@ -23,11 +23,7 @@ import picocli.CommandLine.Spec;
 final class ScenarioCommand {
   private ScenarioCommand() {}
 
-  @Command(
-      name = "generate",
-      description = "Write a synthetic week of encounters and messages.",
-      showDefaultValues = true)
-  static final class Generate implements Callable<Integer> {
+  abstract static class ScenarioWritingCommand implements Callable<Integer> {
     @Spec CommandSpec spec;
 
     @Option(
@@ -36,7 +32,13 @@ final class ScenarioCommand {
         paramLabel = "DIR",
         description = "The scenario directory to write.")
     Path outputDirectory;
+  }
 
+  @Command(
+      name = "generate",
+      description = "Write a synthetic week of encounters and messages.",
+      showDefaultValues = true)
+  static final class Generate extends ScenarioWritingCommand {
     @Option(
         names = "--profile",
         paramLabel = "NAME",
@@ -69,9 +71,7 @@ final class ScenarioCommand {
       name = "import",
       description = "Convert a recorded contact trace to a scenario, and add seeded traffic.",
       showDefaultValues = true)
-  static final class Import implements Callable<Integer> {
-    @Spec CommandSpec spec;
-
+  static final class Import extends ScenarioWritingCommand {
     @Parameters(paramLabel = "FILE", description = "The trace, which may be gzipped or unsorted.")
     Path file;
 
@@ -82,13 +82,6 @@ final class ScenarioCommand {
         description =
             "one (time CONN a b up|down), sociopatterns (t i j) or intervals (a b start end).")
     TraceFormat format;
-
-    @Option(
-        names = "--out",
-        required = true,
-        paramLabel = "DIR",
-        description = "The scenario directory to write.")
-    Path outputDirectory;
 
     @Option(
         names = "--link",

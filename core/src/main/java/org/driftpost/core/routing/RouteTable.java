@@ -8,8 +8,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.driftpost.core.network.ZoneMap;
 
 /**
- * Least route costs between zones, computed per destination on first use. Thread-safe, because all
- * nodes of a process share one table per zone map.
+ * Least route costs between zones, computed per origin on first use. A node asks about few origins
+ * and, at a peer's choice, any destination, so a row per destination would take memory quadratic in
+ * the zone count. Thread-safe, because all nodes of a process share one table per zone map.
  */
 final class RouteTable {
   /** The cost between two zones that no route joins. */
@@ -25,7 +26,7 @@ final class RouteTable {
   private final int[][] dailyTrips;
   private final float[][] edgeCosts;
   private final int[] resolvedZones;
-  private final AtomicReferenceArray<float[]> costsByDestination;
+  private final AtomicReferenceArray<float[]> costsByOrigin;
 
   private RouteTable(ZoneMap zones) {
     int zoneCount = zones.getZoneCount();
@@ -33,7 +34,7 @@ final class RouteTable {
     dailyTrips = new int[zoneCount][];
     edgeCosts = new float[zoneCount][];
     resolvedZones = new int[zoneCount];
-    costsByDestination = new AtomicReferenceArray<>(zoneCount);
+    costsByOrigin = new AtomicReferenceArray<>(zoneCount);
     int maxTrips = 1;
     for (int zone = 0; zone < zoneCount; zone++) {
       resolvedZones[zone] = zones.resolveZone(zone);
@@ -88,26 +89,25 @@ final class RouteTable {
    * next hop of the cheapest route saves. Every move that saves cost is thus a usable path.
    */
   float getRelativeProgress(int zone, int nextZone, int destination) {
-    float[] costs = getCosts(destination);
-    float progress = costs[zone] - costs[nextZone];
+    float cost = getCost(zone, destination);
+    float progress = cost - getCost(nextZone, destination);
     if (progress <= 0) {
       return 0;
     }
-    float bestProgress = costs[zone] - costs[getNextHop(zone, destination)];
+    float bestProgress = cost - getCost(getNextHop(zone, destination), destination);
     return progress >= bestProgress ? 1 : progress / bestProgress;
   }
 
   float getCost(int zone, int destination) {
-    return getCosts(destination)[zone];
+    return getCosts(zone)[destination];
   }
 
   /** Returns the next zone on the cheapest route, or {@code zone} if there is none. */
   int getNextHop(int zone, int destination) {
-    float[] costs = getCosts(destination);
     int bestZone = zone;
     float bestCost = zone == destination ? 0 : UNREACHABLE;
     for (int i = 0; i < neighbors[zone].length; i++) {
-      float cost = edgeCosts[zone][i] + costs[neighbors[zone][i]];
+      float cost = edgeCosts[zone][i] + getCost(neighbors[zone][i], destination);
       if (cost < bestCost) {
         bestCost = cost;
         bestZone = neighbors[zone][i];
@@ -116,22 +116,22 @@ final class RouteTable {
     return bestZone;
   }
 
-  private float[] getCosts(int destination) {
-    float[] costs = costsByDestination.get(destination);
+  private float[] getCosts(int origin) {
+    float[] costs = costsByOrigin.get(origin);
     if (costs == null) {
-      costs = computeCosts(destination);
-      costsByDestination.set(destination, costs);
+      costs = computeCosts(origin);
+      costsByOrigin.set(origin, costs);
     }
     return costs;
   }
 
   /** Dijkstra's algorithm. Non-negative floats order like their bits, so a long is a queue key. */
-  private float[] computeCosts(int destination) {
+  private float[] computeCosts(int origin) {
     float[] costs = new float[neighbors.length];
     Arrays.fill(costs, UNREACHABLE);
-    costs[destination] = 0;
+    costs[origin] = 0;
     PriorityQueue<Long> queue = new PriorityQueue<>();
-    queue.add((long) destination);
+    queue.add((long) origin);
     while (!queue.isEmpty()) {
       long key = queue.remove();
       int zone = (int) key;
