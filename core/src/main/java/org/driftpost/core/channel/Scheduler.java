@@ -76,6 +76,8 @@ final class Scheduler {
         || channel.sendChain == null) {
       services.commitIfStagingIsFull();
       if (!services.reserveSpace(0)) {
+        // Direct delivery needs no new envelope, so it must not wait for the retry.
+        activateIfPending(channel);
         return nowSeconds + RETRY_SECONDS;
       }
       // A zone update or a receipt that rides on a re-send saves an envelope.
@@ -87,12 +89,16 @@ final class Scheduler {
       if (changed) {
         channels.save(channel);
       }
-      if (!channel.active && hasWork(channel)) {
-        channels.markActive(channel, Epochs.NEVER);
-      }
+      activateIfPending(channel);
     }
     long dueSeconds = getDueSeconds(channel);
     return dueSeconds > nowSeconds ? dueSeconds : nowSeconds + RETRY_SECONDS;
+  }
+
+  private void activateIfPending(Channel channel) {
+    if (!channel.active && hasWork(channel)) {
+      channels.markActive(channel, Epochs.NEVER);
+    }
   }
 
   private long getDueSeconds(Channel channel) {

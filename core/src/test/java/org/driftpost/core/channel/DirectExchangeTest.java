@@ -27,6 +27,18 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @Test
+  void nodeThatStartedWithoutSpaceOffersItsMessagesOnceThereIsSpace() {
+    acceptInvitation();
+    alice.send("bob", "pending");
+    alice.diskFull = true;
+    alice.restart();
+    alice.takeEnvelopes();
+    alice.diskFull = false;
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(bob.receiveTexts()).containsExactly("pending");
+  }
+
+  @Test
   void strangerSeesOneFixedSizeOfferThatNeverRepeats() {
     importChannel();
     alice.send("bob", "pending");

@@ -39,6 +39,7 @@ final class TestEndpoint implements Carrier, NodeListener {
 
   final List<Long> deliveredIds = new ArrayList<>();
   MemoryStorage storage = new MemoryStorage();
+  boolean diskFull;
   int homeZone;
   int tripZone = -1;
   RecordStore store;
@@ -210,7 +211,7 @@ final class TestEndpoint implements Carrier, NodeListener {
 
   @Override
   public boolean reserveSpace(int recordBytes) {
-    return store.getLiveBytes() + recordBytes <= store.getLiveLimitBytes();
+    return !diskFull && store.getLiveBytes() + recordBytes <= store.getLiveLimitBytes();
   }
 
   @Override
