@@ -159,6 +159,19 @@ class StorageFaultTest {
   }
 
   @Test
+  void ownEnvelopesThatOthersHaveTakenDoNotBlockTheInbox() {
+    network.connect(alice, "alice", bob, "bob");
+    for (int i = 0; i < 200; i++) {
+      alice.send("bob", "x".repeat(230));
+      network.meet(alice, bob);
+    }
+    bob.send("alice", "y".repeat(230));
+    network.meet(alice, bob);
+    assertThat(alice.receiveTexts()).hasSize(1);
+    assertThat(bob.receiveTexts()).hasSize(200);
+  }
+
+  @Test
   void emptyStorageIsAnErrorAndGetsNoIdentity() {
     MemoryStorage storage = new MemoryStorage();
     assertThatThrownBy(() -> open(storage)).isInstanceOf(StorageException.class);

@@ -10,7 +10,10 @@ import org.driftpost.core.routing.Router;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 
-/** Decides which envelopes make room for new data. Own and locked envelopes are never evicted. */
+/**
+ * Decides which envelopes make room for new data. Locked envelopes, and own envelopes that no other
+ * device has taken, are never evicted.
+ */
 public final class EvictionPolicy {
   /** After this long in its destination zone, an envelope has most likely been fetched. */
   private static final long ANNOUNCED_SECONDS = 24 * 3600;
@@ -26,7 +29,9 @@ public final class EvictionPolicy {
     EXPIRED,
     DEPOSIT,
     LONG_ANNOUNCED,
-    ANY
+    ANY,
+    /** Without this tier, a busy sender's own envelopes would block its inbox for three days. */
+    OWN_SENT
   }
 
   private final RecordStore records;
@@ -59,7 +64,7 @@ public final class EvictionPolicy {
 
   /** Makes room for the owner's data at any stranger's cost; returns whether it now fits. */
   public boolean reserveForOwner(int recordBytes) {
-    return evictDownTo(records.getLiveLimitBytes() - recordBytes, Tier.ANY);
+    return evictDownTo(records.getLiveLimitBytes() - recordBytes, Tier.OWN_SENT);
   }
 
   /**
@@ -96,7 +101,7 @@ public final class EvictionPolicy {
       if (records.getLiveBytes() <= limitBytes || tier.compareTo(lastTier) > 0) {
         break;
       }
-      if (!oldestFirst || tier == Tier.EXPIRED || tier == Tier.ANY) {
+      if (!oldestFirst || tier == Tier.EXPIRED || tier.compareTo(Tier.ANY) >= 0) {
         evictTier(tier, limitBytes - limitBytes / SCAN_DIVISOR);
       }
     }
@@ -124,7 +129,7 @@ public final class EvictionPolicy {
   private boolean isInTier(EnvelopeIndex index, int slot, Tier tier) {
     long state = index.getState(slot);
     if (EnvelopeState.hasFlag(state, EnvelopeState.OWN)) {
-      return false;
+      return tier == Tier.OWN_SENT && !EnvelopeState.hasFlag(state, EnvelopeState.UNSENT);
     }
     return switch (tier) {
       case EXPIRED -> isOutsideLifetime(index.getExpirySeconds(slot) - clock.getNowSeconds());
@@ -132,7 +137,7 @@ public final class EvictionPolicy {
       case LONG_ANNOUNCED ->
           EnvelopeState.getZone(state) == router.getHomeZone()
               && EnvelopeState.getHeldSeconds(state, clock.getNowSeconds()) >= ANNOUNCED_SECONDS;
-      case ANY -> true;
+      case ANY, OWN_SENT -> true;
     };
   }
 }
