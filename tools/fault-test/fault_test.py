@@ -28,7 +28,7 @@ def create_plan(options):
     settings = dict(pair.partition("=")[::2] for pair in ["privacy_delay_seconds=0", *options.set])
     run_command(
         options.jar, "network", "create", relays, "--out", options.out / "network",
-        *(f"--set={name}={value}" for name, value in settings.items()),
+        "--design", options.design, *(f"--set={name}={value}" for name, value in settings.items()),
     )  # fmt: skip
     return plan
 
@@ -67,6 +67,7 @@ def build_parser():
         command.add_argument("--jar", type=Path, default=DEFAULT_JAR)
     for command in (plan, local):
         command.add_argument("--out", type=Path, required=True, help="a new directory")
+        command.add_argument("--design", choices=("zoned", "baseline"), default="zoned")
         command.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
         for field in dataclasses.fields(Plan):
             flag = "--" + field.name.replace("_", "-")

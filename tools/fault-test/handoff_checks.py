@@ -89,6 +89,10 @@ class HandoffChecker:
             total += difference
             if abs(total) > bound:
                 self.report.add_violation("handoff_bound", description)
+        # Copies on other nodes can hide this from the final totals, but neither side knows of them.
+        is_custody = any(change.step == "SUBTRACT" and change.count == 0 for change, _ in steps)
+        if is_custody and steps[0][0].given_count + total <= 0:
+            self.report.add_violation("last_copy", description)
         self.report.figures["handoffs"] += 1
         self.report.figures[f"handoffs_ended_after_{names[-1].lower()}"] += 1
 

@@ -218,6 +218,8 @@ class NodeRunner:
         self._daemon.end_process()
         self._start_daemon()
         self._daemon.end_process(signal.SIGTERM)
+        # For the analysis of a violation. The original may be on a temporary file system.
+        disk.replace_directory(self._daemon.data_directory, self._options.record / "final-data")
         self._record.append_event("finish")
 
 

@@ -13,6 +13,14 @@ TEXT = "0123456789abcdef hello"
 GIVER_LOG = "open\ncount e 16\ncommit\ncount e 8\nstep SUBTRACT h 8\ncommit\n"
 PROVISIONAL_LOG = "open\ncount e 4\nstep PROVISIONAL_ADD h 8\n"
 RECEIVER_LOG = PROVISIONAL_LOG + "commit\ncount e 9\nstep FINAL_ADD h 8\ncommit\n"
+CUSTODY_LOG = (
+    "open\ncount e 1\ncommit\ncount e 0\nstep SUBTRACT h 1\n"
+    "count e 0\nremoved HANDED_OVER\ncommit\n"
+)
+ZERO_ADJUSTMENT_LOG = (
+    "open\ncount e 1\nstep PROVISIONAL_ADD h 1\ncommit\n"
+    "count e 0\nstep FINAL_ADD h 1\ncount e 0\nremoved ADJUSTED_TO_ZERO\ncommit\n"
+)
 
 
 def format_time(seconds):
@@ -233,14 +241,14 @@ class HandoffTest(CheckerTestCase):
         self.assert_violations("durability", "last_copy")
 
     def test_adjustment_that_removes_last_copy_fails(self):
-        self.alice.add_audit_logs(
-            "open\ncount e 1\ncommit\ncount e 0\nstep SUBTRACT h 1\n"
-            "count e 0\nremoved HANDED_OVER\ncommit\n"
-        )
-        self.bob.add_audit_logs(
-            "open\ncount e 1\nstep PROVISIONAL_ADD h 1\ncommit\n"
-            "count e 0\nstep FINAL_ADD h 1\ncount e 0\nremoved ADJUSTED_TO_ZERO\ncommit\n"
-        )
+        self.alice.add_audit_logs(CUSTODY_LOG)
+        self.bob.add_audit_logs(ZERO_ADJUSTMENT_LOG)
+        self.assert_violations("last_copy")
+
+    def test_adjustment_that_removes_custody_fails_even_after_restore(self):
+        self.alice.add_audit_logs(CUSTODY_LOG)
+        self.bob.add_audit_logs(ZERO_ADJUSTMENT_LOG + "count e 1\nstep PROVISIONAL_ADD i 1\n")
+        self.bob.add_restore(5, 6)
         self.assert_violations("last_copy")
 
     def test_rescale_passes(self):
