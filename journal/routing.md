@@ -125,6 +125,9 @@ With 384 deposits and 3,072 entries it gave 75.3 / 98.9 at 1.95 MB, against 74.1
 On `slow-radio`, 4 s of announcement instead of 2 gave 67.9 / 97.2 against 66.2 / 96.6 (replay, scale 0.05). The
 model at scale 1 gave +0.6 for both 3 s and 4 s. The default is 3.5 s; faster links reach the entry limit first.
 
+With these defaults, `valleys` at scale 0.2 gave 65.0 / 97.9 (other area 27.7 / 95.9) at 1.88 MB, against
+63.0 / 96.7 at 1.99 MB with the settings of run A. That difference includes later receipts and fewer re-sends.
+
 On `relocation` at scale 0.2, with the second receiving zone after 7 hours, replay gave 48.2 / 87.3. We did
 not compare other stay lengths.
 
