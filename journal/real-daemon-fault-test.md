@@ -1,0 +1,51 @@
+# Checking real daemons
+
+## Problem
+
+The simulator runs `Node` on a simulated disk, with checkers that use the product's own types. It cannot show that the daemon calls fsync, that
+the API answers after it, or that a real full disk behaves like the model. The check had to come from the documents and share no code.
+
+## Counts for P2
+
+| Option | Verdict |
+|---|---|
+| Counters in `status` | Totals only: a lost handoff and a doubled one cancel |
+| Parse the store files in Python | Gives counts after a crash, but not which handoff changed them |
+| Log the listener's steps with their stated change | Trusts the arithmetic under test, and names envelopes by address, which a restored node reuses |
+| Log each staged count by digest, its cause, commits, and the counts at each load | Chosen. The checker computes differences itself, and each load tests the log against the disk |
+
+## No coordinator
+
+The API is loopback-only and a power loss ends every program on a machine. Each node therefore has its own runner, which derives peers and partitions
+from the seed and the clock and resumes from its record. The local run starts the same runners. A forwarder adds 30 ms, and most kills wait for a
+handoff step in the audit log; about one handoff in ten then ends early.
+
+Contacts never meet during faults, or direct delivery would bypass the carriers. They do meet in the calm phase, because spray-and-wait alone promises
+no delivery. That could hide lost envelopes, so the P2 checks follow every envelope separately.
+
+## Planted bugs
+
+The substitutions of `scripts/check-planted-bugs`, compiled into a jar; 6 daemons and 40 s of faults each.
+
+| Bug | Violations |
+|---|---|
+| `send` answers before the commit | 1,127 `outbox_loss`, 215 `undelivered`, 50 `count` |
+| Subtraction before the acknowledgment | 458 `handoff_order`, 310 `handoff_bound` |
+| Acknowledgment before the commit | 154 `handoff_order`, 143 `handoff_bound` |
+| Deduplication outside the commit | 19 `duplicate` |
+| No expiry check | 76 `late` |
+| Adjustment of a single copy in custody | **0 at first**; then 27 `last_copy` |
+
+The first checker only asked whether some node still held each envelope at the end, and with 32 copies one always did. It now also judges each
+handoff in which the giver kept nothing.
+
+## Faults found in Driftpost
+
+The default plan passed at once. Two variations failed `undelivered`; both passed with the same options after the fix.
+
+1. `--set privacy_delay_seconds=14400`, 62 messages on one channel. A node that started on a full disk postponed each channel for 10 minutes before
+   it listed the channel for direct delivery. After space was freed, two contacts stayed in range for 40 s and exchanged nothing. Channels on which
+   the other side could speak first recovered, which hid it elsewhere.
+2. `--phone-storage-bytes 300000 --sends-per-second 8`, 216 messages. Own envelopes had no quota and were never evicted, even after their receipt.
+   They filled the store until it took neither messages nor receipts, with no warning, and would have stayed for 72 h. The owner's data now evicts
+   own envelopes that another device has taken, as the last resort. Evicting those that never left would let a new send undo an acknowledged one.
