@@ -5,7 +5,7 @@ public interface Carrier {
   /** Evicts strangers' envelopes until {@code recordBytes} fit; returns false if they cannot. */
   boolean reserveSpace(int recordBytes);
 
-  /** Starts to carry an envelope of this node; {@code control} if it holds no user message. */
+  /** Starts to carry an envelope of this node; {@code control} if its loss costs little. */
   void addOwnEnvelope(byte[] envelope, boolean control);
 
   /** Returns the home zone, or -1 while it is unknown. */

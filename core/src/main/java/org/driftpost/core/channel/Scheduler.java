@@ -195,7 +195,7 @@ final class Scheduler {
     boolean sent = false;
     while (needsReceipt(channel)
         && isDue(channel.receiptDueSeconds)
-        && transmitter.sendReceipt(channel, transmitter.getDestinations(channel))) {
+        && transmitter.sendReceipt(channel)) {
       sent = true;
     }
     return sent;

@@ -61,11 +61,10 @@ final class Transmitter {
         entry.index = chain.getCount(entry.space);
         byte[] envelope = seal(channel, chain, packet, zone, true);
         entry.address = Envelope.getAddress(envelope, 0);
-        boolean control = packet.kind != Packet.Kind.MESSAGE;
-        if (!control) {
+        if (packet.kind == Packet.Kind.MESSAGE) {
           services.listener().onEnvelopeCreated(entry.messageId, entry.address, zone);
         }
-        services.carrier().addOwnEnvelope(envelope, control);
+        services.carrier().addOwnEnvelope(envelope, false);
         channels.saveSendCount(channel, entry.space, entry.index + 1);
       }
     }
@@ -76,23 +75,29 @@ final class Transmitter {
   /**
    * Sends a packet without a message, and returns whether it could. The caller saves the channel.
    */
-  boolean sendReceipt(Channel channel, int[] zones) {
-    return sendEmptyPackets(channel, zones, true);
+  boolean sendReceipt(Channel channel) {
+    return sendEmptyPackets(channel, getDestinations(channel), true, true);
+  }
+
+  /** As {@link #sendReceipt}, with a message's copies: every later message depends on it. */
+  boolean sendNewHome(Channel channel) {
+    return sendEmptyPackets(channel, getDestinations(channel), true, false);
   }
 
   /** Sends this node's zones to zones that are mostly wrong, so without acknowledgments. */
   void sendSearch(Channel channel, int[] zones) {
-    sendEmptyPackets(channel, zones, false);
+    sendEmptyPackets(channel, zones, false, true);
   }
 
-  private boolean sendEmptyPackets(Channel channel, int[] zones, boolean withReceipts) {
+  private boolean sendEmptyPackets(
+      Channel channel, int[] zones, boolean withReceipts, boolean control) {
     SendChain chain = channel.sendChain;
     if (chain == null || !canSend(chain, zones)) {
       return false;
     }
     for (int zone : zones) {
       Packet packet = new Packet(Packet.Kind.RECEIPT);
-      services.carrier().addOwnEnvelope(seal(channel, chain, packet, zone, withReceipts), true);
+      services.carrier().addOwnEnvelope(seal(channel, chain, packet, zone, withReceipts), control);
       services.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
@@ -105,13 +110,13 @@ final class Transmitter {
     }
     for (int zone : getDestinations(channel)) {
       Packet packet = handshake.createPacket();
-      services.carrier().addOwnEnvelope(seal(channel, handshake.chain, packet, zone, false), true);
+      services.carrier().addOwnEnvelope(seal(channel, handshake.chain, packet, zone, false), false);
     }
     return true;
   }
 
   /** Returns the contact's trip zone, if there is one, and its home zone. */
-  int[] getDestinations(Channel channel) {
+  private int[] getDestinations(Channel channel) {
     int home = resolveZone(Zones.getHome(channel.peerZones));
     int trip = resolveZone(Zones.getTrip(channel.peerZones));
     return trip == Zones.NONE || trip == home || !services.hasZones()

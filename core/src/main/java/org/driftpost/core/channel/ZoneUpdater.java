@@ -50,7 +50,9 @@ final class ZoneUpdater {
       channel.zoneUpdateDueSeconds = Epochs.NEVER;
       return true;
     }
-    if (!justSent && !transmitter.sendReceipt(channel, transmitter.getDestinations(channel))) {
+    boolean onTrip = Zones.getTrip(channel.announcedZones) != Zones.NONE;
+    if (!justSent
+        && !(onTrip ? transmitter.sendReceipt(channel) : transmitter.sendNewHome(channel))) {
       return false;
     }
     channel.zoneUpdateCount++;

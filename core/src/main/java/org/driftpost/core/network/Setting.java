@@ -49,7 +49,7 @@ public enum Setting {
   /** The initial copies for another zone. */
   TRANSIT_COPIES(50, 1, 255),
 
-  /** Scales the initial copies of a receipt or a zone update. */
+  /** Scales the initial copies of a receipt, a trip update or a contact search. */
   CONTROL_COPY_SHARE(0.25, 0, 1),
 
   /** In its destination zone, a resident stops spraying an envelope at this count. */

@@ -93,7 +93,7 @@ public final class Router {
     return zone == getHomeZone() ? NO_ZONE : zone;
   }
 
-  /** Returns the unadjusted count of a new envelope; {@code control} if it holds no message. */
+  /** Returns the unadjusted count of a new envelope; {@code control} if its loss costs little. */
   public int getInitialCopies(int destinationZone, boolean control) {
     if (network.getDesign() == Design.BASELINE || getCurrentZone() == NO_ZONE) {
       return network.getInt(Setting.INITIAL_COPIES);

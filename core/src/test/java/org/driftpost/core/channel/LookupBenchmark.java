@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class LookupBenchmark {
   private static final int HOUR_SECONDS = TestEndpoint.HOUR_SECONDS;
   private static final int DAY_SECONDS = TestEndpoint.DAY_SECONDS;
   private static final int STEP_SECONDS = 900;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int WARM_UP_DAYS = 2;
   private static final double MESSAGES_PER_CHANNEL_DAY = 1.25;
   private static final double RELAY_SHARE = 0.05;
@@ -96,15 +99,17 @@ public final class LookupBenchmark {
     }
   }
 
+  /** Each argument is a number of channels. */
   public static void main(String[] arguments) {
     System.out.println(
         "design   channels  loss  holding   tests      us  72 h (unbounded)  24 h (unbounded)");
     // The first run compiles the code.
     Result unused = new LookupBenchmark(Design.ZONED, 400, DENSE, 0).run(2);
-    for (int channelCount : new int[] {30, 400, 4000}) {
+    for (String argument : arguments) {
+      int channelCount = Integer.parseInt(argument);
       for (Conditions conditions : List.of(DENSE, LOSSY, SPARSE)) {
         for (Design design : Design.values()) {
-          int measuredDays = channelCount == 4000 ? 2 : 16;
+          int measuredDays = channelCount > 1000 ? 2 : 16;
           Result result =
               new LookupBenchmark(design, channelCount, conditions, 7).run(measuredDays);
           System.out.printf(
@@ -178,18 +183,18 @@ public final class LookupBenchmark {
       }
     }
     recipient.runDueTasks();
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     LongArrayList addresses = new LongArrayList();
     recipient.endpoint.collectExpectedAddresses(role, addresses);
     List<Transfer> matches = new ArrayList<>();
-    testNanos += System.nanoTime() - startNanos;
+    testNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
     for (int i = 0; i < addresses.size(); i++) {
       Transfer match = announced.remove(addresses.get(i));
       if (match != null) {
         matches.add(match);
-        startNanos = System.nanoTime();
+        startNanos = THREADS.getCurrentThreadCpuTime();
         recipient.endpoint.collectFollowingAddresses(addresses.get(i), addresses);
-        testNanos += System.nanoTime() - startNanos;
+        testNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
       }
     }
     timeLookups(addresses);
@@ -204,13 +209,13 @@ public final class LookupBenchmark {
   /** Times what a requester does with the addresses: one salted hash and one lookup each. */
   private void timeLookups(LongArrayList addresses) {
     byte[] salt = Sha256.hash(Pack.longToBigEndian(announcementCount++));
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     long[] hashes = new long[addresses.size()];
     new AddressPrf(salt).apply(addresses.buffer, 0, hashes.length, hashes, 0);
     for (long hash : hashes) {
       strangerMatchCount += strangerEntries.contains(hash) ? 1 : 0;
     }
-    testNanos += System.nanoTime() - startNanos;
+    testNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
     testCount += hashes.length;
     assertThat(strangerMatchCount).isZero();
   }
