@@ -3,7 +3,7 @@
 ## Goal and result
 
 The goals were 60% parallel efficiency on 100 one-core machines, and the week in 3 minutes on 1,000.
-Both are missed: 23%, and 549 s on 999. The same result on any number of machines, and through
+Both are missed: 24%, and 549 s on 999. The same result on any number of machines, and through
 destroyed and partitioned ones, is met. `docs/distributed-replay.md` has the table.
 
 ## Choices

@@ -19,10 +19,11 @@ public record LocalReplay(
     int threadCount, long memoryBytes, Path spillDirectory, ProgressListener progress) {
   private static final int EVENTS_PER_PROGRESS_REPORT = 1024;
 
-  /** Returns half of the machine's memory, which leaves the rest to the Java heap. */
+  /** Returns 40% of the machine's memory; the launcher gives the Java heap as much again. */
   public static long getDefaultMemoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-        / 2;
+        * 2
+        / 5;
   }
 
   public ReplayResult run(Scenario scenario, RunSettings settings, EncounterHook hook)
