@@ -229,6 +229,16 @@ public final class Node implements AutoCloseable {
     networkUpdated = true;
   }
 
+  /**
+   * Starts to use a network file that an encounter has installed, which ends the open encounters.
+   * Any other call on the node does so too, but a host whose peers all stay in range may make none.
+   */
+  public void applyNetworkUpdate() {
+    if (networkUpdated) {
+      getContext();
+    }
+  }
+
   /** Returns a fresh discovery beacon, which looks random without the network key. */
   public byte[] createBeacon() {
     return Beacon.create(getNetworkKeys().get(0), platform.random());

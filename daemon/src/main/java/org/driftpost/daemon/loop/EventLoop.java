@@ -210,6 +210,7 @@ public final class EventLoop implements Closeable {
     for (Transport transport : transports) {
       long nowMillis = clock.getMonotonicMillis();
       try {
+        node.applyNetworkUpdate();
         deadlineMillis = Math.min(deadlineMillis, transport.poll(node, nowMillis));
       } catch (IOException | RuntimeException e) {
         reportFailure(e);
