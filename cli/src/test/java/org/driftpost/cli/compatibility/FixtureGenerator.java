@@ -1,0 +1,117 @@
+package org.driftpost.cli.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.cli.node.InProcessLink.runEncounter;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.driftpost.cli.node.TestNode;
+import org.driftpost.daemon.storage.PrivateFiles;
+
+/**
+ * Writes this release's stored data to a new directory, for {@link StoredDataTest}. Run it once per
+ * release; src/test/stored-data/README.md has the command.
+ */
+public final class FixtureGenerator {
+  static final List<String> NODE_NAMES = List.of("plain-phone", "encrypted-phone", "relay");
+
+  private static final String RELAYS =
+      """
+      name,latitude,longitude,workers
+      Market,-3.37,36.68,260
+      Ford,-3.33,36.74,140
+      """;
+
+  private FixtureGenerator() {}
+
+  public static void main(String[] args) throws IOException {
+    Path root = Files.createDirectory(Path.of(args[0]));
+    createDirectories(root);
+    long wallMillis = System.currentTimeMillis();
+    Files.writeString(root.resolve("wall-millis.txt"), wallMillis + "\n");
+    try (FixtureNode plain = new FixtureNode(root.resolve("plain-phone"), wallMillis);
+        FixtureNode encrypted = new FixtureNode(root.resolve("encrypted-phone"), wallMillis);
+        FixtureNode carrier = new FixtureNode(root.resolve("carrier"), wallMillis);
+        FixtureNode relay = new FixtureNode(root.resolve("relay"), wallMillis)) {
+      exchangeMessages(plain, encrypted, carrier, relay);
+    }
+    for (String name : NODE_NAMES) {
+      try (FixtureNode node = new FixtureNode(root.resolve(name), wallMillis)) {
+        Files.write(root.resolve(name + ".txt"), node.describeContent());
+      }
+    }
+    new TestNode(root.resolve("encrypted-phone"))
+        .run(
+            "backup", "export", root.resolve("phone.backup").toString(), getPassphraseOption(root));
+    PrivateFiles.deleteTree(root.resolve("carrier"));
+    deleteDisposableFiles(root);
+  }
+
+  static String getPassphraseOption(Path root) {
+    return "--passphrase-file=" + root.resolve("passphrase.txt");
+  }
+
+  static String runOperatorCommand(String... arguments) {
+    TestNode.Result result = TestNode.execute(arguments);
+    assertThat(result.exitStatus()).as(result.err()).isZero();
+    return result.out();
+  }
+
+  private static void createDirectories(Path root) throws IOException {
+    Files.writeString(root.resolve("passphrase.txt"), FixtureNode.PASSPHRASE + "\n");
+    Path operator = root.resolve("operator");
+    Path relays = Files.writeString(root.resolve("relays.csv"), RELAYS);
+    runOperatorCommand(
+        "network", "create", relays.toString(), "--out=" + operator, "--set=max_resends=1");
+    runOperatorCommand("relay", "provision", "--all", "--network-dir=" + operator);
+    new TestNode(root.resolve("relay"))
+        .run("relay", "install", operator.resolve("bundles/market.bundle").toString());
+    String network = "--network=" + operator.resolve("network.dpn");
+    String position = "--position=-3.37,36.68";
+    TestNode.create(root, "plain-phone", network, position);
+    TestNode.create(root, "carrier", network, position);
+    TestNode.create(root, "encrypted-phone", network, position, getPassphraseOption(root));
+  }
+
+  /** Leaves contacts and messages in every state, and one message waiting in the relay box. */
+  private static void exchangeMessages(
+      FixtureNode plain, FixtureNode encrypted, FixtureNode carrier, FixtureNode relay) {
+    encrypted
+        .node
+        .getMessenger()
+        .acceptInvitation("plain", plain.node.getMessenger().createInvitation("encrypted"));
+    encrypted.sendText("plain", "handed out");
+    runEncounter(plain.node, encrypted.node);
+    assertThat(plain.receiveTexts()).containsExactly("handed out");
+    encrypted.sendText("plain", "unread");
+    plain.sendText("encrypted", "gr\u00fc\u00dfe " + "x".repeat(222));
+    runEncounter(plain.node, encrypted.node);
+    runEncounter(plain.node, relay.node);
+
+    encrypted.sendText("plain", "in the relay box");
+    runEncounter(encrypted.node, carrier.node);
+    runEncounter(carrier.node, relay.node);
+
+    plain.node.getMessenger().createInvitation("invited");
+    plain
+        .node
+        .getMessenger()
+        .acceptInvitation("connecting", carrier.node.getMessenger().createInvitation("plain"));
+    plain.sendText("connecting", "queued");
+  }
+
+  /** A restore marker is valid in no copy, and the node recreates the other files. */
+  private static void deleteDisposableFiles(Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.toList()) {
+        if (String.valueOf(file.getFileName())
+            .matches("reserve|lock|api-.*|zones\\.html|\\.anchor-.*|\\.restore-marker")) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}
