@@ -56,3 +56,14 @@ The passive attacks, on the same scenario:
 | Zoned, `privacy_delay_seconds=0` | 0.118 | 0.273 |
 | Zoned | 0.036 to 0.040 | 0.007 to 0.012 |
 | Times, positions and visit counts alone | 0.041 | 0.006 |
+
+## At scale 0.2
+
+More training trials made the attacks stronger: on seed 7, `relay_tracking` is 0.074, `active_tracking` 0.40
+and `sender_recipient` 2.3 times chance. The small scenario had suggested that the passive attack learns nothing
+beyond timing, which was wrong.
+
+- `relay_tracking`: timing alone gives 0.052, twice chance, so no protocol change can get below that. The
+  largest other gains are the age band (visitors always ask for band 0) and the number and age of deposits.
+- `sender_recipient`: 53% of the gain is the candidate's largest request, which grows with its channel count.
+  The attack mostly guesses the zone's busiest phone; links through envelopes give under 10%.
