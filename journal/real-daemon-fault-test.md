@@ -49,3 +49,8 @@ The default plan passed at once. Two variations failed `undelivered`; both passe
 2. `--phone-storage-bytes 300000 --sends-per-second 8`, 216 messages. Own envelopes had no quota and were never evicted, even after their receipt.
    They filled the store until it took neither messages nor receipts, with no warning, and would have stayed for 72 h. The owner's data now evicts
    own envelopes that another device has taken, as the last resort. Evicting those that never left would let a new send undo an acknowledged one.
+
+## Open
+
+On a full ext4 volume, 917 sends failed with 507 and 287 with 409. The reserve file is meant to turn the first into the second, and did so while the
+files were under 20% of the cap; above 30% it mostly did not. The cause is not known. No promise is broken, and only one `receive` failed.
