@@ -45,3 +45,19 @@ failures came from a new check that was too strict: the owner's own data had fil
 
 The fourth 100,000 found a breach of P3 in code that was minutes old: closing an encounter delivered carried
 envelopes by the time of its last frame, so after a pause or a clock jump it could deliver late.
+
+## Exemptions that were too broad
+
+A review of the checkers found that changes made to silence failures had exempted more than the stated
+limits. The tightened checks pass seeds 1 to 15,000 with no change to the product.
+
+| Finding | Change |
+|---|---|
+| A restore of a node whose clock had ever been wrong exempted every later message to it from the liveness, inbox-loss and duplicate checks (3a85e3a). Only the final probes were still checked for liveness. | Only messages created up to the restore time by the node's own clock are exempt, and only from liveness. |
+| Two restores exempted both directions of the node's channels, even if its clock was ahead only before the first (a639e96). | The clock must be ahead between the restores, and only messages to that node are exempt. |
+| Rescaling was exempt by a duplicated condition, and its result was unchecked (069cffb). | The result must be within 1 to 255. |
+| A refused send failed the run only if a stranger's envelope remained (a639e96). | An own envelope that another device took fails it too. |
+
+The first version of the rescaling check failed 6 of 5,000 runs, first at seed 1174. The checker sums counts
+by address, and a store can hold several envelopes with one address, so the bound is now 255 for each of
+them. The check skips damaged disks, and envelopes created in the same commit.

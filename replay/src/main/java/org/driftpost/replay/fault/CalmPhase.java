@@ -36,16 +36,14 @@ final class CalmPhase {
       population.receiveMessages(device);
     }
     // A restored node refuses messages up to its own time of the restore, which may be ahead.
-    boolean skewed = population.devices.stream().anyMatch(device -> device.restoredWithWrongClock);
+    boolean skewed =
+        population.phones.stream().anyMatch(phone -> phone.restoreSeconds > world.nowMillis / 1000);
     world.nowMillis += skewed ? 4 * World.HOUR_MILLIS : 1000;
     List<Message> required = new ArrayList<>(population.messagesByText.values());
     long endSeconds = world.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isDeliverable(message, endSeconds));
     sendProbes(required);
-    required.removeIf(
-        message ->
-            isChannelLost(message.sender, message.recipient)
-                || isChannelLost(message.recipient, message.sender));
+    required.removeIf(message -> isChannelLost(message.sender, message.recipient));
     while (!required.isEmpty()) {
       meetInPairs();
       world.nowMillis += ROUND_INTERVAL_MILLIS;
@@ -67,12 +65,15 @@ final class CalmPhase {
         && message.senderClockCorrect
         && !message.senderLostData
         && !message.recipientLostData
+        && !message.predatesRestore
         && message.getExpirySeconds() > endSeconds;
   }
 
   /** Returns whether one of the limits of a restore in docs/promises.md applies to the channel. */
-  private static boolean isChannelLost(Device device, Device contact) {
-    return device.unansweredInRestoredDisk.contains(contact.name) || device.mayHaveStaleHandshake;
+  private static boolean isChannelLost(Device sender, Device recipient) {
+    return sender.unansweredInRestoredDisk.contains(recipient.name)
+        || recipient.unansweredInRestoredDisk.contains(sender.name)
+        || recipient.mayHaveStaleHandshake;
   }
 
   /** Sends a new message on every channel, which shows that it survived the faults. */
@@ -84,8 +85,8 @@ final class CalmPhase {
           if (probe.acknowledged) {
             required.add(probe);
           } else if (!String.valueOf(probe.refusal).contains("await a receipt")
-              && carriesForeignEnvelope(sender)) {
-            // Only the owner's own data may fill the room for sending.
+              && carriesEvictableEnvelope(sender)) {
+            // Only the owner's records and unsent envelopes may fill the room for sending.
             throw new Violation("liveness", probe + " is refused: " + probe.refusal);
           }
         }
@@ -93,7 +94,7 @@ final class CalmPhase {
     }
   }
 
-  private static boolean carriesForeignEnvelope(Device device) {
+  private static boolean carriesEvictableEnvelope(Device device) {
     // Commits the evictions that the refused send staged.
     device.getNode().close();
     device.cyclePower();
@@ -101,7 +102,11 @@ final class CalmPhase {
     List<Long> states = new ArrayList<>();
     store.forEach(
         RecordType.ENVELOPE, (id, buffer, offset, length) -> states.add(store.getState(id)));
-    return states.stream().anyMatch(state -> !EnvelopeState.hasFlag(state, EnvelopeState.OWN));
+    return states.stream()
+        .anyMatch(
+            state ->
+                !EnvelopeState.hasFlag(state, EnvelopeState.OWN)
+                    || !EnvelopeState.hasFlag(state, EnvelopeState.UNSENT));
   }
 
   private void meetInPairs() {

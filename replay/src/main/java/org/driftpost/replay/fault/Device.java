@@ -13,6 +13,8 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link Node} on a faulty disk and clock, and the host that restarts it. */
@@ -52,8 +54,11 @@ final class Device {
   /** Whether the disk has had a damaged region. A disk has at most one. */
   boolean damaged;
 
-  /** Whether the node took a wrong time, or a later one, as the time of a restore. */
-  boolean restoredWithWrongClock;
+  /**
+   * An upper bound on the time of the last restore by the node's own clock, or 0 without one. The
+   * node may refuse messages created up to then. Unbounded until it trusts its clock.
+   */
+  long restoreSeconds;
 
   /** Whether a lost disk may have sealed a handshake that looks newer than the current one. */
   boolean mayHaveStaleHandshake;
@@ -137,10 +142,26 @@ final class Device {
         unansweredInRestoredDisk.add(contact.name());
       }
     }
-    mayHaveStaleHandshake |= ++restoreCount > 1 && clock.wasAhead();
-    restoredWithWrongClock |= clock.wasWrong();
+    if (++restoreCount == 1) {
+      clock.resetWasAhead();
+    } else {
+      mayHaveStaleHandshake |= clock.wasAhead();
+    }
+    restoreSeconds = Long.MAX_VALUE;
+    lowerRestoreSeconds();
     // The node refuses messages from the second of the restore too.
     world.nowMillis += 1000;
+  }
+
+  /** Call it after a call that finishes a pending restore, or corrects its time, if it can. */
+  void lowerRestoreSeconds() {
+    if (restoreSeconds > world.nowMillis / 1000 && getNode().getStatus().clockTrusted()) {
+      // The node uses its confirmed time if that is later than the wall clock.
+      NodeClock nodeClock =
+          new NodeClock(clock, RecordStore.open(storage.copy(), NodeListener.NONE));
+      nodeClock.update();
+      restoreSeconds = Math.min(restoreSeconds, nodeClock.getNowSeconds());
+    }
   }
 
   /** Replaces the disk by an empty one, on which the node must not start by itself. */
@@ -151,6 +172,7 @@ final class Device {
       throw new Violation("store", name + " opened an empty disk");
     } catch (StorageException expected) {
       damaged = false;
+      restoreSeconds = 0;
       reportDataLoss(DataLoss.NEW_IDENTITY);
       createNode();
     }

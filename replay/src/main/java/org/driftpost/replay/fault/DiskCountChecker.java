@@ -1,6 +1,7 @@
 package org.driftpost.replay.fault;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * crash they must show all of the interrupted commit, or none of it.
  */
 final class DiskCountChecker implements Device.Observer {
+  private static final int MAX_COUNT = 255;
+
   private final World world;
   private final Device device;
   private final HandoffChecker handoffs;
@@ -78,6 +81,9 @@ final class DiskCountChecker implements Device.Observer {
     }
     justStoredAddress = null;
     stagedSteps.add(step);
+    if (kind == HandoffStep.RESCALE) {
+      checkRescaledCount(step);
+    }
     if (handoffs.peerUnchecked || device.damaged) {
       handoffs.exemptAddress(address);
     }
@@ -121,6 +127,27 @@ final class DiskCountChecker implements Device.Observer {
     if (recoveryViolation != null) {
       throw recoveryViolation;
     }
+  }
+
+  private void checkRescaledCount(Step step) {
+    if (diskReplaced || device.damaged || unpredictableAddresses.contains(step.address())) {
+      // The count before the step is unknown.
+      return;
+    }
+    int count = getCountsWithStagedSteps().getOrDefault(step.address(), 0);
+    // Altered copies of an envelope share its address, and count is their sum.
+    if (count < 1 || (count > MAX_COUNT && count > MAX_COUNT * countEnvelopes(step.address()))) {
+      throw new Violation("P2", step + " gives count " + count + ", outside 1.." + MAX_COUNT);
+    }
+  }
+
+  private long countEnvelopes(long address) {
+    List<Long> addresses = new ArrayList<>();
+    RecordStore.open(device.storage.copy(), NodeListener.NONE)
+        .forEach(
+            RecordType.ENVELOPE,
+            (id, buffer, offset, length) -> addresses.add(Envelope.getAddress(buffer, offset)));
+    return Collections.frequency(addresses, address);
   }
 
   private void checkRecoveredCounts() {

@@ -11,7 +11,6 @@ final class FaultyClock implements Clock {
   private double driftRate;
   private boolean wasBehind;
   private boolean wasAhead;
-  private boolean wasWrong;
 
   FaultyClock(World world) {
     this.world = world;
@@ -26,14 +25,14 @@ final class FaultyClock implements Clock {
     this.offsetMillis = offsetMillis;
     this.driftRate = driftRate;
     driftStartMillis = world.nowMillis;
-    wasWrong |= !isCorrect();
     wasAhead |= offsetMillis > 0 || driftRate > 0;
     // A clock at the epoch is not counted, since a node can always tell that it is wrong.
     wasBehind |= (offsetMillis < 0 && getWallMillis() > 0) || driftRate < 0;
   }
 
-  boolean wasWrong() {
-    return wasWrong;
+  /** Makes {@link #wasAhead} cover only the time from now on. */
+  void resetWasAhead() {
+    wasAhead = offsetMillis > 0 || driftRate > 0;
   }
 
   boolean wasAhead() {

@@ -50,9 +50,7 @@ final class HandoffChecker {
     if (step.kind == HandoffStep.RESCALE) {
       world.count(Statistic.RESCALED_COUNTS);
     }
-    if (step.kind == HandoffStep.CAP
-        || step.kind == HandoffStep.RESCALE
-        || step.kind == HandoffStep.RESCALE) {
+    if (step.kind == HandoffStep.CAP || step.kind == HandoffStep.RESCALE) {
       return;
     }
     Handoff handoff = handoffs.computeIfAbsent(step.handoffId, unused -> new Handoff());

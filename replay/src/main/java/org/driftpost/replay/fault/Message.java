@@ -18,6 +18,9 @@ final class Message {
   final boolean senderClockCorrect;
   final boolean senderClockAhead;
 
+  /** Sent after the recipient's restore, but created before it by the recipient's clock. */
+  final boolean predatesRestore;
+
   /** 0 until the send returns or the message arrives. */
   long id;
 
@@ -39,7 +42,8 @@ final class Message {
     createdSeconds = sender.clock.getWallMillis() / 1000;
     senderClockCorrect = sender.clock.isCorrect();
     senderLostData = sender.damaged;
-    recipientLostData = recipient.damaged || recipient.restoredWithWrongClock;
+    recipientLostData = recipient.damaged;
+    predatesRestore = createdSeconds <= recipient.restoreSeconds;
     senderClockAhead = sender.clock.getWallMillis() > sender.clock.getTrueMillis();
   }
 

@@ -129,6 +129,7 @@ final class Population {
             node.getMessenger()
                 .receive(world.random.nextInt(1, 5))
                 .forEach(checker::checkHandedOut);
+            phone.lowerRestoreSeconds();
           } catch (RefusedException e) {
             world.log(() -> phone.name + " refuses to receive: " + e.getMessage());
           }
