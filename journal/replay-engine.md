@@ -9,8 +9,8 @@ the same bytes on any number of threads or machines, and survive the loss of a m
 
 **Order by dependency.** An event waits only for the previous event of each of its nodes. Among ready
 events the oldest runs first, and 131,072 are held at once. One lock guards the graph: a profile
-(`valleys` 0.05, `baseline`, 8 threads) gave the scheduler under 1% of the samples, so nothing finer
-was built. The whole engine (disks, links, parsing, checks) had 6%.
+(`valleys` 0.05, `baseline`, 8 threads) gave the scheduler under 1% of the samples, which hid the convoy
+described below. The whole engine (disks, links, parsing, checks) had 6%.
 
 **Overlaps as time division.** Running each of two overlapping encounters at half the rate for its
 full length would push the node's clock further ahead with every overlap. Running each at the full
@@ -45,3 +45,25 @@ A side yields the channel after 8 frames. Measured on the second day of `valleys
 Most turns are the protocol's own round trips, so long turns save little between phones. They would
 shorten the critical path of a distributed run, but 32 frames hold a slow radio for 13 s of a 10-60 s
 encounter, which is not the link that the design assumes. The turn stays at 8.
+
+## A lock convoy on 32 threads
+
+The first full-size run on 32 threads used only 9 to 13 cores. Thread dumps showed the submitter, and then
+the workers, parked on the scheduler's lock: it is held for microseconds, but each handover waited for a
+thread to wake. A profile of running threads cannot show that. Time to the first 10% of the week, on a
+machine that other runs shared:
+
+| Scheduler | Time | Cores in use |
+|---|---|---|
+| One task per lock | 147 s | 9 to 13 |
+| Submitting in batches of 1,024 | over 86 s (stopped) | 13 to 18 |
+| Batches of 256, and spinning briefly before parking | 61 s | 21, all that were free |
+
+Before this change, the first two days of `valleys` at scale 0.2 took 778 s on one thread and 45, 57 and
+61 s on 32, on an idle machine: 13 to 17 times as fast, with the same `deliveries.csv`. Timed alternately,
+the `baseline` tag took 46, 53 and 65 s, so the two do not differ.
+
+## Heap
+
+The live heap grows to 0.5 MB per node. Scale 0.2 with a 5 or 5.5 GB heap spent a third or more of its time in
+full collections from the fourth day on, and was stopped both times.

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler implements AutoCloseable {
   private static final int WINDOW_TASK_COUNT = 1 << 17;
+  private static final int LOCK_SPIN_COUNT = 10_000;
+  private static final int BATCH_TASK_COUNT = 256;
 
   /** Work on one or two nodes. */
   abstract static class Task {
@@ -42,6 +44,8 @@ final class Scheduler implements AutoCloseable {
   private final @Nullable Task[] lastTasks;
   private final List<Thread> threads = new ArrayList<>();
   private final Runnable idleAction;
+  private final List<Task> heldTasks = new ArrayList<>();
+  private int batchTaskCount = 1;
   private long submittedCount;
   private int pendingCount;
   private int awaitedPendingCount;
@@ -60,24 +64,53 @@ final class Scheduler implements AutoCloseable {
     threads.forEach(Thread::start);
   }
 
+  /**
+   * Makes {@link #submit} hold tasks back and add them in batches. With one task per lock, the
+   * submitter queues behind the threads that it woke, and they starve. Only for a single submitter
+   * whose input never waits for a held task.
+   */
+  void enableBatching() {
+    batchTaskCount = BATCH_TASK_COUNT;
+  }
+
   /** Adds a task, after waiting for room in the window. */
   void submit(Task task) throws InterruptedException {
-    lock.lock();
+    if (batchTaskCount == 1) {
+      addTasks(List.of(task));
+      return;
+    }
+    heldTasks.add(task);
+    if (heldTasks.size() == batchTaskCount) {
+      addHeldTasks();
+    }
+  }
+
+  private void addHeldTasks() throws InterruptedException {
+    if (!heldTasks.isEmpty()) {
+      addTasks(heldTasks);
+      heldTasks.clear();
+    }
+  }
+
+  private void addTasks(List<Task> tasks) throws InterruptedException {
+    acquireLock();
     try {
       if (pendingCount >= WINDOW_TASK_COUNT) {
         waitForPendingCount(WINDOW_TASK_COUNT * 7 / 8);
       }
-      task.order = submittedCount++;
-      pendingCount++;
-      for (int node : task.nodes) {
-        Task predecessor = lastTasks[node];
-        if (predecessor != null) {
-          predecessor.successors[predecessor.nodes[0] == node ? 0 : 1] = task;
-          task.blockerCount++;
+      for (Task task : tasks) {
+        task.order = submittedCount++;
+        pendingCount++;
+        for (int node : task.nodes) {
+          Task predecessor = lastTasks[node];
+          if (predecessor != null) {
+            predecessor.successors[predecessor.nodes[0] == node ? 0 : 1] = task;
+            task.blockerCount++;
+          }
+          lastTasks[node] = task;
         }
-        lastTasks[node] = task;
+        enqueueIfReady(task);
       }
-      enqueueIfReady(task);
     } finally {
       lock.unlock();
     }
@@ -85,7 +118,7 @@ final class Scheduler implements AutoCloseable {
 
   /** Runs a task again that returned false. */
   void resume(Task task) {
-    lock.lock();
+    acquireLock();
     try {
       enqueueIfReady(task);
     } finally {
@@ -98,7 +131,8 @@ final class Scheduler implements AutoCloseable {
   }
 
   void waitUntilDrained() throws InterruptedException {
-    lock.lock();
+    addHeldTasks();
+    acquireLock();
     try {
       waitForPendingCount(0);
     } finally {
@@ -133,7 +167,7 @@ final class Scheduler implements AutoCloseable {
         task = takeTask(task.run() ? task : null);
       }
     } catch (RuntimeException | Error e) {
-      lock.lock();
+      acquireLock();
       try {
         failure = failure == null ? e : failure;
         windowDrained.signalAll();
@@ -145,7 +179,7 @@ final class Scheduler implements AutoCloseable {
 
   /** Retires {@code finished} and returns the next task, or null once closed. */
   private @Nullable Task takeTask(@Nullable Task finished) {
-    lock.lock();
+    acquireLock();
     try {
       if (finished != null) {
         retire(finished);
@@ -157,7 +191,7 @@ final class Scheduler implements AutoCloseable {
       lock.unlock();
     }
     idleAction.run();
-    lock.lock();
+    acquireLock();
     try {
       while (readyTasks.isEmpty() && !closed) {
         taskReady.awaitUninterruptibly();
@@ -166,6 +200,17 @@ final class Scheduler implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** The lock is held for microseconds, and waking a parked thread takes far longer than that. */
+  private void acquireLock() {
+    for (int spin = 0; spin < LOCK_SPIN_COUNT; spin++) {
+      if (!lock.isLocked() && lock.tryLock()) {
+        return;
+      }
+      Thread.onSpinWait();
+    }
+    lock.lock();
   }
 
   private void retire(Task task) {
@@ -188,7 +233,7 @@ final class Scheduler implements AutoCloseable {
   /** Drops the remaining tasks, and returns when no task is running. */
   @Override
   public void close() {
-    lock.lock();
+    acquireLock();
     try {
       closed = true;
       taskReady.signalAll();

@@ -50,6 +50,9 @@ public final class Shard implements AutoCloseable {
     devicesByNode = new Device[settings.nodeCount()];
     devices.forEach(device -> devicesByNode[device.getIndex()] = device);
     scheduler = new Scheduler(settings.nodeCount(), threadCount, () -> flushTurns(true));
+    if (host == null) {
+      scheduler.enableBatching();
+    }
   }
 
   /** Creates the nodes if {@code period} is 0, and otherwise restores them from snapshots. */
