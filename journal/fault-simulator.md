@@ -62,11 +62,11 @@ The first version of the rescaling check failed 6 of 5,000 runs, first at seed 1
 by address, and a store can hold several envelopes with one address, so the bound is now 255 for each of
 them. The check skips damaged disks, and envelopes created in the same commit.
 
-Seeds 400,001 to 500,000 then had two failures, both open. Each also fails with the checkers from before
+Seeds 400,001 to 500,000 then had two failures. Each also fails with the checkers from before
 the tightening.
 
 - **429325:** `NodeClock.update` makes a first trusted time revocable only while the store reports a
   possible rollback. With the wall clock at the epoch, the node first commits a never-trusted clock record,
-  which ends that report. The record would have to keep the fact that it replaced a damaged one.
+  which ends that report. Fixed: the record now keeps the fact that it replaced a damaged one.
 - **488858:** the message's creation time is the sender's confirmed time, 2 seconds after the recipient's
-  restore time. `Message.senderClockAhead` compares only the wall clock.
+  restore time. `Message.senderClockAhead` compares only the wall clock. Still open.

@@ -75,9 +75,13 @@ public final class NodeClock {
     monotonicMillis = clock.getMonotonicMillis();
     wallMillis = clock.getWallMillis();
     long elapsedMillis = Math.max(0, monotonicMillis - previousMonotonicMillis);
+    if (!everTrusted && store.isRollbackPossible()) {
+      // A time that replaces a damaged record is unverified, so any correction is accepted. The
+      // record keeps this, because the first plausible time may come after the store's report ends.
+      revocableMillis = LATEST_SECONDS * 1000;
+    }
     if (!everTrusted && isWallClockInRange()) {
-      // A time that replaces a damaged record is unverified, so any correction is accepted.
-      acceptWallClock(store.isRollbackPossible() ? wallMillis : 0);
+      acceptWallClock(Math.min(revocableMillis, wallMillis));
       return;
     }
     long estimatedMillis = confirmedMillis + elapsedMillis;
