@@ -61,7 +61,8 @@ machine that other runs shared:
 
 Before this change, the first two days of `valleys` at scale 0.2 took 778 s on one thread and 45, 57 and
 61 s on 32, on an idle machine: 13 to 17 times as fast, with the same `deliveries.csv`. Timed alternately,
-the `baseline` tag took 46, 53 and 65 s, so the two do not differ.
+the `baseline` tag took 46, 53 and 65 s, so the two do not differ. After it, 32 threads took 31.4, 31.5 and
+32.2 s, on another machine of the same kind.
 
 ## Heap
 
