@@ -16,7 +16,9 @@
 
   <modules>
     <module>core</module>
+    <module>host</module>
     <module>daemon</module>
+    <module>operator</module>
     <module>replay</module>
     <module>cli</module>
   </modules>
@@ -50,18 +52,23 @@
       </dependency>
       <dependency>
         <groupId>org.driftpost</groupId>
+        <artifactId>driftpost-host</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.driftpost</groupId>
         <artifactId>driftpost-daemon</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.driftpost</groupId>
+        <artifactId>driftpost-operator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.driftpost</groupId>
         <artifactId>driftpost-replay</artifactId>
         <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>org.apache.commons</groupId>
-        <artifactId>commons-csv</artifactId>
-        <version>1.14.1</version>
       </dependency>
       <dependency>
         <groupId>org.conscrypt</groupId>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>org.driftpost</groupId>
-      <artifactId>driftpost-core</artifactId>
+      <artifactId>driftpost-operator</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -20,11 +20,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-toml</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.0.0</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -12,7 +12,7 @@ import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.api.EventStream;
 import org.driftpost.daemon.host.DaemonLog;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 
 /**
  * Logs envelope counts for an external checker, in the format of docs/fault-tests.md. Writes are

@@ -23,9 +23,9 @@ import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
 import org.driftpost.daemon.host.SocketAddresses;
 import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
 import org.driftpost.daemon.udp.UdpTransport;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 
 /** One running node: its event loop, its UDP link and its HTTP API. Thread-safe. */
 public final class Daemon implements Closeable {

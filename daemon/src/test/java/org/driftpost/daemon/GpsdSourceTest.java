@@ -18,7 +18,7 @@ import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.SecretSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

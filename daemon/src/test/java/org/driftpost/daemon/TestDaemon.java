@@ -11,8 +11,8 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 
 /** A new phone whose daemon runs in the test's process, on loopback. */
 record TestDaemon(DataDirectory directory, Daemon daemon, StringWriter log)

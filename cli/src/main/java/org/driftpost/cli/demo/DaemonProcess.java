@@ -13,8 +13,8 @@ import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 
 /** A daemon in a child process on loopback, which ends with this process even after SIGKILL. */
 public final class DaemonProcess implements AutoCloseable {

@@ -8,7 +8,7 @@ import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.storage.Backup;
+import org.driftpost.host.storage.Backup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;

@@ -5,7 +5,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
-import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.host.storage.DataDirectory;
 import picocli.CommandLine.Command;
 
 /** {@code driftpost chat}. */

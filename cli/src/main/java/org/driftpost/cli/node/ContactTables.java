@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.replay.scenario.TableReader;
+import org.driftpost.operator.table.TableReader;
 
 /** Spreadsheets of contact names, and of invitations. */
 final class ContactTables {

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -11,7 +11,7 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.storage.DataDirectory;
+import org.driftpost.host.storage.DataDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Base64;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 
 /** Reads and writes the operator's versioned JSON files. */
 final class JsonFiles {

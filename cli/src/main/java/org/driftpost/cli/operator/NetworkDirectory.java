@@ -21,9 +21,9 @@ import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.DirectoryLock;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.DirectoryLock;
+import org.driftpost.host.storage.PrivateFiles;
 
 /**
  * The operator's directory, locked while it is open. Each change commits by replacing

@@ -17,7 +17,7 @@ import org.driftpost.core.network.RelayCredential;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.SecureRandomSource;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

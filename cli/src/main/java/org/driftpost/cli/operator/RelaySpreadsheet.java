@@ -1,6 +1,6 @@
 package org.driftpost.cli.operator;
 
-import static org.driftpost.replay.scenario.TableReader.quote;
+import static org.driftpost.operator.table.TableReader.quote;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.replay.scenario.TableReader;
+import org.driftpost.operator.table.TableReader;
 
 /** Reads the operator's list of relay boxes. Each error names the file, the row and the value. */
 final class RelaySpreadsheet {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 
 /**
  * Writes this release's stored data to a new directory, for {@link StoredDataTest}. Run it once per

@@ -24,7 +24,7 @@ import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.SecureRandomSource;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 
 /**
  * Fills an 8 MB relay box through real encounters, then measures its start and the latency of sends

@@ -23,9 +23,9 @@ import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.api.NodeApi;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.PrivateFiles;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecretSource;
 import org.openqa.selenium.chrome.ChromeDriver;
 
 /**

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.api.Route;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

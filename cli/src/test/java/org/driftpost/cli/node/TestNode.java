@@ -25,8 +25,8 @@ import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 
 /** A data directory, on which a test runs commands in its own process. */
 public record TestNode(Path directory) {

@@ -14,7 +14,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.util.StringJoiner;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.daemon.storage.Backup;
+import org.driftpost.host.storage.Backup;
 
 /** Calls a daemon's API through HttpURLConnection, which loads few classes and no TLS. */
 final class HttpApiClient {

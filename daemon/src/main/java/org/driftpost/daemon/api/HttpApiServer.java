@@ -24,7 +24,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.daemon.host.SocketAddresses;
 import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.storage.StoreSnapshot;
+import org.driftpost.host.storage.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the API and the chat page on a loopback address, with the JDK's HTTP server. */

@@ -27,8 +27,8 @@ import org.driftpost.core.time.NodeClock;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.SocketAddresses;
 import org.driftpost.daemon.host.StatedPosition;
-import org.driftpost.daemon.storage.Backup;
-import org.driftpost.daemon.storage.StoreSnapshot;
+import org.driftpost.host.storage.Backup;
+import org.driftpost.host.storage.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /**

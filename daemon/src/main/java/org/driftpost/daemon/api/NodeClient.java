@@ -10,8 +10,8 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,11 +10,11 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.Storage;
-import org.driftpost.daemon.storage.Backup;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.DirectoryLock;
-import org.driftpost.daemon.storage.SecretSource;
-import org.driftpost.daemon.storage.StoreFiles;
+import org.driftpost.host.storage.Backup;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.DirectoryLock;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.host.storage.StoreFiles;
 import org.jspecify.annotations.Nullable;
 
 /** A node that is open on its locked data directory. Not thread-safe. */

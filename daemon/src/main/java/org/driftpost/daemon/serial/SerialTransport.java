@@ -9,7 +9,7 @@ import org.driftpost.core.platform.Clock;
 import org.driftpost.daemon.host.SecureRandomSource;
 import org.driftpost.daemon.loop.EventLoop;
 import org.driftpost.daemon.loop.Transport;
-import org.driftpost.daemon.storage.PrivateFiles;
+import org.driftpost.host.storage.PrivateFiles;
 
 /** Encounters through a KISS or RNode modem, which may be absent or unplugged at any time. */
 public final class SerialTransport implements Transport {

@@ -18,8 +18,8 @@ import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.storage.DataDirectory;
-import org.driftpost.daemon.storage.SecretSource;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
 
 /** A real node and event loop whose only link is a serial port. Its one contact is "peer". */
 final class RadioNode implements Closeable {

@@ -13,7 +13,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.daemon.storage.FileStorage;
+import org.driftpost.host.storage.FileStorage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.operator.table.TableReader;
 import org.jspecify.annotations.Nullable;
 
 /**

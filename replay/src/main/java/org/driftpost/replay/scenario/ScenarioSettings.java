@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.operator.table.TableReader;
 
 /** The content of scenario.toml. Only messages created in [from, to) are measured. */
 public record ScenarioSettings(

@@ -1,5 +1,6 @@
 package org.driftpost.replay.scenario;
 
+import org.driftpost.operator.table.TableReader;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table whose column 0 is a time that never decreases. */

@@ -15,9 +15,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.operator.table.TableReader;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
-import org.driftpost.replay.scenario.TableReader;
 
 /**
  * The contacts of a recorded trace, whatever the order of its rows: nodes numbered densely, times

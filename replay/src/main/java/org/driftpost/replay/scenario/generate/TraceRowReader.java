@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.replay.scenario.TableReader;
+import org.driftpost.operator.table.TableReader;
 
 /**
  * Splits a recorded trace into the columns of its format. The file may be gzipped, and may have

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.storage;
+package org.driftpost.host.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;

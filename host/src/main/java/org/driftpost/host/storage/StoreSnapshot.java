@@ -1,4 +1,4 @@
-package org.driftpost.daemon.storage;
+package org.driftpost.host.storage;
 
 import java.io.Closeable;
 import java.io.IOException;

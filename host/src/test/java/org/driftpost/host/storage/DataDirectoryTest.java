@@ -1,4 +1,4 @@
-package org.driftpost.daemon.storage;
+package org.driftpost.host.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

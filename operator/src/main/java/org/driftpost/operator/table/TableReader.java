@@ -1,4 +1,4 @@
-package org.driftpost.replay.scenario;
+package org.driftpost.operator.table;
 
 import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -77,7 +77,7 @@ public final class TableReader implements AutoCloseable {
   }
 
   /** Opens UTF-8 text after its byte order mark, if it has one. */
-  static BufferedReader openText(Path file) throws IOException {
+  public static BufferedReader openText(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new MalformedDataException(file + ": no such file");
     }
@@ -176,7 +176,7 @@ public final class TableReader implements AutoCloseable {
     return (int) getLong(column, minimum, maximum);
   }
 
-  long getLong(int column, long minimum, long maximum) {
+  public long getLong(int column, long minimum, long maximum) {
     String text = getText(column);
     long value;
     try {
@@ -205,7 +205,7 @@ public final class TableReader implements AutoCloseable {
   }
 
   /** Returns the position in {@code xColumn} and the next column, or null if both are empty. */
-  @Nullable Position getPosition(int xColumn) {
+  public @Nullable Position getPosition(int xColumn) {
     if (getText(xColumn).isEmpty() && getText(xColumn + 1).isEmpty()) {
       return null;
     }
@@ -225,7 +225,7 @@ public final class TableReader implements AutoCloseable {
     throw createError(column, "within 100000000 m of the origin");
   }
 
-  <E extends Enum<E>> E getEnum(int column, E[] values) {
+  public <E extends Enum<E>> E getEnum(int column, E[] values) {
     String text = getText(column);
     for (E value : values) {
       if (value.name().equalsIgnoreCase(text)) {

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.driftpost</groupId>
+    <artifactId>driftpost-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>driftpost-operator</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.driftpost</groupId>
+      <artifactId>driftpost-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.0.0</version>
+    </dependency>
+  </dependencies>
+</project>
