@@ -11,7 +11,7 @@ import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.api.EventStream;
-import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.PrivateFiles;
 
 /**

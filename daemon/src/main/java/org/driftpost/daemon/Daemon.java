@@ -18,14 +18,14 @@ import org.driftpost.daemon.api.HttpApiServer;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeApi;
 import org.driftpost.daemon.api.Route;
-import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.daemon.host.SocketAddresses;
-import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.udp.UdpTransport;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
+import org.driftpost.host.udp.SocketAddresses;
+import org.driftpost.host.udp.UdpTransport;
 
 /** One running node: its event loop, its UDP link and its HTTP API. Thread-safe. */
 public final class Daemon implements Closeable {

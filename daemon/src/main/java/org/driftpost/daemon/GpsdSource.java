@@ -13,8 +13,8 @@ import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.loop.Transport;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the node the fixes in gpsd's TPV reports, and reconnects whenever gpsd goes away. */

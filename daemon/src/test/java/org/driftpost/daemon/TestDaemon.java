@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 

@@ -15,8 +15,8 @@ import org.driftpost.core.network.Projection;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.network.Setting;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.SecureRandomSource;
 import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecureRandomSource;
 
 /** The demo's villages and daemons, in a temporary directory. {@link #close} is thread-safe. */
 final class DemoNetwork implements AutoCloseable {

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.daemon.host.SocketAddresses;
+import org.driftpost.host.udp.SocketAddresses;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

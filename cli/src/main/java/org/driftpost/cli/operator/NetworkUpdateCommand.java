@@ -16,7 +16,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Projection;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
-import org.driftpost.daemon.host.SecureRandomSource;
+import org.driftpost.host.storage.SecureRandomSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -16,8 +16,8 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.daemon.host.SecureRandomSource;
 import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecureRandomSource;
 import org.driftpost.host.storage.StoreFiles;
 
 /** A data directory, opened at a fixed time and not as a restore, so that nothing is dropped. */

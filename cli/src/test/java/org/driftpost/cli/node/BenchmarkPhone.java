@@ -16,7 +16,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Projection;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.SecureRandomSource;
+import org.driftpost.host.storage.SecureRandomSource;
 
 /** The size of a phone's data, which real sends and encounters create. */
 record BenchmarkPhone(int contactCount, int messageCount, int boxCount) {

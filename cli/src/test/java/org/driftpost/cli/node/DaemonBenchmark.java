@@ -23,8 +23,8 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.SecureRandomSource;
 import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecureRandomSource;
 
 /**
  * Fills an 8 MB relay box through real encounters, then measures its start and the latency of sends

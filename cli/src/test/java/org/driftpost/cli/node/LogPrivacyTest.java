@@ -20,7 +20,7 @@ import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.Route;
-import org.driftpost.daemon.host.SocketAddresses;
+import org.driftpost.host.udp.SocketAddresses;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -23,8 +23,8 @@ import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 

@@ -22,9 +22,9 @@ import org.driftpost.core.channel.MessageQuery;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
-import org.driftpost.daemon.host.SocketAddresses;
-import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.StoreSnapshot;
+import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the API and the chat page on a loopback address, with the JDK's HTTP server. */

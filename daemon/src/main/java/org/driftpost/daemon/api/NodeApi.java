@@ -25,10 +25,10 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.time.NodeClock;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.SocketAddresses;
 import org.driftpost.daemon.host.StatedPosition;
 import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.StoreSnapshot;
+import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 
 /**

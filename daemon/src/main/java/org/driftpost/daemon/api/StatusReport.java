@@ -6,7 +6,7 @@ import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.model.Counter;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.SocketAddresses;
+import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 
 /** The node's status for its owner, with a warning for each condition that needs attention. */

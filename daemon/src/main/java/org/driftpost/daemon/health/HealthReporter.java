@@ -13,7 +13,7 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.host.loop.EventLoop;
 
 /** Sends a relay box's operator one health report per UTC day. Runs on the event loop. */
 public final class HealthReporter {

@@ -14,6 +14,7 @@ import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.SecretSource;
+import org.driftpost.host.storage.SecureRandomSource;
 import org.driftpost.host.storage.StoreFiles;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package org.driftpost.daemon.serial;
 
 import java.io.IOException;
 import java.util.function.Consumer;
-import org.driftpost.daemon.host.DaemonLog;
+import org.driftpost.host.loop.DaemonLog;
 import org.jspecify.annotations.Nullable;
 
 /** A modem that may be absent or unplugged: opens it, configures it, and starts over on failure. */

@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.daemon.host.SecureRandomSource;
-import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.loop.Transport;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.Transport;
 import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecureRandomSource;
 
 /** Encounters through a KISS or RNode modem, which may be absent or unplugged at any time. */
 public final class SerialTransport implements Transport {

@@ -15,9 +15,9 @@ import java.util.concurrent.TimeUnit;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.daemon.host.DaemonLog;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 

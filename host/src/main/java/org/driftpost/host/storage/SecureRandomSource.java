@@ -1,4 +1,4 @@
-package org.driftpost.daemon.host;
+package org.driftpost.host.storage;
 
 import java.security.SecureRandom;
 import org.driftpost.core.platform.RandomSource;

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.udp;
+package org.driftpost.host.udp;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.host.loop.EventLoop;
 
 /** A UDP socket and the encounters that run over it. */
 final class UdpSocket implements Closeable {

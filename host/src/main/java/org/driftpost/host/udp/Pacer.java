@@ -1,4 +1,4 @@
-package org.driftpost.daemon.udp;
+package org.driftpost.host.udp;
 
 /** A token bucket that spreads frames, so that a burst does not overflow the peer's buffer. */
 final class Pacer {

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.loop;
+package org.driftpost.host.loop;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -19,7 +20,6 @@ import org.driftpost.core.Node;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.daemon.host.DaemonLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,8 @@ public final class EventLoop implements Closeable {
   private final Thread thread = new Thread(this::runUntilClosed, "driftpost-node");
   // Callers block, so the queue is no longer than the number of their threads.
   private final Queue<FutureTask<?>> calls = new ConcurrentLinkedQueue<>();
-  private final List<Transport> transports = new ArrayList<>();
+  // A call that runs during a poll may add or remove a transport.
+  private final List<Transport> transports = new CopyOnWriteArrayList<>();
   private final List<PeriodicTask> periodicTasks = new ArrayList<>();
   private final CompletableFuture<Boolean> stoppedCleanly = new CompletableFuture<>();
   private volatile boolean closed;
@@ -75,15 +76,23 @@ public final class EventLoop implements Closeable {
     transports.add(transport);
   }
 
+  /** Removes and closes a transport. */
+  public void removeTransport(Transport transport) throws IOException {
+    transports.remove(transport);
+    transport.close();
+  }
+
   /** Runs {@code action} at the start, and then every {@code periodMillis}. */
   public void addPeriodicTask(long periodMillis, Consumer<Node> action) {
     periodicTasks.add(new PeriodicTask(periodMillis, action));
   }
 
-  /** Returns the gauges of all transports, by name. */
+  /** Returns the gauges of all transports, summed by name. */
   public Map<String, Long> getGauges() {
     Map<String, Long> gauges = new TreeMap<>();
-    transports.forEach(transport -> gauges.putAll(transport.getGauges()));
+    for (Transport transport : transports) {
+      transport.getGauges().forEach((name, value) -> gauges.merge(name, value, Long::sum));
+    }
     return gauges;
   }
 
@@ -219,6 +228,9 @@ public final class EventLoop implements Closeable {
   private long pollTransports() {
     long deadlineMillis = Long.MAX_VALUE;
     for (Transport transport : transports) {
+      if (!transports.contains(transport)) {
+        continue;
+      }
       long nowMillis = clock.getMonotonicMillis();
       try {
         node.applyNetworkUpdate();

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.udp;
+package org.driftpost.host.udp;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.udp;
+package org.driftpost.host.udp;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.daemon.loop.EventLoop;
+import org.driftpost.host.loop.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.udp;
+package org.driftpost.host.udp;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,9 +10,8 @@ import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.daemon.host.SocketAddresses;
-import org.driftpost.daemon.loop.EventLoop;
-import org.driftpost.daemon.loop.Transport;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Encounters over UDP, one frame per datagram, as docs/protocol/udp.md describes. */

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.host;
+package org.driftpost.host.loop;
 
 import java.io.PrintWriter;
 import java.time.Instant;

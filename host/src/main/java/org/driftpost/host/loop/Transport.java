@@ -1,4 +1,4 @@
-package org.driftpost.daemon.loop;
+package org.driftpost.host.loop;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.host;
+package org.driftpost.host.udp;
 
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
