@@ -9,6 +9,8 @@ import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeContext;
 import org.driftpost.core.extension.NetworkTransfer;
 import org.driftpost.core.extension.RelayBeacon;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
@@ -41,6 +43,7 @@ public final class Node implements AutoCloseable {
   private final Counters counters = new Counters();
   private final EncounterTable encounters;
   private NodeContext context;
+  private Keyring keyring;
   private RelayBeacon relayBeacon;
 
   /** Set when the stored network file is newer than the one in {@link #context}. */
@@ -50,6 +53,7 @@ public final class Node implements AutoCloseable {
     this.platform = platform;
     encounters = new EncounterTable(platform.clock());
     context = loadContext(records, create);
+    keyring = new Keyring(records, context.network, context.role);
     relayBeacon = addExtensions(context);
   }
 
@@ -105,6 +109,7 @@ public final class Node implements AutoCloseable {
               ? RecordStore.open(platform.storage(), platform.listener())
               : context.records;
       context = loadContext(records, false);
+      keyring = new Keyring(records, context.network, context.role);
       relayBeacon = addExtensions(context);
       networkUpdated = false;
     }
@@ -128,6 +133,30 @@ public final class Node implements AutoCloseable {
     NodeContext node = getContext();
     relayBeacon.storeCredential(credential);
     node.records.commit();
+  }
+
+  /**
+   * Stores the keys of {@code code} in place of any earlier enrollment, and its network file if
+   * that is newer. A node that has no position yet takes the code's home position. Ends open
+   * encounters.
+   */
+  public void enroll(EnrollmentCode code) {
+    NodeContext node = getContext();
+    keyring.checkCode(code);
+    if (!node.reserveSpace(keyring.getRequiredBytes(code))) {
+      throw new RefusedException("the store has no free space for the enrollment code");
+    }
+    if (keyring.needsNetworkOf(code)) {
+      NodeRecords.replaceNetwork(node.records, code.getNetwork().encode());
+    }
+    keyring.stageEnrollment(code);
+    node.records.commit();
+    networkUpdated = true;
+    node = getContext();
+    if (node.router.getCurrentZone() < 0) {
+      node.router.setPosition(code.getHomePosition());
+      node.records.commit();
+    }
   }
 
   /** States that the owner travels to {@code zone}, and receives there until the given time. */
@@ -255,7 +284,8 @@ public final class Node implements AutoCloseable {
         encounters.getOpenCount(),
         node.clock.isTrusted(),
         node.doPeersDisagreeOnTime(),
-        node.records.getDamagedRegionCount());
+        node.records.getDamagedRegionCount(),
+        keyring.getStatus(node.clock.getNowSeconds()));
   }
 
   public Counters getCounters() {
@@ -285,6 +315,6 @@ public final class Node implements AutoCloseable {
 
   private List<byte[]> getNetworkKeys() {
     NodeContext node = getContext();
-    return node.network.getNetworkKeys(node.clock.getNowSeconds());
+    return keyring.getNetworkKeys(node.clock.getNowSeconds());
   }
 }

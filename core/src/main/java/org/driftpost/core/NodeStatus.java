@@ -1,5 +1,6 @@
 package org.driftpost.core;
 
+import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Role;
 
 /** A snapshot of a node for its owner. A zone is -1 while unknown. */
@@ -16,4 +17,5 @@ public record NodeStatus(
     int encounterCount,
     boolean clockTrusted,
     boolean peersDisagreeOnTime,
-    int damagedRegionCount) {}
+    int damagedRegionCount,
+    EnrollmentStatus enrollment) {}

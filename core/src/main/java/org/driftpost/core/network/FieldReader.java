@@ -2,37 +2,38 @@ package org.driftpost.core.network;
 
 import java.util.Arrays;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Position;
 
 /** Reads what {@link FieldWriter} wrote. Every error is a {@link MalformedDataException}. */
-final class FieldReader {
+public final class FieldReader {
   private final String formatName;
   private final byte[] buffer;
   private final int end;
   private int offset;
 
-  FieldReader(String formatName, byte[] buffer) {
+  public FieldReader(String formatName, byte[] buffer) {
     this(formatName, buffer, 0, buffer.length);
   }
 
-  FieldReader(String formatName, byte[] buffer, int offset, int length) {
+  public FieldReader(String formatName, byte[] buffer, int offset, int length) {
     this.formatName = formatName;
     this.buffer = buffer;
     this.offset = offset;
     this.end = offset + length;
   }
 
-  int getRemainingBytes() {
+  public int getRemainingBytes() {
     return end - offset;
   }
 
-  void expectVersion(int expectedVersion) {
+  public void expectVersion(int expectedVersion) {
     long version = readLong();
     if (version != expectedVersion) {
       throw createError("version is " + version + ", expected " + expectedVersion);
     }
   }
 
-  long readLong() {
+  public long readLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       requireBytes(1);
@@ -45,32 +46,38 @@ final class FieldReader {
     throw createError("an integer is longer than 10 bytes");
   }
 
-  int readUnsigned(String fieldName, int maximum) {
+  public int readUnsigned(String fieldName, int maximum) {
     return checkRange(fieldName, readLong(), 0, maximum);
   }
 
   /** Returns {@code base} plus a zigzag difference; the sum's magnitude is at most the maximum. */
-  int readSigned(String fieldName, int base, int maximum) {
+  public int readSigned(String fieldName, int base, int maximum) {
     long zigzag = readLong();
     return checkRange(fieldName, base + (zigzag >>> 1 ^ -(zigzag & 1)), -maximum, maximum);
   }
 
   /** Reads the length of a list whose items take at least one byte each. */
-  int readCount(String fieldName) {
+  public int readCount(String fieldName) {
     return readUnsigned(fieldName, getRemainingBytes());
   }
 
-  byte[] readBytes(int length) {
+  public byte[] readBytes(int length) {
     requireBytes(length);
     offset += length;
     return Arrays.copyOfRange(buffer, offset - length, offset);
   }
 
-  byte[] readLengthPrefixed() {
+  public byte[] readLengthPrefixed() {
     return readBytes(readCount("field length"));
   }
 
-  MalformedDataException createError(String cause) {
+  public Position readPosition() {
+    return new Position(
+        readSigned("x coordinate", 0, ZoneMap.MAX_COORDINATE_METRES),
+        readSigned("y coordinate", 0, ZoneMap.MAX_COORDINATE_METRES));
+  }
+
+  public MalformedDataException createError(String cause) {
     return new MalformedDataException("invalid " + formatName + ": " + cause);
   }
 

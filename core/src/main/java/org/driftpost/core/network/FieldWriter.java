@@ -1,12 +1,13 @@
 package org.driftpost.core.network;
 
 import java.io.ByteArrayOutputStream;
+import org.driftpost.core.model.Position;
 
-/** Writes the LEB128 integers and byte strings of this package's formats. */
-final class FieldWriter {
+/** Writes the LEB128 integers and byte strings of the network file and of enrollment codes. */
+public final class FieldWriter {
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-  FieldWriter writeUnsigned(long value) {
+  public FieldWriter writeUnsigned(long value) {
     long remaining = value;
     while ((remaining & ~0x7fL) != 0) {
       output.write((int) (remaining & 0x7f) | 0x80);
@@ -17,20 +18,24 @@ final class FieldWriter {
   }
 
   /** Writes {@code value} in zigzag encoding. */
-  FieldWriter writeSigned(long value) {
+  public FieldWriter writeSigned(long value) {
     return writeUnsigned(value << 1 ^ value >> 63);
   }
 
-  FieldWriter writeBytes(byte[] bytes) {
+  public FieldWriter writeBytes(byte[] bytes) {
     output.write(bytes, 0, bytes.length);
     return this;
   }
 
-  FieldWriter writeLengthPrefixed(byte[] bytes) {
+  public FieldWriter writeLengthPrefixed(byte[] bytes) {
     return writeUnsigned(bytes.length).writeBytes(bytes);
   }
 
-  byte[] toByteArray() {
+  public FieldWriter writePosition(Position position) {
+    return writeSigned(position.xMetres()).writeSigned(position.yMetres());
+  }
+
+  public byte[] toByteArray() {
     return output.toByteArray();
   }
 }

@@ -33,6 +33,8 @@ public final class NetworkBuilder {
   private Design design = Design.ZONED;
   private Projection projection = new Projection(0, 0);
   private long population;
+  private KeySchedule keySchedule = KeySchedule.EMPTY;
+  private final List<KeyHolder> keyHolders = new ArrayList<>();
 
   /** Starts a new network. {@code signingKey} is an Ed25519 seed; both keys have 32 bytes. */
   public NetworkBuilder(byte[] signingKey, byte[] networkKey) {
@@ -52,6 +54,7 @@ public final class NetworkBuilder {
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
     builder.keys = content.keys();
+    builder.keySchedule = content.keySchedule();
     builder.design = content.design();
     builder.projection = content.projection();
     builder.settings.putAll(content.settings());
@@ -109,16 +112,53 @@ public final class NetworkBuilder {
     return this;
   }
 
+  /**
+   * Adds a generation of the network, worker and zone keys, which starts at Unix time {@code
+   * startSeconds}. Only the holders given to {@link #addKeyHolder} receive it.
+   */
+  public NetworkBuilder addKeyGeneration(long startSeconds) {
+    keySchedule = keySchedule.addGeneration(startSeconds);
+    return this;
+  }
+
+  /** Omits the generations that no node uses at or after {@code nowSeconds}. */
+  public NetworkBuilder removeExpiredKeyGenerations(long nowSeconds) {
+    keySchedule = keySchedule.removeExpired(nowSeconds);
+    return this;
+  }
+
+  /** Gives {@code holder} a key record wherever its enrollment code may be out of date. */
+  public NetworkBuilder addKeyHolder(KeyHolder holder) {
+    keyHolders.add(holder);
+    return this;
+  }
+
   public NetworkBuilder revokeCertificate(int certificateNumber) {
     revokedCertificates.add(certificateNumber);
     return this;
   }
 
   public NetworkFile build() {
+    ZoneMap zoneMap = planZones();
     NetworkContent content =
-        new NetworkContent(keys, design, projection, planZones(), settings, revokedCertificates);
+        new NetworkContent(
+            keys, design, projection, zoneMap, settings, revokedCertificates, issueKeys(zoneMap));
     int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
     return NetworkFile.signContent(signingKey, serialNumber, content);
+  }
+
+  private KeySchedule issueKeys(ZoneMap zoneMap) {
+    long privacyDelaySeconds = Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS));
+    if (keySchedule.isEmpty() && NetworkFile.areKeysDerived(design, privacyDelaySeconds)) {
+      return keySchedule;
+    }
+    return new OperatorSecrets(signingKey)
+        .issueSchedule(
+            keySchedule, previous == null ? zoneMap : previous.getZoneMap(), zoneMap, keyHolders);
+  }
+
+  private double getSetting(Setting setting) {
+    return settings.getOrDefault(setting.getName(), setting.defaultValue);
   }
 
   private ZoneMap planZones() {
@@ -126,8 +166,7 @@ public final class NetworkBuilder {
     if (previousMap != null && relays.isEmpty()) {
       return previousMap;
     }
-    Setting minimum = Setting.MIN_ZONE_POPULATION;
-    double minimumPopulation = settings.getOrDefault(minimum.getName(), minimum.defaultValue);
+    double minimumPopulation = getSetting(Setting.MIN_ZONE_POPULATION);
     return new ZonePlanner(relays, previousZones.toArray(), routes)
         .planZones((int) Math.ceil(minimumPopulation), previousMap);
   }

@@ -20,13 +20,15 @@ record NetworkContent(
     Projection projection,
     ZoneMap zoneMap,
     SortedMap<String, Double> settings,
-    SortedSet<Integer> revokedCertificates) {
+    SortedSet<Integer> revokedCertificates,
+    KeySchedule keySchedule) {
   private static final int KEYS_TAG = 1;
   private static final int DESIGN_TAG = 2;
   private static final int ORIGIN_TAG = 3;
   private static final int ZONES_TAG = 4;
   private static final int SETTINGS_TAG = 5;
   private static final int REVOCATIONS_TAG = 6;
+  private static final int KEY_SCHEDULE_TAG = 7;
 
   void encode(FieldWriter writer) {
     FieldWriter origin =
@@ -50,6 +52,9 @@ record NetworkContent(
     writer.writeUnsigned(ZONES_TAG).writeLengthPrefixed(zoneMap.encode());
     writer.writeUnsigned(SETTINGS_TAG).writeLengthPrefixed(overrides.toByteArray());
     writer.writeUnsigned(REVOCATIONS_TAG).writeLengthPrefixed(revocations.toByteArray());
+    if (!keySchedule.isEmpty()) {
+      writer.writeUnsigned(KEY_SCHEDULE_TAG).writeLengthPrefixed(keySchedule.encode());
+    }
   }
 
   static NetworkContent decode(FieldReader reader) {
@@ -71,7 +76,8 @@ record NetworkContent(
             origin.readSigned("longitude", 0, 180_000_000)),
         ZoneMap.decode(openSection(sections, ZONES_TAG)),
         decodeSettings(openSection(sections, SETTINGS_TAG)),
-        decodeRevocations(openSection(sections, REVOCATIONS_TAG)));
+        decodeRevocations(openSection(sections, REVOCATIONS_TAG)),
+        KeySchedule.decode(openSection(sections, KEY_SCHEDULE_TAG)));
   }
 
   /** An absent section reads as an empty one. */

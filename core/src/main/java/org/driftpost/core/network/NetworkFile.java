@@ -14,7 +14,7 @@ import org.driftpost.core.model.MalformedDataException;
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
   /** Bounds the memory that a file, or its transfer, can take on a node. */
-  public static final int MAX_BYTES = 256 * 1024;
+  public static final int MAX_BYTES = 2 * 1024 * 1024;
 
   private static final byte[] MAGIC = "DPNF".getBytes(US_ASCII);
   private static final int VERSION = 1;
@@ -128,8 +128,8 @@ public final class NetworkFile {
   }
 
   /**
-   * Returns the network keys valid at {@code nowSeconds}; the first one starts handshakes. The
-   * caller must not change the arrays.
+   * Returns the network keys of generation 0 that are valid at {@code nowSeconds}. Nodes use {@code
+   * Keyring.getNetworkKeys}, since the file does not show later generations.
    */
   public List<byte[]> getNetworkKeys(long nowSeconds) {
     return content.keys().getValidKeys(nowSeconds);
@@ -138,6 +138,20 @@ public final class NetworkFile {
   /** Returns the Unix time of the latest switch of network keys, or 0 if there was none. */
   public long getKeySwitchSeconds() {
     return content.keys().getSwitchSeconds();
+  }
+
+  /** Returns the generations of worker and zone keys. It is empty in a file of release 0.1.0. */
+  public KeySchedule getKeySchedule() {
+    return content.keySchedule();
+  }
+
+  /** Returns whether every secret is derived from the network key, so that no phone enrolls. */
+  public boolean areKeysDerived() {
+    return areKeysDerived(getDesign(), getInt(Setting.PRIVACY_DELAY_SECONDS));
+  }
+
+  static boolean areKeysDerived(Design design, long privacyDelaySeconds) {
+    return design == Design.BASELINE || privacyDelaySeconds == 0;
   }
 
   public Design getDesign() {

@@ -28,10 +28,20 @@ final class SiteTree {
 
   /** Returns the zone of the nearest site, the lowest ID in a tie, or 0 without sites. */
   int findZone(Position position) {
+    return zones.length == 0 ? 0 : zones[findIndex(position)];
+  }
+
+  /** Returns the position of the nearest site, or the origin without sites. */
+  Position findPosition(Position position) {
     if (zones.length == 0) {
-      return 0;
+      return new Position(0, 0);
     }
-    return zones[findNearest(position.xMetres(), position.yMetres(), 0, zones.length, true, 0)];
+    int index = findIndex(position);
+    return new Position((int) xMetres[index], (int) yMetres[index]);
+  }
+
+  private int findIndex(Position position) {
+    return findNearest(position.xMetres(), position.yMetres(), 0, zones.length, true, 0);
   }
 
   private static void sortAsTree(List<Site> sites, boolean splitOnX) {

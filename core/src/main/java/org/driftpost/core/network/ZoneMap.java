@@ -3,6 +3,7 @@ package org.driftpost.core.network;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.Position;
 
 /**
@@ -46,6 +47,21 @@ public final class ZoneMap {
   /** Returns the zone of the relay box nearest to {@code position}. */
   public int findZone(Position position) {
     return siteTree.findZone(position);
+  }
+
+  /**
+   * Returns the non-negative ID of the site nearest to {@code position}. It is a hash of the site's
+   * position, so it survives updates that add, remove or reorder other sites.
+   */
+  public int findSite(Position position) {
+    Position site = findSitePosition(position);
+    byte[] encoded = new FieldWriter().writePosition(site).toByteArray();
+    return (int) (Sha256.hash64(encoded, 0, encoded.length) >>> 33);
+  }
+
+  /** Returns the position of the site nearest to {@code position}, or the origin without sites. */
+  public Position findSitePosition(Position position) {
+    return siteTree.findPosition(position);
   }
 
   public int getPopulation(int zone) {

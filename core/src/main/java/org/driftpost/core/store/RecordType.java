@@ -8,6 +8,8 @@ public enum RecordType {
   ENVELOPE(4),
   MOVEMENT(5),
   RELAY_CREDENTIAL(6),
+  ENROLLMENT(7),
+  ENROLLMENT_TICKET(8),
   PEER_HISTORY(15),
 
   IDENTITY(16),
@@ -26,6 +28,7 @@ public enum RecordType {
     return code == NODE.code
         || code == NETWORK.code
         || code == IDENTITY.code
+        || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
   }
 

@@ -41,9 +41,9 @@ class NetworkFileTest {
   }
 
   @Test
-  void fileOf300BoxesFits20RadioFrames() {
+  void fileOf300RelaysFits70RadioFrames() {
     assertThat(createBuilder(createRandomSites(300, 200_000, 1)).build().encode())
-        .hasSizeLessThan(20 * 220);
+        .hasSizeLessThan(70 * 220);
   }
 
   @Test
@@ -56,7 +56,8 @@ class NetworkFileTest {
             content.projection(),
             content.zoneMap(),
             new TreeMap<>(Map.of("later_setting", 7.0, "initial_copies", 8.0)),
-            content.revokedCertificates());
+            content.revokedCertificates(),
+            content.keySchedule());
     byte[] signed = NetworkFile.signContent(SIGNING_KEY, 1, extended).encode();
     FieldWriter writer =
         new FieldWriter()

@@ -1,0 +1,58 @@
+package org.driftpost.core.keys;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.FieldReader;
+import org.driftpost.core.network.FieldWriter;
+import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeyHolder;
+import org.driftpost.core.network.KeySet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The secret part of an enrollment code, which is also the body of the ENROLLMENT record. {@code
+ * keySets} are those of the time of issue; later ones arrive as key records under {@code
+ * holderKey}.
+ */
+record Enrollment(
+    KeyHolder.Kind kind, int holderNumber, byte[] holderKey, Position home, List<KeySet> keySets) {
+  private static final int VERSION = 1;
+  private static final int HOLDER_KEY_BYTES = 32;
+
+  /** Returns the holder's secrets of {@code generation}, or null if it was given none. */
+  @Nullable KeySet findKeySet(KeyGeneration generation) {
+    KeySet recorded = generation.openRecord(holderNumber, holderKey);
+    if (recorded != null) {
+      return recorded;
+    }
+    return keySets.stream()
+        .filter(keys -> keys.generation() == generation.getNumber())
+        .findFirst()
+        .orElse(null);
+  }
+
+  byte[] encode() {
+    FieldWriter writer = new FieldWriter().writeUnsigned(VERSION).writeUnsigned(kind.ordinal());
+    writer.writeUnsigned(holderNumber).writeBytes(holderKey).writePosition(home);
+    keySets.forEach(keys -> writer.writeLengthPrefixed(keys.encode()));
+    return writer.toByteArray();
+  }
+
+  static Enrollment decode(byte[] buffer, int offset, int length) {
+    FieldReader reader = new FieldReader("enrollment", buffer, offset, length);
+    reader.expectVersion(VERSION);
+    KeyHolder.Kind[] kinds = KeyHolder.Kind.values();
+    Enrollment enrollment =
+        new Enrollment(
+            kinds[reader.readUnsigned("kind", kinds.length - 1)],
+            reader.readUnsigned("holder number", Integer.MAX_VALUE),
+            reader.readBytes(HOLDER_KEY_BYTES),
+            reader.readPosition(),
+            new ArrayList<>());
+    while (reader.getRemainingBytes() > 0) {
+      enrollment.keySets.add(KeySet.decode(reader.readLengthPrefixed()));
+    }
+    return enrollment;
+  }
+}

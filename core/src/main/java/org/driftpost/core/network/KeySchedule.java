@@ -1,0 +1,90 @@
+package org.driftpost.core.network;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The key generations of a network file in ascending order, and when each is valid. Immutable. */
+public final class KeySchedule {
+  /** How long a replaced generation still authenticates, for nodes whose clock is behind. */
+  public static final int GRACE_SECONDS = NetworkKeys.GRACE_SECONDS;
+
+  /** How long a replaced zone key still unwraps: longer than any envelope's lifetime. */
+  public static final int UNWRAP_SECONDS = 100 * 3600;
+
+  static final KeySchedule EMPTY = new KeySchedule(new ArrayList<>());
+
+  private final List<KeyGeneration> generations;
+
+  KeySchedule(List<KeyGeneration> generations) {
+    this.generations = Collections.unmodifiableList(generations);
+  }
+
+  public boolean isEmpty() {
+    return generations.isEmpty();
+  }
+
+  public List<KeyGeneration> getGenerations() {
+    return generations;
+  }
+
+  /**
+   * Returns the current generation, then the future ones and those that were replaced less than
+   * {@code retentionSeconds} ago.
+   */
+  public List<KeyGeneration> getValidGenerations(long nowSeconds, int retentionSeconds) {
+    if (generations.size() <= 1) {
+      return generations;
+    }
+    List<KeyGeneration> valid = new ArrayList<>();
+    boolean currentFound = false;
+    for (int index = generations.size() - 1; index >= 0; index--) {
+      KeyGeneration generation = generations.get(index);
+      boolean current = !currentFound && (generation.getStartSeconds() <= nowSeconds || index == 0);
+      valid.add(current ? 0 : valid.size(), generation);
+      currentFound |= current;
+      if (generation.getStartSeconds() <= nowSeconds - retentionSeconds) {
+        break;
+      }
+    }
+    return valid;
+  }
+
+  /** Returns this schedule, or generation 0 without keys if it is empty. */
+  KeySchedule addFirstGeneration() {
+    return isEmpty() ? appendGeneration(0, 0) : this;
+  }
+
+  KeySchedule addGeneration(long startSeconds) {
+    KeySchedule base = addFirstGeneration();
+    KeyGeneration last = base.generations.get(base.generations.size() - 1);
+    return base.appendGeneration(last.getNumber() + 1, startSeconds);
+  }
+
+  KeySchedule removeExpired(long nowSeconds) {
+    List<KeyGeneration> remaining = new ArrayList<>(generations);
+    remaining.retainAll(getValidGenerations(nowSeconds, UNWRAP_SECONDS));
+    return new KeySchedule(remaining);
+  }
+
+  private KeySchedule appendGeneration(int number, long startSeconds) {
+    List<KeyGeneration> extended = new ArrayList<>(generations);
+    extended.add(new KeyGeneration(number, startSeconds, new byte[0], new TreeMap<>()));
+    return new KeySchedule(extended);
+  }
+
+  byte[] encode() {
+    FieldWriter writer = new FieldWriter();
+    generations.forEach(generation -> generation.encode(writer));
+    return writer.toByteArray();
+  }
+
+  static KeySchedule decode(FieldReader reader) {
+    List<KeyGeneration> generations = new ArrayList<>();
+    while (reader.getRemainingBytes() > 0) {
+      generations.add(KeyGeneration.decode(reader));
+    }
+    return new KeySchedule(generations);
+  }
+}
