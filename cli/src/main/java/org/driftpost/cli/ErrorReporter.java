@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.host.api.ApiError;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParameterException;
@@ -35,6 +36,7 @@ final class ErrorReporter {
 
   static int reportFailure(Exception exception, CommandLine command) throws Exception {
     if (!(exception instanceof RefusedException
+        || exception instanceof ApiError
         || exception instanceof MalformedDataException
         || exception instanceof StorageException
         || exception instanceof IOException

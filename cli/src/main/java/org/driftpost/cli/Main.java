@@ -25,6 +25,7 @@ import org.driftpost.cli.operator.NetworkCommand;
 import org.driftpost.cli.operator.RelayCommand;
 import org.driftpost.cli.replay.ReplayCommand;
 import org.driftpost.cli.replay.WorkerCommand;
+import org.driftpost.daemon.Version;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,7 +34,7 @@ import picocli.CommandLine.ExitCode;
 @Command(
     name = "driftpost",
     description = "A delay-tolerant, end-to-end encrypted messenger.",
-    version = "driftpost " + Main.VERSION,
+    version = "driftpost " + Version.NUMBER,
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
@@ -62,7 +63,6 @@ public final class Main {
     SimulateCommand.class,
     CommandLine.HelpCommand.class,
   };
-  public static final String VERSION = "0.1.0";
 
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 

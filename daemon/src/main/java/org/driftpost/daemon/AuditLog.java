@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.daemon.api.EventStream;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.PrivateFiles;
 
@@ -20,12 +19,12 @@ import org.driftpost.host.storage.PrivateFiles;
  */
 final class AuditLog implements NodeListener, Closeable {
   private final OutputStream output;
-  private final EventStream events;
+  private final NodeListener events;
   private final DaemonLog log;
   private boolean failed;
 
   /** Creates {@code path}, which must not exist. {@code events} still gets its notifications. */
-  AuditLog(Path path, EventStream events, DaemonLog log) throws IOException {
+  AuditLog(Path path, NodeListener events, DaemonLog log) throws IOException {
     PrivateFiles.createFile(path, "version 1\n".getBytes(US_ASCII));
     output = new FileOutputStream(path.toFile(), true);
     this.events = events;

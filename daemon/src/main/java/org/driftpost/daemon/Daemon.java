@@ -1,11 +1,15 @@
 package org.driftpost.daemon;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -13,22 +17,27 @@ import org.driftpost.core.Node;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.daemon.api.ApiCredentials;
+import org.driftpost.daemon.api.DaemonHost;
 import org.driftpost.daemon.api.EventStream;
 import org.driftpost.daemon.api.HttpApiServer;
-import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.api.NodeApi;
-import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.ChangeListener;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.NodeApi;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.host.udp.SocketAddresses;
 import org.driftpost.host.udp.UdpTransport;
 
 /** One running node: its event loop, its UDP link and its HTTP API. Thread-safe. */
 public final class Daemon implements Closeable {
+  private static final String METRICS_TOKEN_NAME = "metrics-token";
   // Long enough for a command that has the node open to finish.
   private static final long LOCK_TIMEOUT_MILLIS = 10_000;
   // A daemon that has just been killed may hold the lock a little longer.
@@ -58,8 +67,9 @@ public final class Daemon implements Closeable {
     try {
       EventStream events = new EventStream();
       Path auditPath = settings.auditLog();
+      NodeListener changes = new ChangeListener(events::publishChange);
       NodeListener listener =
-          auditPath == null ? events : addResource(new AuditLog(auditPath, events, log));
+          auditPath == null ? changes : addResource(new AuditLog(auditPath, changes, log));
       HostedNode host = addResource(openNode(directory, secretSource, listener));
       loop = addResource(new EventLoop(host.getNode(), host.getClock(), log));
       udp = new UdpTransport(loop, settings.listenAddress(), settings.discoveryPort());
@@ -69,12 +79,12 @@ public final class Daemon implements Closeable {
       for (Extension extension : extensions) {
         extension.attachTo(loop);
       }
-      NodeApi api = new NodeApi(host, new DaemonLinks());
-      JsonNode status = api.execute(Route.GET_STATUS, Json.createObject());
+      DaemonHost apiHost = new DaemonHost(host, new DaemonLinks());
+      String token = directory.loadApiToken();
+      writeMetricsToken(directory, token);
+      JsonNode status = new NodeApi(apiHost).execute(Route.GET_STATUS, Json.createObject());
       HttpApiServer server =
-          addResource(
-              new HttpApiServer(
-                  settings.apiAddress(), directory.loadApiToken(), loop, api, events));
+          addResource(new HttpApiServer(settings.apiAddress(), token, loop, apiHost, events));
       loop.start();
       directory.writeApiAddress(server.getBaseUrl());
       resources.push(() -> directory.writeApiAddress(""));
@@ -111,6 +121,19 @@ public final class Daemon implements Closeable {
     return resource;
   }
 
+  private void writeMetricsToken(DataDirectory directory, String ownerToken) {
+    Path file = directory.getPath().resolve(METRICS_TOKEN_NAME);
+    byte[] line = (ApiCredentials.deriveMetricsToken(ownerToken) + "\n").getBytes(US_ASCII);
+    try {
+      if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), line)) {
+        PrivateFiles.replaceFile(file, line);
+      }
+    } catch (IOException e) {
+      // A full disk must not keep the daemon from starting.
+      log.logWarning("cannot write " + file + ": " + e.getMessage());
+    }
+  }
+
   private void logStart(JsonNode status, String apiUrl) {
     log.logInfo(
         status.path("role").asText()
@@ -143,7 +166,7 @@ public final class Daemon implements Closeable {
     }
   }
 
-  private final class DaemonLinks implements NodeApi.Links {
+  private final class DaemonLinks implements DaemonHost.Links {
     @Override
     public Map<String, Long> getGauges() {
       return loop.getGauges();

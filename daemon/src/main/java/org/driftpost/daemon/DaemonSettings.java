@@ -5,19 +5,22 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Where a daemon listens. Port 0 in an address picks a free port; 0 for discovery disables it. */
+/**
+ * Where a daemon listens. Port 0 in an address picks a free port; 0 for discovery disables it.
+ * Without an {@code apiAddress}, the API has the same loopback port at each start.
+ */
 public record DaemonSettings(
     InetSocketAddress listenAddress,
     List<InetSocketAddress> peers,
     int discoveryPort,
-    InetSocketAddress apiAddress,
+    @Nullable InetSocketAddress apiAddress,
     @Nullable Path auditLog) {
   /** Creates settings without an audit log. */
   public DaemonSettings(
       InetSocketAddress listenAddress,
       List<InetSocketAddress> peers,
       int discoveryPort,
-      InetSocketAddress apiAddress) {
+      @Nullable InetSocketAddress apiAddress) {
     this(listenAddress, peers, discoveryPort, apiAddress, null);
   }
 }

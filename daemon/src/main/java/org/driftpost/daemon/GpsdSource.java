@@ -12,7 +12,7 @@ import java.nio.channels.SocketChannel;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.daemon.api.Json;
+import org.driftpost.host.api.Json;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.loop.Transport;
 import org.jspecify.annotations.Nullable;

@@ -20,8 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,9 +56,11 @@ class HttpApiTest {
 
   @Test
   void everyOperationNeedsTheToken() throws IOException {
-    List<String> requests = new ArrayList<>(List.of("GET /v1/events"));
+    List<String> requests = new ArrayList<>();
     for (Route route : Route.values()) {
-      requests.add(route.getMethod() + " " + route.getPath());
+      if (route != Route.START_SESSION) {
+        requests.add(route.getMethod() + " " + route.getPath());
+      }
     }
     for (String request : requests) {
       assertThat(sendRaw(request, "", hostHeader).statusCode()).isEqualTo(401);
@@ -203,8 +205,7 @@ class HttpApiTest {
   @Test
   void openApiDescriptionMatchesRoutesAndResponses() throws IOException {
     JsonNode description = send("GET /openapi.json", "").parseBody();
-    // The event stream is the one operation that does not run on the node.
-    assertThat(description.findValues("operationId")).hasSize(Route.values().length + 1);
+    assertThat(description.findValues("operationId")).hasSize(Route.values().length);
     for (Route route : Route.values()) {
       JsonNode operation =
           description

@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.cli.Main;
-import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 

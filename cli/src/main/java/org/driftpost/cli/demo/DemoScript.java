@@ -12,8 +12,8 @@ import org.driftpost.cli.TerminalText;
 import org.driftpost.cli.demo.DemoNetwork.Village;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.core.model.Role;
-import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 
 /** Who meets whom in the demo. It controls only links and positions; the nodes do the routing. */
 final class DemoScript {

@@ -1,21 +1,25 @@
 package org.driftpost.cli.node;
 
 import java.io.IOException;
+import java.net.URI;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.daemon.api.Json;
+import org.driftpost.daemon.api.ApiCredentials;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import picocli.CommandLine.Command;
 
 /** {@code driftpost chat}. */
 @Command(
     name = "chat",
-    description = "Print the address of the running daemon's chat page. It holds the API token.")
+    description = "Print the address of the running daemon's chat page. It holds the page's key.")
 public final class ChatCommand extends NodeCommand {
-  /** The token is in the fragment, which a browser neither sends nor puts in a Referer. */
+  /** The key is in the fragment, which a browser neither sends nor puts in a Referer. */
   public static String formatPageUrl(DataDirectory directory) throws IOException {
-    return directory.readApiAddress() + "/#" + directory.loadApiToken();
+    String address = String.valueOf(directory.readApiAddress());
+    int port = URI.create(address).getPort();
+    return address + "/#" + ApiCredentials.derivePageKey(directory.loadApiToken(), port);
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.StatedPosition;
+import org.driftpost.host.api.StatedPosition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

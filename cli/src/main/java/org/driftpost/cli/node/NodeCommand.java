@@ -12,10 +12,11 @@ import java.util.function.Function;
 import org.driftpost.cli.TerminalText;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.daemon.api.Batch;
-import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.ApiError;
+import org.driftpost.host.api.Batch;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -102,8 +103,8 @@ public abstract class NodeCommand implements Callable<Integer> {
       JsonNode results =
           tryExecute(client, Route.EXECUTE_BATCH, new Batch(route, requests).toParameters());
       for (int index = 0; index < requests.size(); index++) {
-        // Single requests follow a batch that is too large, met a full disk, or is unknown to a
-        // daemon of release 0.1.0. None of them can take effect twice.
+        // Single requests follow a batch that is too large or met a full disk. None of them can
+        // take effect twice.
         JsonNode result =
             results.isArray() ? results.get(index) : tryExecute(client, route, requests.get(index));
         if (result.has("error")) {
@@ -121,7 +122,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       throws IOException {
     try {
       return client.execute(route, parameters);
-    } catch (RefusedException | MalformedDataException e) {
+    } catch (RefusedException | MalformedDataException | ApiError e) {
       return Json.createObject().put("error", e.getMessage());
     }
   }

@@ -3,10 +3,10 @@ package org.driftpost.cli.node;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

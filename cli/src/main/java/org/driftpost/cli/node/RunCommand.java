@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.driftpost.cli.Main;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
+import org.driftpost.daemon.Version;
 import org.driftpost.daemon.health.HealthReporter;
 import org.driftpost.daemon.serial.RadioSettings;
 import org.driftpost.daemon.serial.SerialTransport;
@@ -70,10 +70,10 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--api",
       paramLabel = "HOST:PORT",
-      defaultValue = "127.0.0.1:0",
       converter = Converters.AddressConverter.class,
-      description = "The loopback address of the API and the chat page. Default: a free port.")
-  private InetSocketAddress apiAddress;
+      description =
+          "The loopback address of the API and the chat page. Default: a port of this data directory, the same at each start.")
+  private @Nullable InetSocketAddress apiAddress;
 
   @Option(
       names = "--gpsd",
@@ -128,7 +128,7 @@ public final class RunCommand implements Callable<Integer> {
 
   private List<Daemon.Extension> createExtensions() {
     List<Daemon.Extension> extensions = new ArrayList<>();
-    extensions.add(loop -> HealthReporter.attachTo(loop, Main.VERSION));
+    extensions.add(loop -> HealthReporter.attachTo(loop, Version.NUMBER));
     InetSocketAddress gpsd = gpsdAddress;
     if (gpsd != null) {
       extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));

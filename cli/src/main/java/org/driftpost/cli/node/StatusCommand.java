@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Locale;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Route;
 import picocli.CommandLine.Command;
 
 /** {@code driftpost status}. */

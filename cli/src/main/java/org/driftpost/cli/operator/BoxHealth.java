@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.Locale;
 import org.driftpost.cli.operator.OperatorState.Provision;
-import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.health.HealthReport;
+import org.driftpost.host.api.Json;
 import org.jspecify.annotations.Nullable;
 
 /** What the operator knows about one box. */

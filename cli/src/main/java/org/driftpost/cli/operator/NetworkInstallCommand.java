@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.NodeCommand;
-import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 import org.driftpost.core.Node;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 
 /**
  * An operation on a {@link BenchmarkPhone}, with new parameters for each call.

@@ -20,9 +20,9 @@ import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.daemon.api.Json;
-import org.driftpost.daemon.api.Route;
 import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecureRandomSource;
 

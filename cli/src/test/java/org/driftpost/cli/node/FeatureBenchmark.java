@@ -20,9 +20,10 @@ import org.driftpost.core.Node;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.daemon.api.NodeApi;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.daemon.api.DaemonHost;
 import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.host.api.NodeApi;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
@@ -75,7 +76,7 @@ public final class FeatureBenchmark {
         });
     try (HostedNode host = openNode(path)) {
       System.err.println(host.getNode().getStatus());
-      measureOperations("Library", features, new NodeApi(host, null)::execute);
+      measureOperations("Library", features, new NodeApi(new DaemonHost(host, null))::execute);
     }
     measureEncounter(path);
     measureCommands("Command alone", features, path);

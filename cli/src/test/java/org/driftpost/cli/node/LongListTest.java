@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.daemon.api.Route;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 import org.junit.jupiter.api.Test;

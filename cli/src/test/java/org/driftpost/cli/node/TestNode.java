@@ -22,8 +22,8 @@ import org.driftpost.core.network.Projection;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
-import org.driftpost.daemon.api.Json;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.Json;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
@@ -50,18 +50,18 @@ public record TestNode(Path directory) {
     return new Result(exitStatus, out.toString(), err.toString());
   }
 
-  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     RetryTimer timer = new RetryTimer(TIMEOUT_MILLIS);
     while (!condition.call()) {
       assertThat(timer.awaitRetry()).as(description).isTrue();
     }
   }
 
-  String getName() {
+  public String getName() {
     return String.valueOf(directory.getFileName());
   }
 
-  Path getLogFile() {
+  public Path getLogFile() {
     return directory.resolveSibling(getName() + ".log");
   }
 
@@ -79,7 +79,7 @@ public record TestNode(Path directory) {
   }
 
   /** Runs a command that must fail with {@code expectedError} and no stack trace. */
-  void checkFailure(int exitStatus, String expectedError, String... arguments) {
+  public void checkFailure(int exitStatus, String expectedError, String... arguments) {
     Result result = tryRun(arguments);
     assertThat(result.err()).contains(expectedError).doesNotContain("Exception");
     assertThat(result.exitStatus()).as(result.err()).isEqualTo(exitStatus);
@@ -106,18 +106,18 @@ public record TestNode(Path directory) {
   }
 
   /** Gives the node the clock of a host that booted at the epoch. No daemon may be running. */
-  void resetClockToEpoch() throws IOException {
+  public void resetClockToEpoch() throws IOException {
     String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
     Files.writeString(directory.resolve("clock-override"), "1 " + bootId + " 0");
   }
 
-  void waitForOutbox(String... states) throws Exception {
+  public void waitForOutbox(String... states) throws Exception {
     waitUntil(
         "outbox " + List.of(states), () -> listField("state", "outbox").equals(List.of(states)));
   }
 
   /** Writes a network of two zones, at 0 N 0 E and 0 N 1 E, with the default settings. */
-  static String writeNetwork(Path parent) throws IOException {
+  public static String writeNetwork(Path parent) throws IOException {
     Projection projection = Projection.centerOn(0, 0);
     NetworkFile network =
         new NetworkBuilder(new byte[32], new byte[32])
@@ -133,14 +133,14 @@ public record TestNode(Path directory) {
   }
 
   /** Starts a daemon in this process, which keeps meeting {@code peers}. */
-  Daemon startDaemon(Daemon... peers) throws IOException {
+  public Daemon startDaemon(Daemon... peers) throws IOException {
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     List<InetSocketAddress> addresses =
         List.of(peers).stream().map(Daemon::getListenAddress).toList();
     return new Daemon(
         DataDirectory.find(directory),
         SecretSource.NONE,
-        new DaemonSettings(loopback, addresses, 0, loopback),
+        new DaemonSettings(loopback, addresses, 0, null),
         List.of(),
         new DaemonLog(new PrintWriter(Writer.nullWriter())));
   }

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.daemon.api.Json;
+import org.driftpost.host.api.Json;
 
 /** Runs the operator's commands on a network in {@code root}/net. */
 record TestOperator(Path root) {

@@ -2,87 +2,63 @@ package org.driftpost.daemon.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.driftpost.core.platform.NodeListener;
+import org.driftpost.host.api.ApiError;
 
 /**
  * Tells clients, as server-sent events, that the contacts, inbox or outbox changed durably. Events
- * carry no content and coalesce, so a slow client needs no queue and misses nothing.
+ * carry no content and coalesce, so a slow client needs no queue and misses nothing. Thread-safe.
  */
-public final class EventStream implements NodeListener {
+public final class EventStream {
   static final int MAX_CLIENTS = 16;
 
   // A write is the only way to notice that a client has left.
   private static final long KEEPALIVE_MILLIS = 2000;
 
-  private boolean changeStaged;
+  private final Semaphore clientSlots = new Semaphore(MAX_CLIENTS);
   private long revision;
-  private int clientCount;
 
-  @Override
-  public void onMessengerChanged() {
-    changeStaged = true;
-  }
-
-  @Override
-  public void onCommitted() {
-    if (changeStaged) {
-      changeStaged = false;
-      publishChange();
-    }
-  }
-
-  /** Streams until the client leaves or the thread is interrupted. */
-  void serveClient(HttpExchange exchange) throws IOException {
-    if (!tryAddClient()) {
-      throw new HttpError(429, "at most " + MAX_CLIENTS + " event streams can be open");
-    }
-    try {
-      exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
-      exchange.sendResponseHeaders(200, 0);
-      OutputStream output = exchange.getResponseBody();
-      for (long sentRevision = -1; ; ) {
-        long current = awaitChange(sentRevision);
-        String event =
-            current == sentRevision
-                ? ": keepalive\n\n"
-                : "event: changed\ndata: {\"revision\":" + current + "}\n\n";
-        output.write(event.getBytes(UTF_8));
-        output.flush();
-        sentRevision = current;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      removeClient();
-    }
-  }
-
-  private synchronized void publishChange() {
+  public synchronized void publishChange() {
     revision++;
     notifyAll();
   }
 
-  private synchronized long awaitChange(long knownRevision) throws InterruptedException {
+  /** Streams until the client leaves or the thread is interrupted. */
+  void serveClient(HttpResponse response) throws IOException {
+    if (!clientSlots.tryAcquire()) {
+      throw new ApiError(
+          429, "too_many_streams", "at most " + MAX_CLIENTS + " event streams can be open");
+    }
+    try {
+      OutputStream output = response.startChunked("text/event-stream");
+      for (long sentRevision = -1; ; ) {
+        long knownRevision = sentRevision;
+        sentRevision = response.executor().runWithoutTimeout(() -> awaitChange(knownRevision));
+        String event =
+            sentRevision == knownRevision
+                ? ": keepalive\n\n"
+                : "event: changed\ndata: {\"revision\":" + sentRevision + "}\n\n";
+        output.write(event.getBytes(UTF_8));
+        output.flush();
+      }
+    } finally {
+      clientSlots.release();
+    }
+  }
+
+  private synchronized long awaitChange(long knownRevision) throws InterruptedIOException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(KEEPALIVE_MILLIS);
-    while (revision == knownRevision && deadlineNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    try {
+      while (revision == knownRevision && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException("the daemon is stopping");
     }
     return revision;
-  }
-
-  private synchronized boolean tryAddClient() {
-    if (clientCount == MAX_CLIENTS) {
-      return false;
-    }
-    clientCount++;
-    return true;
-  }
-
-  private synchronized void removeClient() {
-    clientCount--;
   }
 }

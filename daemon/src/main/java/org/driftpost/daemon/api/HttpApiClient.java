@@ -13,7 +13,9 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.StringJoiner;
-import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.api.ApiError;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.Backup;
 
 /** Calls a daemon's API through HttpURLConnection, which loads few classes and no TLS. */
@@ -35,7 +37,7 @@ final class HttpApiClient {
     this.token = token;
   }
 
-  /** An error that the daemon reports is a {@link RefusedException}. */
+  /** An error that the daemon reports is an {@link ApiError}. */
   JsonNode execute(Route route, ObjectNode parameters) throws IOException {
     String target = baseUrl + route.getPath() + (route.hasBody() ? "" : formatQuery(parameters));
     HttpURLConnection connection =
@@ -72,8 +74,11 @@ final class HttpApiClient {
     if (succeeded) {
       return route.isBinary() ? new BinaryNode(body) : Json.getMapper().readTree(body);
     }
-    throw new RefusedException(
-        Json.getMapper().readTree(body).path("error").asText("HTTP status " + statusCode));
+    JsonNode error = Json.getMapper().readTree(body);
+    throw new ApiError(
+        statusCode,
+        error.path("code").asText(),
+        error.path("error").asText("HTTP status " + statusCode));
   }
 
   private static String formatQuery(ObjectNode parameters) {

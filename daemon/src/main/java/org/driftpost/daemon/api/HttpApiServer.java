@@ -1,27 +1,29 @@
 package org.driftpost.daemon.api;
 
+import static org.driftpost.daemon.api.HttpResponse.JSON_TYPE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import org.driftpost.core.channel.MessageQuery;
-import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.model.StorageException;
+import org.driftpost.host.api.ApiError;
+import org.driftpost.host.api.ApiRequest;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.MessagePager;
+import org.driftpost.host.api.NodeApi;
+import org.driftpost.host.api.Parameters;
+import org.driftpost.host.api.Route;
+import org.driftpost.host.api.Scope;
+import org.driftpost.host.api.WebResource;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.StoreSnapshot;
 import org.driftpost.host.udp.SocketAddresses;
@@ -30,57 +32,40 @@ import org.jspecify.annotations.Nullable;
 /** Serves the API and the chat page on a loopback address, with the JDK's HTTP server. */
 public final class HttpApiServer implements Closeable {
   private static final int THREAD_COUNT = EventStream.MAX_CLIENTS + 8;
-  private static final int WRITE_BYTES = 16 * 1024;
   private static final int MAX_BUFFERED_ITEM_COUNT = 1000;
-  private static final int CHUNKED_LENGTH = 0;
-  private static final String JSON_TYPE = "application/json";
-  private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
-  // These hold nothing private, so they need no token.
-  private static final Map<String, String> RESOURCE_TYPES =
-      Map.of(
-          "/index.html", "text/html; charset=utf-8",
-          "/chat.css", "text/css; charset=utf-8",
-          "/chat.js", SCRIPT_TYPE,
-          "/api.js", SCRIPT_TYPE,
-          "/openapi.json", JSON_TYPE);
+  private static final int MAX_PORT_ATTEMPTS = 100;
 
   static {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    // Seconds for a request to arrive, so that stalled clients cannot hold every thread.
+    // Seconds for a request to arrive.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    // Each open connection holds buffers of about 30 KB.
+    System.setProperty("jdk.httpserver.maxConnections", "512");
   }
 
   private final HttpServer server;
-  private final ThreadPoolExecutor executor =
-      new ThreadPoolExecutor(
-          THREAD_COUNT, THREAD_COUNT, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>());
-  private final String token;
+  private final ExchangeExecutor executor = new ExchangeExecutor(THREAD_COUNT);
+  private final ApiCredentials credentials;
   private final EventLoop loop;
+  private final DaemonHost host;
   private final NodeApi api;
   private final EventStream events;
 
-  /** Binds to {@code address} and starts to serve. */
+  /** Starts to serve on {@code address}, or if that is null on the data directory's own port. */
   public HttpApiServer(
-      InetSocketAddress address, String token, EventLoop loop, NodeApi api, EventStream events)
+      @Nullable InetSocketAddress address,
+      String ownerToken,
+      EventLoop loop,
+      DaemonHost host,
+      EventStream events)
       throws IOException {
-    String addressText = SocketAddresses.format(address);
-    if (!address.getAddress().isLoopbackAddress()) {
-      throw new RefusedException(
-          "--api "
-              + addressText
-              + " is not a loopback address; use an SSH tunnel for remote access");
-    }
-    this.token = token;
     this.loop = loop;
-    this.api = api;
+    this.host = host;
     this.events = events;
-    try {
-      server = HttpServer.create(address, 0);
-    } catch (IOException e) {
-      throw new IOException("cannot serve the API on " + addressText + ": " + e.getMessage(), e);
-    }
-    executor.allowCoreThreadTimeOut(true);
+    api = new NodeApi(host);
+    server = address == null ? bindStablePort(ownerToken) : bindAddress(address);
+    credentials = new ApiCredentials(ownerToken, server.getAddress().getPort());
     server.setExecutor(executor);
     server.createContext("/", this::handleExchange);
     server.start();
@@ -93,86 +78,104 @@ public final class HttpApiServer implements Closeable {
   @Override
   public void close() {
     server.stop(0);
-    executor.shutdownNow();
+    executor.shutDown();
+  }
+
+  private static HttpServer bindStablePort(String ownerToken) throws IOException {
+    for (int attempt = 0; ; attempt++) {
+      int port = ApiCredentials.derivePort(ownerToken, attempt);
+      try {
+        return HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+      } catch (BindException e) {
+        if (attempt == MAX_PORT_ATTEMPTS) {
+          throw new IOException("cannot serve the API on loopback: " + e.getMessage(), e);
+        }
+      }
+    }
+  }
+
+  private static HttpServer bindAddress(InetSocketAddress address) throws IOException {
+    String text = SocketAddresses.format(address);
+    if (!address.getAddress().isLoopbackAddress()) {
+      throw new RefusedException(
+          "--api " + text + " is not a loopback address; use an SSH tunnel for remote access");
+    }
+    try {
+      return HttpServer.create(address, 0);
+    } catch (IOException e) {
+      throw new IOException("cannot serve the API on " + text + ": " + e.getMessage(), e);
+    }
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Cache-Control", "no-store");
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set(
-        "Content-Security-Policy",
-        "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none';"
-            + " frame-ancestors 'none'");
+    WebResource.HEADERS.forEach(exchange.getResponseHeaders()::set);
+    HttpResponse response = new HttpResponse(exchange, executor);
     try {
-      dispatchRequest(exchange);
-    } catch (HttpError e) {
-      sendError(exchange, e.getStatusCode(), e.getMessage());
-    } catch (MalformedDataException e) {
-      sendError(exchange, 400, e.getMessage());
-    } catch (RefusedException e) {
-      sendError(exchange, 409, e.getMessage());
-    } catch (StorageException e) {
-      loop.reportFailure(e);
-      sendError(exchange, 507, describeFailure(e));
+      dispatchRequest(exchange, response);
     } catch (RuntimeException e) {
-      loop.reportFailure(e);
-      sendError(exchange, 500, "internal error; the daemon's log has the details");
+      ApiError error = ApiError.convertException(e);
+      if (!error.isRefusal() && !(e instanceof ApiError)) {
+        loop.reportFailure(e);
+      }
+      response.sendJson(error.getStatusCode(), error.toJson());
     }
     // After an exception the server drops the connection. Closing the exchange instead would make a
     // partial chunked response look complete.
     exchange.close();
   }
 
-  private void dispatchRequest(HttpExchange exchange) throws IOException {
+  private void dispatchRequest(HttpExchange exchange, HttpResponse response) throws IOException {
     HttpRequests.checkOrigin(exchange);
     String path = exchange.getRequestURI().getPath();
-    boolean get = exchange.getRequestMethod().equals("GET");
-    String resource = path.equals("/") ? "/index.html" : path;
-    String resourceType = RESOURCE_TYPES.get(resource);
-    if (get && resourceType != null) {
-      try (InputStream input = HttpApiServer.class.getResourceAsStream("web" + resource)) {
-        sendBytes(exchange, 200, resourceType, Objects.requireNonNull(input).readAllBytes());
+    WebResource resource =
+        exchange.getRequestMethod().equals("GET") ? WebResource.open(path) : null;
+    if (resource != null) {
+      try (InputStream content = resource.content()) {
+        response.sendBytes(200, resource.contentType(), content.readAllBytes());
       }
       return;
     }
-    HttpRequests.checkToken(exchange, token);
-    if (get && path.equals("/v1/events")) {
-      events.serveClient(exchange);
-    } else {
-      executeRoute(exchange, HttpRequests.findRoute(exchange));
-    }
+    Scope scope =
+        path.equals(Route.START_SESSION.getPath())
+            ? Scope.PAGE
+            : HttpRequests.authenticate(exchange, credentials);
+    Route route = HttpRequests.findRoute(exchange);
+    scope.checkAccess(route);
+    executeRequest(HttpRequests.readRequest(exchange, route), response);
   }
 
-  private void executeRoute(HttpExchange exchange, Route route) throws IOException {
-    ObjectNode parameters = HttpRequests.readParameters(exchange, route);
-    if (route == Route.EXPORT_BACKUP) {
-      Parameters.checkNames(route, parameters);
-      sendBackup(exchange);
-      return;
-    }
-    if (route == Route.LIST_INBOX || route == Route.LIST_OUTBOX) {
-      sendMessages(exchange, route, new Parameters(route, parameters).getMessageQuery());
-      return;
-    }
-    JsonNode result = callNode(() -> api.execute(route, parameters));
-    if (route == Route.GET_METRICS) {
-      sendBytes(exchange, 200, Metrics.CONTENT_TYPE, result.binaryValue());
-    } else if (result.size() > MAX_BUFFERED_ITEM_COUNT) {
-      Json.getMapper().writeValue(startChunkedResponse(exchange, JSON_TYPE), result);
-    } else {
-      sendBytes(exchange, 200, JSON_TYPE, Json.getMapper().writeValueAsBytes(result));
+  private void executeRequest(ApiRequest request, HttpResponse response) throws IOException {
+    Route route = request.route();
+    Parameters parameters = new Parameters(route, request.parameters());
+    switch (route) {
+      case START_SESSION ->
+          response.sendJson(200, credentials.answerChallenge(parameters.getText("nonce")));
+      case WATCH_EVENTS -> events.serveClient(response);
+      case EXPORT_BACKUP -> sendBackup(response);
+      case LIST_INBOX, LIST_OUTBOX -> sendMessages(route, parameters, response);
+      case GET_METRICS ->
+          response.sendBytes(200, Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
+      default -> {
+        JsonNode result = executeOnNode(request);
+        if (result.size() > MAX_BUFFERED_ITEM_COUNT) {
+          Json.getMapper().writeValue(response.startChunked(JSON_TYPE), result);
+        } else {
+          response.sendJson(200, result);
+        }
+      }
     }
   }
 
   /** The node goes on between the pages of a long listing, and only one page is in memory. */
-  private void sendMessages(HttpExchange exchange, Route route, MessageQuery query)
+  private void sendMessages(Route route, Parameters parameters, HttpResponse response)
       throws IOException {
     MessagePager pager =
-        new MessagePager(parameters -> callNode(() -> api.execute(route, parameters)), query);
+        new MessagePager(
+            pageParameters -> executeOnNode(new ApiRequest(route, pageParameters)),
+            parameters.getMessageQuery());
     JsonNode page = pager.readPage();
     if (!pager.hasNextPage()) {
-      sendBytes(exchange, 200, JSON_TYPE, Json.getMapper().writeValueAsBytes(page));
+      response.sendJson(200, page);
       return;
     }
     // After a failure the writer stays open, because closing it would complete the array.
@@ -180,7 +183,7 @@ public final class HttpApiServer implements Closeable {
         Json.getMapper()
             .writer()
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-            .writeValuesAsArray(startChunkedResponse(exchange, JSON_TYPE));
+            .writeValuesAsArray(response.startChunked(JSON_TYPE));
     writer.writeAll(page);
     while (pager.hasNextPage()) {
       writer.writeAll(pager.readPage());
@@ -189,51 +192,21 @@ public final class HttpApiServer implements Closeable {
   }
 
   /** The node goes on during the transfer, and the archive is never in memory. */
-  private void sendBackup(HttpExchange exchange) throws IOException {
-    try (StoreSnapshot snapshot = callNode(api::openSnapshot)) {
-      snapshot.writeArchive(startChunkedResponse(exchange, "application/zip"));
+  private void sendBackup(HttpResponse response) throws IOException {
+    try (StoreSnapshot snapshot = callNode(host::openSnapshot)) {
+      snapshot.writeArchive(response.startChunked("application/zip"));
     }
+  }
+
+  private JsonNode executeOnNode(ApiRequest request) {
+    return callNode(() -> api.execute(request.route(), request.parameters()));
   }
 
   private <T> T callNode(Callable<T> action) {
     try {
-      return loop.call(action);
+      return executor.runWithoutTimeout(() -> loop.call(action));
     } catch (IOException e) {
-      throw new HttpError(503, String.valueOf(e.getMessage()));
-    }
-  }
-
-  private static OutputStream startChunkedResponse(HttpExchange exchange, String type)
-      throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", type);
-    exchange.sendResponseHeaders(200, CHUNKED_LENGTH);
-    return exchange.getResponseBody();
-  }
-
-  private static String describeFailure(StorageException failure) {
-    String message = String.valueOf(failure.getMessage());
-    Throwable cause = failure.getCause();
-    String reason = cause == null ? "" : String.valueOf(cause.getMessage());
-    return message.contains(reason) ? message : message + ": " + reason;
-  }
-
-  private static void sendError(HttpExchange exchange, int statusCode, @Nullable String message)
-      throws IOException {
-    byte[] body = Json.getMapper().writeValueAsBytes(Json.createObject().put("error", message));
-    sendBytes(exchange, statusCode, JSON_TYPE, body);
-  }
-
-  private static void sendBytes(HttpExchange exchange, int statusCode, String type, byte[] body)
-      throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", type);
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(statusCode, -1);
-      return;
-    }
-    exchange.sendResponseHeaders(statusCode, body.length);
-    // The server copies each write into a buffer of twice its size, and keeps that buffer.
-    for (int offset = 0; offset < body.length; offset += WRITE_BYTES) {
-      exchange.getResponseBody().write(body, offset, Math.min(WRITE_BYTES, body.length - offset));
+      throw ApiError.convertException(e);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.model.Counter;
+import org.driftpost.host.api.JsonViews;
 
 /** Prometheus metrics: totals without labels, which name no contact, peer, address or zone. */
 final class Metrics {

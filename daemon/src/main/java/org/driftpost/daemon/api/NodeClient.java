@@ -10,6 +10,11 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.ApiError;
+import org.driftpost.host.api.Batch;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.NodeApi;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +44,7 @@ public final class NodeClient implements Closeable {
     return execute(route, Json.createObject());
   }
 
-  /** A refusal is a {@link RefusedException}, or the exception of the node itself. */
+  /** A failure is an {@link ApiError}, or the exception of the node itself. */
   public JsonNode execute(Route route, ObjectNode parameters) throws IOException {
     RetryTimer timer = new RetryTimer(CONNECT_TIMEOUT_MILLIS);
     do {
@@ -48,7 +53,7 @@ public final class NodeClient implements Closeable {
       }
       if (localNode != null) {
         restored |= localNode.wasRestored();
-        return new NodeApi(localNode, null).execute(route, parameters);
+        return new NodeApi(new DaemonHost(localNode, null)).execute(route, parameters);
       }
       JsonNode result = tryExecuteRemotely(route, parameters);
       if (result != null) {

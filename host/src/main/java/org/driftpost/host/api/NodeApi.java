@@ -1,21 +1,17 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.driftpost.daemon.api.JsonViews.formatId;
-import static org.driftpost.daemon.api.JsonViews.formatTime;
-import static org.driftpost.daemon.api.JsonViews.toArray;
+import static org.driftpost.host.api.JsonViews.formatId;
+import static org.driftpost.host.api.JsonViews.formatTime;
+import static org.driftpost.host.api.JsonViews.toArray;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.MessageQuery;
 import org.driftpost.core.channel.Messenger;
@@ -24,45 +20,27 @@ import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.time.NodeClock;
-import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.daemon.host.StatedPosition;
-import org.driftpost.host.storage.Backup;
-import org.driftpost.host.storage.StoreSnapshot;
-import org.driftpost.host.udp.SocketAddresses;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Executes the API's operations on a node. The HTTP server calls it on the event loop, and a
- * command calls it directly when no daemon runs. Not thread-safe.
+ * Executes the API's operations on a node, for the HTTP server, a {@link PageBridge}, or a command
+ * that runs without a daemon. Not thread-safe.
  */
 public final class NodeApi {
   private static final int DEFAULT_RECEIVE_LIMIT = 1000;
 
-  /** The links of a running daemon. */
-  public interface Links {
-    Map<String, Long> getGauges();
-
-    InetSocketAddress getListenAddress();
-
-    void setStaticPeers(List<InetSocketAddress> peers) throws IOException;
-  }
-
-  private final HostedNode host;
+  private final ApiHost host;
   private final Node node;
-  private final @Nullable Links links;
 
-  /** {@code links} is null if no daemon runs. */
-  public NodeApi(HostedNode host, @Nullable Links links) {
+  public NodeApi(ApiHost host) {
     this.host = host;
     this.node = host.getNode();
-    this.links = links;
   }
 
   /** Returns the result, which is on disk by then if the operation changes anything. */
   public JsonNode execute(Route route, ObjectNode values) throws IOException {
     Parameters parameters = new Parameters(route, values);
     return switch (route) {
-      case GET_STATUS -> StatusReport.create(host, links);
+      case GET_STATUS -> StatusReport.create(host);
       case LIST_CONTACTS -> toArray(node.getMessenger().listContacts(), JsonViews::toJson);
       case ACCEPT_INVITATION -> acceptInvitation(parameters);
       case REMOVE_CONTACT -> removeContact(parameters);
@@ -79,24 +57,17 @@ public final class NodeApi {
       case SET_TRIP -> setTrip(parameters);
       case CLEAR_TRIP -> clearTrip();
       case SET_CLOCK -> setClock(parameters);
-      case SET_PEERS -> setPeers(parameters);
       case GET_NETWORK -> Json.createObject().put("file", node.getNetwork().encode());
       case UPDATE_NETWORK -> updateNetwork(parameters);
       case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));
-      case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(host.getStore()));
-      case GET_METRICS ->
-          new BinaryNode(Metrics.format(node, links == null ? Map.of() : links.getGauges()));
+      case START_SESSION, WATCH_EVENTS, SET_PEERS, EXPORT_BACKUP, GET_METRICS ->
+          host.executeHostRoute(route, parameters);
     };
-  }
-
-  /** Starts {@link Route#EXPORT_BACKUP} for a caller that streams the archive on its own thread. */
-  StoreSnapshot openSnapshot() throws IOException {
-    return host.getStore().openSnapshot();
   }
 
   private JsonNode acceptInvitation(Parameters parameters) {
     String name = parameters.getText("name");
-    node.getMessenger().acceptInvitation(name, parameters.getText("uri").strip());
+    node.getMessenger().acceptInvitation(name, parameters.getText("uri").trim());
     return Json.createObject().put("name", name);
   }
 
@@ -154,8 +125,8 @@ public final class NodeApi {
   private JsonNode tryExecute(Route route, ObjectNode request) {
     try {
       return execute(route, request);
-    } catch (RefusedException | MalformedDataException e) {
-      return Json.createObject().put("error", e.getMessage());
+    } catch (RefusedException | MalformedDataException | ApiError e) {
+      return ApiError.convertException(e).toJson();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -177,7 +148,7 @@ public final class NodeApi {
   private JsonNode setTrip(Parameters parameters) {
     int zone = parameters.getInt("zone", 0, node.getNetwork().getZoneMap().getZoneCount() - 1);
     Instant until = parameters.getTime("until");
-    if (until.toEpochMilli() <= host.getClock().getWallMillis()) {
+    if (until.toEpochMilli() <= host.getWallMillis()) {
       throw new RefusedException("the end of the trip, " + until + ", is in the past");
     }
     node.setTrip(zone, until.getEpochSecond());
@@ -197,22 +168,9 @@ public final class NodeApi {
         || time.getEpochSecond() >= NodeClock.LATEST_SECONDS) {
       throw new RefusedException("the time " + time + " is implausible; give the current time");
     }
-    if (parameters.has("time")) {
-      host.getClock().setOverride(time.toEpochMilli());
-    } else {
-      host.getClock().clearOverride();
-    }
+    host.setClockOverride(parameters.has("time") ? time : null);
     node.confirmWallClock();
-    return Json.createObject().put("time", formatTime(host.getClock().getWallMillis() / 1000));
-  }
-
-  private JsonNode setPeers(Parameters parameters) throws IOException {
-    if (links == null) {
-      throw new RefusedException("peers can be set only while the daemon runs");
-    }
-    links.setStaticPeers(
-        parameters.getTexts("peers").stream().map(SocketAddresses::parse).toList());
-    return Json.createObject();
+    return Json.createObject().put("time", formatTime(host.getWallMillis() / 1000));
   }
 
   private JsonNode updateNetwork(Parameters parameters) {

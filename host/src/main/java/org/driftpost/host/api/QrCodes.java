@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +8,7 @@ import com.google.zxing.WriterException;
 import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.QRCodeWriter;
 import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
+import java.util.Arrays;
 import java.util.Map;
 import org.driftpost.core.model.MalformedDataException;
 
@@ -32,7 +33,7 @@ final class QrCodes {
     }
     ObjectNode result = Json.createObject();
     ArrayNode rows = result.putArray("rows");
-    matrix.toString("1", "0").lines().forEach(rows::add);
+    Arrays.stream(matrix.toString("1", "0").split("\n")).forEach(rows::add);
     return result;
   }
 }

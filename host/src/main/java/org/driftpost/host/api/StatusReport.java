@@ -1,12 +1,10 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.model.Counter;
-import org.driftpost.daemon.host.HostedNode;
-import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 
 /** The node's status for its owner, with a warning for each condition that needs attention. */
@@ -16,16 +14,14 @@ final class StatusReport {
 
   private StatusReport() {}
 
-  static ObjectNode create(HostedNode host, NodeApi.@Nullable Links links) {
+  static ObjectNode create(ApiHost host) {
     Node node = host.getNode();
     NodeStatus status = node.getStatus();
     ObjectNode report =
         Json.createObject()
             .put("role", JsonViews.formatName(status.role()))
-            .put("daemon_running", links != null)
-            .put(
-                "listen_address",
-                links == null ? null : SocketAddresses.format(links.getListenAddress()))
+            .put("daemon_running", true)
+            .putNull("listen_address")
             .put("ad_hoc_network", status.adHocNetwork())
             .put("design", JsonViews.formatName(node.getNetwork().getDesign()))
             .put("network_serial_number", status.networkSerialNumber())
@@ -36,15 +32,12 @@ final class StatusReport {
             .put("used_bytes", status.usedBytes())
             .put("disk_bytes", status.diskBytes())
             .put("capacity_bytes", status.capacityBytes())
-            .put("encrypted", host.getStore().isEncrypted())
+            .put("encrypted", host.isStoreEncrypted())
             .put("damaged_region_count", status.damagedRegionCount())
-            .put("time", JsonViews.formatTime(host.getClock().getWallMillis() / 1000))
+            .put("time", JsonViews.formatTime(host.getWallMillis() / 1000))
             .put("clock_trusted", status.clockTrusted())
             .put("encounter_count", status.encounterCount());
-    ObjectNode gauges = report.putObject("links");
-    if (links != null) {
-      links.getGauges().forEach(gauges::put);
-    }
+    report.putObject("links");
     ObjectNode counters = report.putObject("counters");
     for (Counter counter : Counter.values()) {
       counters.put(JsonViews.formatName(counter), node.getCounters().get(counter));
@@ -52,6 +45,7 @@ final class StatusReport {
     ArrayNode warnings = report.putArray("warnings");
     addStorageWarnings(warnings, status, host);
     addWarnings(warnings, status, host.wasRestored());
+    host.describeLinks(report);
     return report;
   }
 
@@ -60,12 +54,12 @@ final class StatusReport {
   }
 
   /** The owner's data evicts carried envelopes, so a full store alone needs no warning. */
-  private static void addStorageWarnings(ArrayNode warnings, NodeStatus status, HostedNode host) {
+  private static void addStorageWarnings(ArrayNode warnings, NodeStatus status, ApiHost host) {
     if (host.getNode().getMessenger().getOutboxUsedShare() > NEARLY_FULL_SHARE) {
       addWarning(
           warnings, "outbox_full", "The outbox is nearly full. New messages may be refused.");
     }
-    if (host.getStore().getUsableDiskBytes() < LOW_DISK_BYTES) {
+    if (host.getUsableDiskBytes() < LOW_DISK_BYTES) {
       addWarning(warnings, "disk_full", "The disk is nearly full. Free some space.");
     }
     if (status.damagedRegionCount() > 0) {
@@ -94,7 +88,7 @@ final class StatusReport {
       addWarning(
           warnings,
           "zone_unknown",
-          "The zone is unknown. Pass a relay box, or run 'driftpost position set LAT,LON'.");
+          "The zone is unknown. Pass a relay, or run 'driftpost position set LAT,LON'.");
     }
     if (status.adHocNetwork()) {
       addWarning(

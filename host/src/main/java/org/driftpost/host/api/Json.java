@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,19 +16,19 @@ import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** A request's parameters. A missing, unknown or mistyped one is an error that names it. */
-final class Parameters {
+public final class Parameters {
   private static final int MAX_YEAR = 2099;
   // The largest integer that a JavaScript number holds exactly.
   private static final long MAX_SEQUENCE_NUMBER = (1L << 53) - 1;
 
   private final ObjectNode values;
 
-  Parameters(Route route, ObjectNode values) {
+  public Parameters(Route route, ObjectNode values) {
     checkNames(route, values);
     this.values = values;
   }
 
-  static void checkNames(Route route, ObjectNode values) {
+  private static void checkNames(Route route, ObjectNode values) {
     for (var property : values.properties()) {
       if (!route.getParameterNames().contains(property.getKey())) {
         throw new MalformedDataException(
@@ -41,7 +41,7 @@ final class Parameters {
     return values.hasNonNull(name);
   }
 
-  String getText(String name) {
+  public String getText(String name) {
     JsonNode value = values.path(name);
     // An unpaired surrogate would silently turn into a question mark.
     if (!value.isTextual() || !UTF_8.newEncoder().canEncode(value.textValue())) {
@@ -54,7 +54,7 @@ final class Parameters {
     return has(name) ? getText(name) : null;
   }
 
-  List<String> getTexts(String name) {
+  public List<String> getTexts(String name) {
     List<String> texts = new ArrayList<>();
     values.path(name).forEach(element -> texts.add(element.textValue()));
     if (!values.path(name).isArray() || texts.stream().anyMatch(Objects::isNull)) {
@@ -78,7 +78,7 @@ final class Parameters {
   }
 
   /** Returns the selection of {@link Route#LIST_INBOX} or {@link Route#LIST_OUTBOX}. */
-  MessageQuery getMessageQuery() {
+  public MessageQuery getMessageQuery() {
     String contactName = getOptionalText("contact");
     int limit = getLimit(Integer.MAX_VALUE);
     if (has("before") && has("after")) {

@@ -1,9 +1,10 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.driftpost.core.model.MalformedDataException;
 
 /** The parameters of {@link Route#EXECUTE_BATCH}: the bodies of several requests to one route. */
@@ -22,7 +23,8 @@ public record Batch(Route route, List<ObjectNode> requests) {
       }
     }
     throw new MalformedDataException(
-        "parameter 'path' must be one of " + ROUTES.stream().map(Route::getPath).toList());
+        "parameter 'path' must be one of "
+            + ROUTES.stream().map(Route::getPath).collect(Collectors.toList()));
   }
 
   public ObjectNode toParameters() {
@@ -33,7 +35,7 @@ public record Batch(Route route, List<ObjectNode> requests) {
   }
 
   /** Returns whether a repeat of the request or batch {@code parameters} changes nothing. */
-  static boolean hasIdempotencyKeys(JsonNode parameters) {
+  public static boolean hasIdempotencyKeys(JsonNode parameters) {
     return parameters.has("requests")
         ? parameters.get("requests").valueStream().allMatch(Batch::hasIdempotencyKeys)
         : parameters.hasNonNull("idempotency_key");

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,21 +8,22 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.AbstractList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.bouncycastle.util.Pack;
+import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.ReceivedMessage;
 import org.driftpost.core.channel.SentMessage;
 
 /** How the API shows the node's values. */
-final class JsonViews {
+public final class JsonViews {
   static final String SEQUENCE_NUMBER_FIELD = "sequence_number";
 
   private JsonViews() {}
 
-  static String formatName(Enum<?> value) {
+  public static String formatName(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
@@ -31,7 +32,7 @@ final class JsonViews {
   }
 
   static String formatId(long messageId) {
-    return HexFormat.of().toHexDigits(messageId);
+    return Hex.toHexString(Pack.longToBigEndian(messageId));
   }
 
   /**

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -41,11 +41,6 @@ public final class MessagePager {
       if (newest.size() < PAGE_MESSAGE_COUNT || remainingCount == PAGE_MESSAGE_COUNT) {
         remainingCount = 0;
         return newest;
-      }
-      if (!newest.get(0).has(JsonViews.SEQUENCE_NUMBER_FIELD)) {
-        // A daemon of release 0.1.0 has no cursors.
-        remainingCount = 0;
-        return source.listMessages(createParameters(query.maxCount()));
       }
       findBounds(newest);
     }

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.host;
+package org.driftpost.host.api;
 
 import java.util.Locale;
 import org.driftpost.core.Node;
@@ -12,7 +12,7 @@ public final class StatedPosition {
 
   private StatedPosition() {}
 
-  /** Sets the position durably. The first one becomes the home zone, so it must be near a box. */
+  /** Sets the position durably. The first one becomes the home zone, so it must be near a relay. */
   public static void setPosition(Node node, double latitude, double longitude) {
     Position position = node.getNetwork().getProjection().toPosition(latitude, longitude);
     if (node.getStatus().homeZone() < 0) {
@@ -35,7 +35,7 @@ public final class StatedPosition {
       throw new RefusedException(
           String.format(
               Locale.ROOT,
-              "the position is %.0f km from the nearest relay box, and would become the home zone; check the order (latitude first) and the signs",
+              "the position is %.0f km from the nearest relay, and would become the home zone; check the order (latitude first) and the signs",
               metres / 1000));
     }
   }

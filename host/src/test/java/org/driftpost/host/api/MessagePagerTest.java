@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.host.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,17 +52,6 @@ class MessagePagerTest {
 
     assertThat(numbers).isSorted().doesNotHaveDuplicates().endsWith(newest);
     assertThat(numbers.containsAll(stored.headSet(newest))).isTrue();
-  }
-
-  @Test
-  void daemonWithoutCursorsIsAskedForTheWholeListing() throws IOException {
-    MessagePager.Source oldDaemon =
-        parameters -> {
-          assertThat(parameters.has("before") || parameters.has("after")).isFalse();
-          return JsonViews.toArray(select(parseQuery(parameters)), number -> Json.createObject());
-        };
-
-    assertThat(readAll(oldDaemon, MessageQuery.selectNewest(null, 2500))).hasSize(2500);
   }
 
   private JsonNode listPage(ObjectNode parameters) {

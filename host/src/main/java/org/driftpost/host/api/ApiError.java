@@ -1,0 +1,62 @@
+package org.driftpost.host.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
+
+/** A failed request: its HTTP status, a stable code for programs, and a sentence for the user. */
+public final class ApiError extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final int statusCode;
+  private final String code;
+
+  public ApiError(int statusCode, String code, String message) {
+    super(message);
+    this.statusCode = statusCode;
+    this.code = code;
+  }
+
+  /** Returns the error for a well-formed request that changed nothing. */
+  public static ApiError createRefusal(String code, String message) {
+    return new ApiError(409, code, message);
+  }
+
+  public static ApiError createMalformed(String message) {
+    return new ApiError(400, "malformed", message);
+  }
+
+  /** Classifies what a handler threw. The message of a bug could hold private values. */
+  public static ApiError convertException(Exception exception) {
+    String message = String.valueOf(exception.getMessage());
+    if (exception instanceof ApiError error) {
+      return error;
+    } else if (exception instanceof MalformedDataException) {
+      return createMalformed(message);
+    } else if (exception instanceof RefusedException) {
+      return createRefusal("refused", message);
+    } else if (exception instanceof StorageException) {
+      Throwable cause = exception.getCause();
+      String reason = cause == null ? "" : String.valueOf(cause.getMessage());
+      return new ApiError(
+          507, "storage_failed", message.contains(reason) ? message : message + ": " + reason);
+    } else if (exception instanceof RuntimeException) {
+      return new ApiError(500, "internal", "internal error; the log has the details");
+    }
+    return new ApiError(503, "unavailable", message);
+  }
+
+  public int getStatusCode() {
+    return statusCode;
+  }
+
+  /** Returns whether the request was at fault or was refused, so that it changed nothing. */
+  public boolean isRefusal() {
+    return statusCode < 500;
+  }
+
+  public ObjectNode toJson() {
+    return Json.createObject().put("error", getMessage()).put("code", code);
+  }
+}

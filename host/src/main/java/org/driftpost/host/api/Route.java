@@ -1,0 +1,97 @@
+package org.driftpost.host.api;
+
+import static org.driftpost.host.api.Scope.METRICS;
+import static org.driftpost.host.api.Scope.OWNER;
+import static org.driftpost.host.api.Scope.PAGE;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The operations of the API, with their parameters. openapi.json describes each one. */
+@SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+public enum Route {
+  START_SESSION(PAGE, "POST", "/v1/sessions", "nonce"),
+  WATCH_EVENTS(PAGE, "GET", "/v1/events"),
+  GET_STATUS(PAGE, "GET", "/v1/status"),
+  LIST_CONTACTS(PAGE, "GET", "/v1/contacts"),
+  ACCEPT_INVITATION(PAGE, "POST", "/v1/contacts", "name", "uri"),
+  REMOVE_CONTACT(PAGE, "DELETE", "/v1/contacts", "name"),
+  CREATE_INVITATION(PAGE, "POST", "/v1/invitations", "name"),
+  REPLACE_CONTACT(PAGE, "POST", "/v1/replacements", "name"),
+  INTRODUCE_CONTACTS(PAGE, "POST", "/v1/introductions", "first", "second"),
+  SEND_MESSAGE(PAGE, "POST", "/v1/messages", "to", "text", "ttl_seconds", "idempotency_key"),
+  EXECUTE_BATCH(OWNER, "POST", "/v1/batch", "path", "requests"),
+  RECEIVE_MESSAGES(OWNER, "POST", "/v1/receive", "limit"),
+  LIST_INBOX(PAGE, "GET", "/v1/inbox", "contact", "limit", "before", "after"),
+  LIST_OUTBOX(PAGE, "GET", "/v1/outbox", "contact", "limit", "before", "after"),
+  SET_POSITION(PAGE, "PUT", "/v1/position", "latitude", "longitude"),
+  SET_TRIP(PAGE, "PUT", "/v1/trip", "zone", "until"),
+  CLEAR_TRIP(PAGE, "DELETE", "/v1/trip"),
+  SET_CLOCK(PAGE, "PUT", "/v1/clock", "time"),
+  SET_PEERS(OWNER, "PUT", "/v1/peers", "peers"),
+  GET_NETWORK(OWNER, "GET", "/v1/network"),
+  UPDATE_NETWORK(OWNER, "PUT", "/v1/network", "file"),
+  CREATE_QR_CODE(PAGE, "POST", "/v1/qr-codes", "text"),
+  EXPORT_BACKUP(OWNER, "GET", "/v1/backup"),
+  GET_METRICS(METRICS, "GET", "/metrics");
+
+  private final Scope scope;
+  private final String method;
+  private final String path;
+  private final List<String> parameterNames;
+
+  Route(Scope scope, String method, String path, String... parameterNames) {
+    this.scope = scope;
+    this.method = method;
+    this.path = path;
+    this.parameterNames = List.of(parameterNames);
+  }
+
+  /** Returns the route, or throws the {@link ApiError} for an unknown path or method. */
+  public static Route find(String method, String path) {
+    for (Route route : values()) {
+      if (route.path.equals(path) && route.method.equals(method)) {
+        return route;
+      }
+    }
+    List<String> methods = listMethods(path);
+    throw methods.isEmpty()
+        ? new ApiError(404, "unknown_path", "unknown path; /openapi.json lists the operations")
+        : new ApiError(405, "unknown_method", path + " allows " + String.join(", ", methods));
+  }
+
+  public static List<String> listMethods(String path) {
+    return Arrays.stream(values())
+        .filter(route -> route.path.equals(path))
+        .map(Route::getMethod)
+        .collect(Collectors.toList());
+  }
+
+  /** Returns who may use this route besides the owner. */
+  public Scope getScope() {
+    return scope;
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  public String getPath() {
+    return path;
+  }
+
+  public List<String> getParameterNames() {
+    return parameterNames;
+  }
+
+  /** Returns whether the parameters travel as a JSON body, rather than in the query string. */
+  public boolean hasBody() {
+    return method.equals("POST") || method.equals("PUT");
+  }
+
+  /** Returns whether the result is bytes, rather than JSON. */
+  public boolean isBinary() {
+    return this == EXPORT_BACKUP || this == GET_METRICS;
+  }
+}
