@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "scenario",
     description = "Create scenarios for the replay.",
-    subcommands = {ScenarioCommand.Generate.class, ScenarioCommand.Import.class})
+    subcommands = {ScenarioCommand.Generate.class, ScenarioCommand.ImportTrace.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ScenarioCommand {
   private ScenarioCommand() {}
@@ -71,7 +71,7 @@ final class ScenarioCommand {
       name = "import",
       description = "Convert a recorded contact trace to a scenario, and add seeded traffic.",
       showDefaultValues = true)
-  static final class Import extends ScenarioWritingCommand {
+  static final class ImportTrace extends ScenarioWritingCommand {
     @Parameters(paramLabel = "FILE", description = "The trace, which may be gzipped or unsorted.")
     Path file;
 

@@ -47,6 +47,7 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
   @Mixin private ResourceOptions resources;
+  @Mixin private ConditionOptions conditions;
   @Mixin private WorkerOptions workers;
   @Mixin private AdversaryOptions adversary;
 
@@ -93,16 +94,6 @@ public final class ReplayCommand implements Callable<Integer> {
               + " (default: ${DEFAULT-VALUE}).")
   private int periodHours;
 
-  // Off by default: it costs CPU on one machine, and a restart resets a phone's request limits. It
-  // cuts the encounters across workers to a third, which pays where a round trip is slow. See
-  // journal/distributed-replay.md.
-  @Option(
-      names = "--restart-on-travel",
-      description =
-          "Also restart a phone in each village that it comes to, so that it can change its worker."
-              + " For many small machines.")
-  private boolean restartOnTravel;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
@@ -112,6 +103,7 @@ public final class ReplayCommand implements Callable<Integer> {
     if (load != 1) {
       scenario = LoadScaler.scale(scenario, load, seed, outputDirectory.resolve("scenario"));
     }
+    scenario = conditions.applyLinks(scenario);
     RunSettings settings = createSettings(scenario, seed);
     Map<String, Object> fields = createReportFields(overrides);
     ReplayResult result = runReplay(scenario, settings, fields);
@@ -123,7 +115,8 @@ public final class ReplayCommand implements Callable<Integer> {
   private RunSettings createSettings(Scenario scenario, long runSeed) {
     return RunSettings.create(
             scenario, ScenarioNetwork.create(scenario, design, parseOverrides()), runSeed)
-        .withRestarts(periodHours, restartOnTravel);
+        .withPeriodHours(periodHours)
+        .withDevices(conditions.createDeviceOptions());
   }
 
   private AdversaryReplay.@Nullable Input loadFittingInput() throws IOException {
@@ -138,6 +131,7 @@ public final class ReplayCommand implements Callable<Integer> {
     if (load != 1) {
       scenario = LoadScaler.scale(scenario, load, seed, outputDirectory.resolve("fit-scenario"));
     }
+    scenario = conditions.applyLinks(scenario);
     // Another seed, so that the two runs share no keys or addresses.
     return new AdversaryReplay.Input(scenario, createSettings(scenario, seed + 1));
   }
@@ -167,7 +161,8 @@ public final class ReplayCommand implements Callable<Integer> {
       }
       Coordinator.Options options =
           workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
-      Coordinator.Outcome outcome = Coordinator.run(scenario, settings, options, progress);
+      Coordinator.DistributedResult outcome =
+          Coordinator.run(scenario, settings, options, progress);
       reportFields.put("distribution", outcome.figures());
       return outcome.result();
     }
@@ -203,7 +198,7 @@ public final class ReplayCommand implements Callable<Integer> {
   private Map<String, Object> createReportFields(Map<Setting, Double> overrides) {
     Map<String, Double> settingsByName = new TreeMap<>();
     overrides.forEach((setting, value) -> settingsByName.put(setting.getName(), value));
-    Map<String, Object> fields = new HashMap<>();
+    Map<String, Object> fields = new HashMap<>(conditions.describe());
     fields.put("design", design.name().toLowerCase(Locale.ROOT));
     fields.put("seed", seed);
     fields.put("load", load);

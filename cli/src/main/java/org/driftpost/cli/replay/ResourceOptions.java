@@ -37,9 +37,11 @@ final class ResourceOptions {
     }
   }
 
-  /** Accepts bytes, or a number with a binary suffix. */
+  /**
+   * Accepts bytes, or a number with a unit: kB, MB and GB are decimal, and K, M, G and KiB binary.
+   */
   static final class SizeConverter implements ITypeConverter<Long> {
-    private static final Pattern FORMAT = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([KMGT]?)I?B?");
+    private static final Pattern FORMAT = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([KMGT]?)(I?B?)");
 
     @Override
     public Long convert(String text) {
@@ -48,7 +50,9 @@ final class ResourceOptions {
         throw new TypeConversionException("'" + text + "' is not a size such as 500M or 8G");
       }
       int power = size.group(2).isEmpty() ? 0 : "KMGT".indexOf(size.group(2)) + 1;
-      return (long) (Double.parseDouble(size.group(1)) * Math.pow(1024, power));
+      return (long)
+          (Double.parseDouble(size.group(1))
+              * Math.pow(size.group(3).equals("B") ? 1000 : 1024, power));
     }
   }
 }

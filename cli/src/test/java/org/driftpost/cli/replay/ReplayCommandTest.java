@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.driftpost.cli.Main;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,17 +65,24 @@ class ReplayCommandTest {
   }
 
   @Test
-  void phonesThatMoveBetweenWorkersDoNotChangeTheResult() throws IOException {
-    assertThat(runReplay(output, notices::add, "--restart-on-travel", "--threads=1")).isZero();
+  void conditionsGiveOneResultInOneProcessAndOnWorkers() throws IOException {
+    List<String> conditions =
+        List.of(
+            "--links=lora-default",
+            "--phone-storage=2MB",
+            "--missing-fixes=10%",
+            "--fix-error=500",
+            "--clock-skew=120",
+            "--invited-channels=0.5");
+    assertThat(runReplay(output, notices::add, conditions.toArray(String[]::new))).isZero();
     String expected = Files.readString(output.resolve("deliveries.csv"));
     assertThat(expected).contains(",delivered,").isNotEqualTo(expectedDeliveries);
 
-    assertThat(
-            runReplay(
-                output, notices::add, "--restart-on-travel", "--local-workers=2", "--threads=4"))
-        .isZero();
+    String[] distributed =
+        Stream.concat(conditions.stream(), Stream.of("--local-workers=2", "--threads=4"))
+            .toArray(String[]::new);
+    assertThat(runReplay(output, notices::add, distributed)).isZero();
     assertThat(output.resolve("deliveries.csv")).hasContent(expected);
-    assertThat(output.resolve("report.json")).content().containsPattern("node_moves\" : [1-9]");
   }
 
   @Test
@@ -102,7 +110,16 @@ class ReplayCommandTest {
 
   @Test
   void badOptionsAreUsageErrors() {
-    for (String option : List.of("--threads=0", "--memory=much", "--load=0", "--set=unknown=1")) {
+    for (String option :
+        List.of(
+            "--threads=0",
+            "--memory=much",
+            "--load=0",
+            "--set=unknown=1",
+            "--phone-storage=5",
+            "--missing-fixes=2",
+            "--clock-skew=-1",
+            "--links=wire")) {
       assertThat(runReplay(output, notices::add, option)).as(option).isEqualTo(2);
     }
   }
@@ -129,7 +146,7 @@ class ReplayCommandTest {
     return Main.execute(new PrintWriter(new StringWriter()), err, arguments.toArray(String[]::new));
   }
 
-  /** Writes two villages with a box each, overlapping encounters on both links, and faults. */
+  /** Writes two villages with a relay each, overlapping encounters on both links, and faults. */
   private static void writeScenario() throws IOException {
     Files.writeString(
         scenario.resolve("scenario.toml"),

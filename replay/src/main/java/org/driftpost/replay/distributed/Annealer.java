@@ -14,8 +14,8 @@ final class Annealer {
   private static final int EXPONENT = 16;
 
   /**
-   * The share of a part's fair load that its cut edges and its travel weight may have. That work
-   * falls into the hours of travel, and other parts wait for it.
+   * The share of a part's fair load that its cut edges may have. That work falls into the hours of
+   * travel, and other parts wait for it.
    */
   private static final double TRAVEL_SHARE = 0.3;
 
@@ -28,7 +28,7 @@ final class Annealer {
   private final SplittableRandom random;
   private final long[] loads;
 
-  /** The part of each load that is neither travel weight nor a cut edge. */
+  /** The part of each load that is not a cut edge. */
   private final long[] residentLoads;
 
   private final double meanDuration;
@@ -44,7 +44,7 @@ final class Annealer {
     residentLoads = new long[speeds.length];
     for (int vertex = 0; vertex < parts.length; vertex++) {
       loads[parts[vertex]] += getLoad(vertex, parts[vertex]);
-      residentLoads[parts[vertex]] += getResidentWeight(vertex);
+      residentLoads[parts[vertex]] += graph.vertexWeights[vertex];
     }
     double totalSpeed = Arrays.stream(speeds).sum();
     meanDuration = Arrays.stream(loads).sum() / totalSpeed;
@@ -112,13 +112,9 @@ final class Annealer {
   }
 
   private void setPart(int vertex, int part) {
-    residentLoads[parts[vertex]] -= getResidentWeight(vertex);
-    residentLoads[part] += getResidentWeight(vertex);
+    residentLoads[parts[vertex]] -= graph.vertexWeights[vertex];
+    residentLoads[part] += graph.vertexWeights[vertex];
     parts[vertex] = part;
-  }
-
-  private long getResidentWeight(int vertex) {
-    return graph.vertexWeights[vertex] - graph.travelWeights[vertex];
   }
 
   private long getLoad(int vertex, int part) {

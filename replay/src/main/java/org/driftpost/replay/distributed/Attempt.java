@@ -163,14 +163,14 @@ final class Attempt implements AutoCloseable {
               .whenComplete(
                   (response, failure) -> {
                     if (failure != null) {
-                      fail(worker, "failed: " + Transport.describeFailure(failure), -1);
+                      fail(worker, "failed: " + RpcTransport.describeFailure(failure), -1);
                     }
                   }));
     }
     CompletableFuture<?> all =
         CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new));
     try {
-      Transport.getResult(CompletableFuture.anyOf(all, firstFailure));
+      RpcTransport.getResult(CompletableFuture.anyOf(all, firstFailure));
     } catch (IOException expected) {
       // The response that failed has completed firstFailure.
     }

@@ -25,19 +25,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   /** Serves requests. An exception becomes the caller's. */
-  interface Handler {
+  interface RpcHandler {
     byte[] handleRequest(Connection connection, MessageType type, byte[] payload)
         throws IOException;
   }
 
   private final Channel channel;
-  private final Handler handler;
+  private final RpcHandler handler;
   private final Executor blockingExecutor;
   private final AtomicInteger lastRequestId = new AtomicInteger();
   private final Map<Integer, CompletableFuture<byte[]>> pendingCalls = new ConcurrentHashMap<>();
   private final CompletableFuture<IOException> closeCause = new CompletableFuture<>();
 
-  Connection(Channel channel, Handler handler, Executor blockingExecutor) {
+  Connection(Channel channel, RpcHandler handler, Executor blockingExecutor) {
     this.channel = channel;
     this.handler = handler;
     this.blockingExecutor = blockingExecutor;

@@ -36,7 +36,7 @@ public final class Coordinator {
       List<WorkerAddress> workers, String token, int timeoutMillis, boolean checkpoints) {}
 
   /** The result, and figures about the run for report.json. */
-  public record Outcome(ReplayResult result, Map<String, Number> figures) {}
+  public record DistributedResult(ReplayResult result, Map<String, Number> figures) {}
 
   private final Scenario scenario;
   private final RunSettings settings;
@@ -61,7 +61,7 @@ public final class Coordinator {
         Checksums.computeRunId(buildChecksum, Messages.encode(settings), scenario.getDirectory());
   }
 
-  public static Outcome run(
+  public static DistributedResult run(
       Scenario scenario, RunSettings settings, Options options, ProgressListener progress)
       throws IOException, InterruptedException {
     if (options.workers().size() > scenario.getNodeCount()) {
@@ -69,14 +69,14 @@ public final class Coordinator {
           options.workers().size() + " workers are more than the scenario has nodes");
     }
     int loopCount = Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors());
-    try (Transport transport = new Transport(options.token(), loopCount)) {
+    try (RpcTransport transport = new RpcTransport(options.token(), loopCount)) {
       return new Coordinator(scenario, settings, options, progress)
           .runAttempts(
               new WorkerPool(options.workers(), transport, options.timeoutMillis(), progress));
     }
   }
 
-  private Outcome runAttempts(WorkerPool pool) throws IOException, InterruptedException {
+  private DistributedResult runAttempts(WorkerPool pool) throws IOException, InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
       List<WorkerPool.Member> members = pool.connectAll(runId);
       try (Attempt attempt = new Attempt(runId, members, progress)) {
@@ -140,14 +140,14 @@ public final class Coordinator {
             options.timeoutMillis());
   }
 
-  private Outcome createOutcome(
+  private DistributedResult createOutcome(
       Attempt attempt, List<NodeLog> logs, int attemptCount, long attemptStartNanos) {
     Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("workers", attempt.getStatuses().size());
     figures.put("attempts", attemptCount);
     figures.put("last_attempt_s", (System.nanoTime() - attemptStartNanos) / 1e9);
     double remoteCount = sumStatuses(attempt, Messages.Status::remoteSideCount) / 2.0;
-    long localCount = sumStatuses(attempt, Messages.Status::localMeetingCount);
+    long localCount = sumStatuses(attempt, Messages.Status::localEncounterCount);
     figures.put("remote_encounter_share", remoteCount / Math.max(1, remoteCount + localCount));
     figures.put("turn_batches", sumStatuses(attempt, Messages.Status::batchCount));
     figures.put("node_moves", sumStatuses(attempt, Messages.Status::arrivalCount));
@@ -159,11 +159,10 @@ public final class Coordinator {
         attempt.getStatuses().stream().mapToLong(Messages.Status::cpuNanos).max().orElse(0) / 1e9);
     ReplayResult result = ResultCollector.collect(settings, logs);
     result.recordTiming(
-        0,
         TimeUnit.NANOSECONDS.toMillis(cpuNanos + sumStatuses(attempt, Messages.Status::cpuNanos)),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     attempt.pruneSnapshots(Integer.MAX_VALUE).join();
-    return new Outcome(result, figures);
+    return new DistributedResult(result, figures);
   }
 
   private static long sumStatuses(Attempt attempt, ToLongFunction<Messages.Status> field) {

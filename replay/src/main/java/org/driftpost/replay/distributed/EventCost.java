@@ -10,10 +10,10 @@ import org.driftpost.replay.engine.Event;
  */
 enum EventCost {
   /** Between neighbours, its turns share packets with those of many other encounters. */
-  PHONE_MEETING(1, 1),
+  PHONE_ENCOUNTER(1, 1),
 
   /** It has twice the turns, and each is a packet of its own. */
-  RELAY_MEETING(2, 16),
+  RELAY_ENCOUNTER(2, 16),
 
   /** Across workers it passes the node's snapshot. */
   RESTART(5, 8),
@@ -32,12 +32,12 @@ enum EventCost {
   }
 
   static EventCost classify(Event event, IntPredicate isRelay) {
-    if (event instanceof Event.Meeting meeting) {
-      return isRelay.test(meeting.node()) || isRelay.test(meeting.peer())
-          ? RELAY_MEETING
-          : PHONE_MEETING;
+    if (event instanceof Event.Meeting slice) {
+      return isRelay.test(slice.node()) || isRelay.test(slice.peer())
+          ? RELAY_ENCOUNTER
+          : PHONE_ENCOUNTER;
     }
-    return event instanceof Event.Restart ? RESTART : NEGLIGIBLE;
+    return NEGLIGIBLE;
   }
 
   /** Returns the cost for a worker that has one side if {@code remote}, and otherwise both. */

@@ -3,11 +3,9 @@ package org.driftpost.replay.distributed;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.PrimitiveIterator;
 import org.driftpost.replay.engine.Event;
-import org.driftpost.replay.engine.EventStream;
 import org.driftpost.replay.engine.RunSettings;
-import org.driftpost.replay.scenario.RowReader;
+import org.driftpost.replay.engine.ScenarioEvents;
 import org.driftpost.replay.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +17,7 @@ final class EventFeeder implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 15;
 
   private final Scenario scenario;
-  private final RowReader<? extends Event> events;
+  private final ScenarioEvents events;
   private final List<Connection> connections;
   private final byte[][] batches;
   private final ByteBuffer[] writers;
@@ -30,16 +28,16 @@ final class EventFeeder implements AutoCloseable {
     this.connections = connections;
     batches = new byte[connections.size()][BATCH_BYTES];
     writers = Arrays.stream(batches).map(ByteBuffer::wrap).toArray(ByteBuffer[]::new);
-    events = EventStream.open(scenario, settings);
+    events = new ScenarioEvents(scenario, settings);
   }
 
   /**
    * Sends the events from {@code startSeconds} to before {@code endSeconds}, and returns their cost
-   * by {@link EventCost}. Earlier events are dropped. Keeps {@code plan.workerByNode()} up to date.
+   * by {@link EventCost}. Earlier events are dropped.
    */
-  long sendEvents(long startSeconds, long endSeconds, Placement.Plan plan)
+  long sendEvents(long startSeconds, long endSeconds, int[] workerByNode)
       throws InterruptedException {
-    PrimitiveIterator.OfInt restartWorkers = Arrays.stream(plan.workerByRestart()).iterator();
+
     long cost = 0;
     Event event = nextEvent != null ? nextEvent : events.read();
     for (; event != null && event.timeSeconds() < endSeconds; event = events.read()) {
@@ -47,7 +45,7 @@ final class EventFeeder implements AutoCloseable {
         throw new InterruptedException();
       }
       if (event.timeSeconds() >= startSeconds) {
-        cost += route(event, plan.workerByNode(), restartWorkers);
+        cost += route(event, workerByNode);
       }
     }
     nextEvent = event;
@@ -66,30 +64,22 @@ final class EventFeeder implements AutoCloseable {
     events.close();
   }
 
-  private int route(Event event, int[] workerByNode, PrimitiveIterator.OfInt restartWorkers) {
+  private int route(Event event, int[] workerByNode) {
     int worker = workerByNode[event.node()];
     int otherWorker = worker;
-    if (event instanceof Event.Meeting meeting) {
-      otherWorker = workerByNode[meeting.peer()];
-    } else if (event instanceof Event.Restart) {
-      otherWorker = restartWorkers.nextInt();
-      workerByNode[event.node()] = otherWorker;
+    if (event instanceof Event.Meeting slice) {
+      otherWorker = workerByNode[slice.peer()];
     }
     EventCost cost = EventCost.classify(event, scenario::isRelay);
     EventCodec.write(event, otherWorker, getWriter(worker));
     if (otherWorker == worker) {
       return cost.getWorkerCost(false);
     }
-    if (event instanceof Event.Restart restart) {
-      long storageBytes = scenario.getNode(restart.node()).storageBytes();
-      EventCodec.writeArrival(restart, worker, storageBytes, getWriter(otherWorker));
-    } else {
-      EventCodec.write(event, worker, getWriter(otherWorker));
-    }
+    EventCodec.write(event, worker, getWriter(otherWorker));
     return 2 * cost.getWorkerCost(true);
   }
 
-  /** Returns the batch of {@code worker}, with room for one event. */
+  /** Returns the batch of {@code worker}, with free space for one event. */
   private ByteBuffer getWriter(int worker) {
     if (writers[worker].remaining() < EventCodec.MAX_EVENT_BYTES) {
       flush(worker);

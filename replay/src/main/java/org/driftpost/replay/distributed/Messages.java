@@ -26,7 +26,7 @@ final class Messages {
   /**
    * One worker's part in an attempt.
    *
-   * @param relays the relay boxes among all nodes of the scenario
+   * @param relays the relays among all nodes of the scenario
    * @param period the period to start from
    * @param snapshotSources for each of {@code nodes}, a worker that holds its snapshot
    */
@@ -66,7 +66,7 @@ final class Messages {
    */
   record Status(
       int progressSeconds,
-      long localMeetingCount,
+      long localEncounterCount,
       long remoteSideCount,
       long finishedCost,
       long batchCount,

@@ -25,36 +25,36 @@ final class PeerLinks implements AutoCloseable {
 
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  private record QueuedTurn(long meetingId, Turn turn) {}
+  private record QueuedTurn(long encounterId, Turn turn) {}
 
-  private static final class Batch {
+  private static final class TurnBatch {
     final int worker;
     final List<QueuedTurn> turns = new ArrayList<>();
     long dueNanos;
 
-    Batch(int worker, long dueNanos) {
+    TurnBatch(int worker, long dueNanos) {
       this.worker = worker;
       this.dueNanos = dueNanos;
     }
   }
 
-  private final Transport transport;
+  private final RpcTransport transport;
   private final Messages.Assignment assignment;
   private final long batchDelayNanos;
-  private final Connection.Handler handler;
+  private final Connection.RpcHandler handler;
   private final Consumer<Messages.Failure> failureListener;
   private final Map<Integer, CompletableFuture<Connection>> connections = new HashMap<>();
   private final Map<Integer, Connection> acceptedConnections = new ConcurrentHashMap<>();
-  private final List<Batch> batches = new ArrayList<>();
+  private final List<TurnBatch> batches = new ArrayList<>();
   private long batchCount;
   private boolean closed;
 
   /** {@code handler} serves the requests that arrive on the connections that this worker opens. */
   PeerLinks(
-      Transport transport,
+      RpcTransport transport,
       Messages.Assignment assignment,
       int threadCount,
-      Connection.Handler handler,
+      Connection.RpcHandler handler,
       Consumer<Messages.Failure> failureListener) {
     this.transport = transport;
     this.assignment = assignment;
@@ -81,9 +81,9 @@ final class PeerLinks implements AutoCloseable {
   }
 
   /** An {@code urgent} turn makes its batch due at once. */
-  synchronized void queueTurn(int worker, long meetingId, Turn turn, boolean urgent) {
-    Batch batch = getBatch(worker);
-    batch.turns.add(new QueuedTurn(meetingId, turn));
+  synchronized void queueTurn(int worker, long encounterId, Turn turn, boolean urgent) {
+    TurnBatch batch = getBatch(worker);
+    batch.turns.add(new QueuedTurn(encounterId, turn));
     if (urgent) {
       batch.dueNanos = System.nanoTime();
     }
@@ -91,7 +91,7 @@ final class PeerLinks implements AutoCloseable {
 
   /** Sends the batches that are due, or all of them if the worker is {@code idle}. */
   void flushTurns(boolean idle) {
-    List<Batch> dueBatches = new ArrayList<>();
+    List<TurnBatch> dueBatches = new ArrayList<>();
     synchronized (this) {
       long nowNanos = System.nanoTime();
       for (int index = batches.size() - 1; index >= 0; index--) {
@@ -102,7 +102,7 @@ final class PeerLinks implements AutoCloseable {
       }
     }
     // An encounter has one turn in flight, so the order of the batches does not matter.
-    for (Batch batch : dueBatches) {
+    for (TurnBatch batch : dueBatches) {
       byte[] payload = encodeTurns(batch.turns);
       Connection accepted = acceptedConnections.get(batch.worker);
       if (accepted != null) {
@@ -128,13 +128,13 @@ final class PeerLinks implements AutoCloseable {
             });
   }
 
-  private Batch getBatch(int worker) {
-    for (Batch batch : batches) {
+  private TurnBatch getBatch(int worker) {
+    for (TurnBatch batch : batches) {
       if (batch.worker == worker) {
         return batch;
       }
     }
-    Batch created = new Batch(worker, System.nanoTime() + batchDelayNanos);
+    TurnBatch created = new TurnBatch(worker, System.nanoTime() + batchDelayNanos);
     batches.add(created);
     return created;
   }
@@ -148,7 +148,7 @@ final class PeerLinks implements AutoCloseable {
     ByteBuffer target = ByteBuffer.wrap(payload);
     target.putLong(assignment.attemptId()).putInt(assignment.workerIndex());
     for (QueuedTurn queued : turns) {
-      queued.turn().write(target.putLong(queued.meetingId()));
+      queued.turn().write(target.putLong(queued.encounterId()));
     }
     return payload;
   }
@@ -176,7 +176,7 @@ final class PeerLinks implements AutoCloseable {
             "lost its peer "
                 + assignment.workers().get(worker)
                 + ": "
-                + Transport.describeFailure(cause),
+                + RpcTransport.describeFailure(cause),
             worker));
   }
 

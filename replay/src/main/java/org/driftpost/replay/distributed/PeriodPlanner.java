@@ -27,7 +27,7 @@ final class PeriodPlanner implements AutoCloseable {
   private final SpeedEstimator speeds;
   private final Placement placement;
   private final int firstPeriod;
-  private final Placement.Plan firstPlan;
+  private final int[] firstPlan;
   private List<Messages.Status> statuses = List.of();
 
   /** Places the nodes for {@code firstPeriod}. */
@@ -45,7 +45,7 @@ final class PeriodPlanner implements AutoCloseable {
   }
 
   int[] getFirstWorkerByNode() {
-    return firstPlan.workerByNode().clone();
+    return firstPlan.clone();
   }
 
   /** Thread-safe. */
@@ -57,7 +57,7 @@ final class PeriodPlanner implements AutoCloseable {
   /** Returns when the whole trace is sent. */
   void sendPeriods() throws InterruptedException {
     try (EventFeeder feeder = new EventFeeder(scenario, settings, connections)) {
-      Placement.Plan plan = firstPlan;
+      int[] plan = firstPlan;
       long sentCost = 0;
       for (int period = firstPeriod; ; period++) {
         long startSeconds = (long) period * settings.periodSeconds();
@@ -71,8 +71,8 @@ final class PeriodPlanner implements AutoCloseable {
             Math.max((long) (BACKLOG_SHARE * cost), MIN_BACKLOG_COST * connections.size());
         Placement.Period next = placement.readPeriod(period + 1);
         measureSpeedsAt(sentCost - backlogCost);
-        Placement.Plan nextPlan = next.createPlan(speeds.getSpeeds());
-        sendMoves(period + 1, plan.workerByNode(), nextPlan.workerByNode());
+        int[] nextPlan = next.createPlan(speeds.getSpeeds());
+        sendMoves(period + 1, plan, nextPlan);
         plan = nextPlan;
       }
       feeder.sendEndOfTrace();

@@ -11,9 +11,6 @@ import java.util.Arrays;
 final class WeightedGraph {
   final long[] vertexWeights;
 
-  /** The part of each vertex weight that is the work of a phone on its way between two villages. */
-  final long[] travelWeights;
-
   final int[] edgeStarts;
   final int[] neighbors;
   final long[] edgeWeights;
@@ -21,28 +18,16 @@ final class WeightedGraph {
   /** Collects weights. Repeated edges add up. */
   static final class Builder {
     private final LongArrayList vertexWeights = new LongArrayList();
-    private final LongArrayList travelWeights = new LongArrayList();
+
     private final IntArrayList endpoints = new IntArrayList();
     private final LongArrayList weights = new LongArrayList();
 
     Builder(int vertexCount) {
       vertexWeights.resize(vertexCount);
-      travelWeights.resize(vertexCount);
-    }
-
-    int addVertex() {
-      vertexWeights.add(0);
-      travelWeights.add(0);
-      return vertexWeights.size() - 1;
     }
 
     void addVertexWeight(int vertex, long weight) {
       vertexWeights.buffer[vertex] += weight;
-    }
-
-    /** Counts all the weight that {@code vertex} has so far as travel. */
-    void markAsTravel(int vertex) {
-      travelWeights.set(vertex, vertexWeights.get(vertex));
     }
 
     void addEdge(int first, int second, long weight) {
@@ -59,7 +44,7 @@ final class WeightedGraph {
 
   private WeightedGraph(Builder builder) {
     vertexWeights = builder.vertexWeights.toArray();
-    travelWeights = builder.travelWeights.toArray();
+
     int endpointCount = builder.endpoints.size();
     int[] endpoints = builder.endpoints.buffer;
     edgeStarts = new int[vertexWeights.length + 1];
@@ -88,7 +73,7 @@ final class WeightedGraph {
     for (int vertex = 0; vertex < getVertexCount(); vertex++) {
       int cluster = clusterByVertex[vertex];
       builder.addVertexWeight(cluster, vertexWeights[vertex]);
-      builder.travelWeights.buffer[cluster] += travelWeights[vertex];
+
       for (int edge = edgeStarts[vertex]; edge < edgeStarts[vertex + 1]; edge++) {
         if (neighbors[edge] > vertex) {
           builder.addEdge(cluster, clusterByVertex[neighbors[edge]], edgeWeights[edge]);

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements AutoCloseable {
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
-  private final Transport transport;
+  private final RpcTransport transport;
   private final SnapshotStore snapshots;
   private final ChunkPool pool;
   private final int threadCount;
   private final long buildChecksum;
-  private volatile @Nullable Session session;
+  private volatile @Nullable ActiveAttempt active;
 
-  private record Session(Connection coordinator, WorkerAttempt attempt) {}
+  private record ActiveAttempt(Connection coordinator, WorkerAttempt attempt) {}
 
   /** Keeps snapshots, and simulated disks above {@code memoryBytes}, in {@code directory}. */
   public Worker(String token, Path directory, long memoryBytes, int threadCount)
@@ -34,7 +34,7 @@ public final class Worker implements AutoCloseable {
     NativeCrypto.install();
     snapshots = new SnapshotStore(directory);
     pool = new ChunkPool(memoryBytes, directory);
-    transport = new Transport(token, 1 + (threadCount - 1) / THREADS_PER_EVENT_LOOP);
+    transport = new RpcTransport(token, 1 + (threadCount - 1) / THREADS_PER_EVENT_LOOP);
   }
 
   /** Starts to serve, and returns the address with the port that was bound. */
@@ -47,7 +47,7 @@ public final class Worker implements AutoCloseable {
   private byte[] serve(Connection connection, MessageType type, byte[] payload) throws IOException {
     switch (type) {
       case LIST_SNAPSHOTS -> {
-        stopAttempt(session);
+        stopAttempt(active);
         long runId = Messages.decode(payload, Long.class);
         return Messages.encode(
             new Messages.Inventory(buildChecksum, threadCount, snapshots.listSnapshots(runId)));
@@ -82,33 +82,33 @@ public final class Worker implements AutoCloseable {
     if (closeCause.isDone()) {
       throw closeCause.join();
     }
-    stopAttempt(session);
-    Session started =
-        new Session(
+    stopAttempt(active);
+    ActiveAttempt started =
+        new ActiveAttempt(
             coordinator,
             new WorkerAttempt(assignment, transport, this::serve, snapshots, pool, threadCount));
-    session = started;
+    active = started;
     started.attempt().start();
     closeCause.thenRunAsync(() -> stopAttempt(started));
   }
 
-  private synchronized void stopAttempt(@Nullable Session expected) {
-    if (expected != null && expected.equals(session)) {
-      session = null;
+  private synchronized void stopAttempt(@Nullable ActiveAttempt expected) {
+    if (expected != null && expected.equals(active)) {
+      active = null;
       expected.attempt().close();
       pool.reset();
     }
   }
 
   private void notifyAttempt(Consumer<WorkerAttempt> action) {
-    Session current = session;
+    ActiveAttempt current = active;
     if (current != null) {
       action.accept(current.attempt());
     }
   }
 
   private WorkerAttempt getAttempt(Connection coordinator) throws IOException {
-    Session current = session;
+    ActiveAttempt current = active;
     if (current == null || !current.coordinator().equals(coordinator)) {
       throw new IOException("another coordinator has taken over this worker");
     }
@@ -117,7 +117,7 @@ public final class Worker implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    stopAttempt(session);
+    stopAttempt(active);
     transport.close();
     pool.close();
   }

@@ -14,7 +14,6 @@ import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.NodeLog;
-import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.ProcessCpu;
 import org.driftpost.replay.engine.Shard;
 import org.driftpost.replay.engine.ShardHost;
@@ -27,7 +26,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   private static final int LOG_PAGE_BYTES = 1 << 21;
 
   /** A message of type {@link MessageType#EVENTS} or {@link MessageType#START_PERIOD}. */
-  private record Input(MessageType type, byte[] payload) {}
+  private record FeedMessage(MessageType type, byte[] payload) {}
 
   private final Messages.Assignment assignment;
   private final Executor eventLoop;
@@ -36,8 +35,8 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   private final Shard shard;
   private final BitSet relays = new BitSet();
   private final Thread feeder = new Thread(this::runShard, "replay-feeder");
-  private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
-  private final LongAdder localMeetingCount = new LongAdder();
+  private final BlockingQueue<FeedMessage> inputs = new LinkedBlockingQueue<>();
+  private final LongAdder localEncounterCount = new LongAdder();
   private final LongAdder remoteSideCount = new LongAdder();
   private final LongAdder finishedCost = new LongAdder();
   private final LongAdder arrivalCount = new LongAdder();
@@ -48,8 +47,8 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
 
   WorkerAttempt(
       Messages.Assignment assignment,
-      Transport transport,
-      Connection.Handler peerHandler,
+      RpcTransport transport,
+      Connection.RpcHandler peerHandler,
       SnapshotStore snapshots,
       ChunkPool pool,
       int threadCount) {
@@ -71,7 +70,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   }
 
   void addInput(MessageType type, byte[] payload) {
-    inputs.add(new Input(type, payload));
+    inputs.add(new FeedMessage(type, payload));
   }
 
   void deliverTurns(Connection connection, byte[] payload) {
@@ -89,7 +88,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     }
     return new Messages.Status(
         Math.max(shard.getProgressSeconds(), remoteProgressSeconds),
-        localMeetingCount.sum(),
+        localEncounterCount.sum(),
         remoteSideCount.sum(),
         finishedCost.sum(),
         peers.getBatchCount(),
@@ -119,14 +118,14 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     return eventLoop;
   }
 
-  /** A box has its encounters one after the other, so their turns are the critical path. */
+  /** A relay has its encounters one after the other, so their turns are the critical path. */
   @Override
-  public void sendTurn(int worker, Event.Meeting meeting, Turn turn) {
+  public void sendTurn(int worker, Event.Meeting slice, Turn turn) {
     peers.queueTurn(
         worker,
-        meeting.id(),
+        slice.id(),
         turn,
-        EventCost.classify(meeting, relays::get) == EventCost.RELAY_MEETING);
+        EventCost.classify(slice, relays::get) == EventCost.RELAY_ENCOUNTER);
   }
 
   @Override
@@ -138,7 +137,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   public void recordEvent(Event event, boolean remote) {
     finishedCost.add(EventCost.classify(event, relays::get).getWorkerCost(remote));
     if (event instanceof Event.Meeting) {
-      (remote ? remoteSideCount : localMeetingCount).increment();
+      (remote ? remoteSideCount : localEncounterCount).increment();
     }
     if (remote && event.timeSeconds() > remoteProgressSeconds) {
       remoteProgressSeconds = event.timeSeconds();
@@ -157,7 +156,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   private void runShard() {
     try {
       shard.start(assignment.period());
-      for (Input input = takeInput(); input.payload().length > 0; input = takeInput()) {
+      for (FeedMessage input = takeInput(); input.payload().length > 0; input = takeInput()) {
         if (input.type() == MessageType.START_PERIOD) {
           submitMoves(Messages.decode(input.payload(), Messages.Moves.class));
         } else {
@@ -171,7 +170,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     }
   }
 
-  private Input takeInput() throws InterruptedException {
+  private FeedMessage takeInput() throws InterruptedException {
     shard.flushEvents();
     return inputs.take();
   }
@@ -184,16 +183,10 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   private void submitEvents(ByteBuffer batch) throws InterruptedException {
     while (batch.hasRemaining()) {
       EventCodec.RoutedEvent routed = EventCodec.read(batch, assignment.workerIndex());
-      NodeSpec arrival = routed.arrival();
       if (routed.otherWorker() == assignment.workerIndex()) {
         shard.submit(routed.event());
-      } else if (routed.event() instanceof Event.Meeting meeting) {
-        shard.submitRemote(meeting, routed.otherWorker());
-      } else if (arrival == null) {
-        shard.submitDeparture((Event.Restart) routed.event(), routed.otherWorker());
       } else {
-        arrivalCount.increment();
-        shard.submitArrival((Event.Restart) routed.event(), arrival);
+        shard.submitRemote((Event.Meeting) routed.event(), routed.otherWorker());
       }
     }
   }

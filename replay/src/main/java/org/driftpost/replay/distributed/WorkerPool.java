@@ -26,14 +26,14 @@ final class WorkerPool {
   record Member(WorkerAddress address, Connection connection, Messages.Inventory inventory) {}
 
   private final List<WorkerAddress> candidates;
-  private final Transport transport;
+  private final RpcTransport transport;
   private final int timeoutMillis;
   private final ProgressListener progress;
   private final Map<WorkerAddress, Integer> failureCounts = new HashMap<>();
 
   WorkerPool(
       List<WorkerAddress> addresses,
-      Transport transport,
+      RpcTransport transport,
       int timeoutMillis,
       ProgressListener progress) {
     candidates = new ArrayList<>(addresses);
@@ -58,10 +58,10 @@ final class WorkerPool {
     String lastProblem = "every worker has failed " + MAX_FAILURES_PER_WORKER + " times";
     for (Map.Entry<WorkerAddress, CompletableFuture<Member>> join : joins.entrySet()) {
       try {
-        members.add(Transport.getResult(join.getValue()));
+        members.add(RpcTransport.getResult(join.getValue()));
       } catch (IOException e) {
         lastProblem =
-            "worker " + join.getKey() + " is unavailable: " + Transport.describeFailure(e);
+            "worker " + join.getKey() + " is unavailable: " + RpcTransport.describeFailure(e);
         progress.onNotice(lastProblem);
         failureCounts.putIfAbsent(join.getKey(), 0);
       }

@@ -12,7 +12,12 @@ public interface EncounterHook {
   EncounterHook NONE = (side, original) -> original;
 
   /** One side of an encounter. {@code clock} is the node's own, and advances with the link. */
-  record Side(Event.Meeting meeting, int nodeIndex, int peerIndex, Node node, Clock clock) {}
+  record Side(Event.Meeting slice, int nodeIndex, int peerIndex, Node node, Clock clock) {
+    /** The former name of {@link #slice}. */
+    public Event.Meeting meeting() {
+      return slice;
+    }
+  }
 
   /** Returns {@code original}, a wrapper that observes it, or a replacement. */
   Participant intercept(Side side, Participant original);

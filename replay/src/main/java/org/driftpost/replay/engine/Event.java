@@ -36,9 +36,6 @@ public sealed interface Event {
   record Send(int message, int timeSeconds, int node, int recipient, int sizeBytes)
       implements Event {}
 
-  /** An orderly restart of a phone that has come to the village of the box {@code relay}. */
-  record Restart(int timeSeconds, int node, int relay) implements Event {}
-
   /** A power loss. The node restarts at once unless it is {@code destroyed}. */
   record Fault(int timeSeconds, int node, boolean destroyed) implements Event {}
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * context switches to each turn, and each of them may wait for the end of a time slice.
  */
 final class EventLoopRunner implements TaskRunner {
-  private final Scheduler scheduler;
+  private final TaskScheduler scheduler;
   private final Executor eventLoop;
   private final Listener listener;
   private boolean idle = true;
@@ -16,7 +16,7 @@ final class EventLoopRunner implements TaskRunner {
   private final AtomicLong busyNanos = new AtomicLong();
 
   /** {@code eventLoop} has one thread, which handles its I/O between two commands. */
-  EventLoopRunner(Scheduler scheduler, Executor eventLoop, Listener listener) {
+  EventLoopRunner(TaskScheduler scheduler, Executor eventLoop, Listener listener) {
     this.scheduler = scheduler;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -42,7 +42,7 @@ final class EventLoopRunner implements TaskRunner {
   private synchronized void runTasks() {
     long startNanos = idle ? System.nanoTime() : accountedNanos;
     try {
-      Scheduler.Task task = scheduler.pollTask(null, false);
+      TaskScheduler.Task task = scheduler.pollTask(null, false);
       while (task != null) {
         task = scheduler.pollTask(task.run() ? task : null, true);
       }

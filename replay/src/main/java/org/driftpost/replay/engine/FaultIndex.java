@@ -18,7 +18,7 @@ final class FaultIndex {
     Arrays.fill(destroySeconds, Integer.MAX_VALUE);
     for (FaultRow fault : faults) {
       times[fault.node()].add(fault.timeSeconds());
-      if (fault.kind() == FaultRow.Kind.DESTROY) {
+      if (fault.kind() == FaultRow.FaultKind.DESTROY) {
         destroySeconds[fault.node()] = Math.min(destroySeconds[fault.node()], fault.timeSeconds());
       }
     }

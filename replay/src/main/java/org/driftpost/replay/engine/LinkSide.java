@@ -1,8 +1,5 @@
 package org.driftpost.replay.engine;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
@@ -27,10 +24,14 @@ final class LinkSide {
   private final boolean initiator;
   private final long startMillis;
   private final long durationMicros;
-  private final byte[] frameBuffer;
+  private final TransmitBudget budget;
+  private final Turn outgoing = new Turn();
   private @Nullable Encounter encounter;
   private boolean started;
+  private boolean budgetExhausted;
   private long nowMicros;
+  private long airtimeMicros;
+  private long frameBytes;
 
   /** The encounter starts at the current time of {@code clock}. */
   LinkSide(
@@ -39,16 +40,17 @@ final class LinkSide {
       LinkSettings model,
       int airtimeMillis,
       VirtualClock clock,
+      TransmitBudget budget,
       RandomSource lossRandom) {
     this.participant = participant;
     this.initiator = initiator;
     this.model = model;
     this.clock = clock;
     this.lossRandom = lossRandom;
-    properties = new LinkProperties(model.mtuBytes(), model.bytesPerSecond());
+    properties = new LinkProperties(model.mtuBytes(), model.bytesPerSecond(), model.dutyCycle());
     startMillis = clock.getMonotonicMillis();
     durationMicros = airtimeMillis * 1000L;
-    frameBuffer = new byte[model.mtuBytes()];
+    this.budget = budget;
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */
@@ -57,28 +59,39 @@ final class LinkSide {
       started = true;
       encounter = participant.startEncounter(properties);
     }
-    for (Turn.Frame frame : incoming.frames()) {
-      receiveFrame(frame);
+    for (int index = 0; index < incoming.frameCount; index++) {
+      receiveFrame(incoming.getFrame(index));
     }
-    advanceTo(incoming.endMicros());
-    if (incoming.last()) {
+    airtimeMicros += incoming.airtimeMicros;
+    advanceTo(incoming.endMicros);
+    if (incoming.last) {
       return null;
     }
-    List<Turn.Frame> frames = new ArrayList<>(TURN_FRAME_COUNT);
-    boolean silent = !transmit(frames);
+    outgoing.frameCount = 0;
+    outgoing.airtimeMicros = 0;
+    boolean silent = !transmit();
     // While both sides are silent, time jumps to the earlier timeout.
-    while (silent && incoming.silent() && !isOver()) {
-      if (isIdle() && incoming.idle()) {
-        return createTurn(frames, true, true);
+    while (silent && incoming.silent && !isOver()) {
+      if (isIdle() && incoming.idle) {
+        return finishTurn(true, true);
       }
-      long dueMicros = Math.min(getDeadlineMicros(), incoming.deadlineMicros());
-      advanceTo(Math.max(nowMicros + 1000, dueMicros));
-      silent = !transmit(frames);
-      if (incoming.deadlineMicros() <= nowMicros) {
+      advanceTo(Math.max(nowMicros + 1000, Math.min(getDeadlineMicros(), incoming.deadlineMicros)));
+      silent = !transmit();
+      if (incoming.deadlineMicros <= nowMicros) {
         break;
       }
     }
-    return createTurn(frames, silent, isOver());
+    return finishTurn(silent, isOver());
+  }
+
+  /** Returns the time for which either side has transmitted. */
+  long getAirtimeMicros() {
+    return airtimeMicros;
+  }
+
+  /** Returns the bytes of the frames that this side has sent or received. */
+  long getFrameBytes() {
+    return frameBytes;
   }
 
   void close() {
@@ -87,18 +100,18 @@ final class LinkSide {
     }
   }
 
-  private void receiveFrame(Turn.Frame frame) {
-    advanceTo(frame.arrivalMicros());
-    byte[] bytes = frame.bytes();
+  private void receiveFrame(Turn.FrameSlot frame) {
+    advanceTo(frame.arrivalMicros);
+    frameBytes += frame.length;
     if (encounter != null) {
-      encounter.handleFrame(bytes, bytes.length);
+      encounter.handleFrame(frame.buffer, frame.length);
     } else if (!initiator) {
-      encounter = participant.acceptEncounter(properties, bytes, bytes.length);
+      encounter = participant.acceptEncounter(properties, frame.buffer, frame.length);
     }
   }
 
-  /** Adds the frames that arrive to {@code frames}, and returns whether any was transmitted. */
-  private boolean transmit(List<Turn.Frame> frames) {
+  /** Adds the frames that arrive to {@link #outgoing}, and returns whether any was transmitted. */
+  private boolean transmit() {
     Encounter open = encounter;
     if (open == null || isOver()) {
       return false;
@@ -107,26 +120,45 @@ final class LinkSide {
       open.handleTimeout();
     }
     long turnEndMicros = nowMicros + TURN_MICROS;
-    int frameCount = 0;
+    int sentCount = 0;
     while (nowMicros < durationMicros
-        && (frameCount < TURN_FRAME_COUNT || nowMicros < turnEndMicros)) {
-      int length = open.pollTransmit(frameBuffer);
-      if (length == 0) {
+        && (sentCount < TURN_FRAME_COUNT || nowMicros < turnEndMicros)) {
+      Turn.FrameSlot frame = outgoing.getFreeSlot(model.mtuBytes());
+      frame.length = open.pollTransmit(frame.buffer);
+      if (frame.length == 0 || !tryTransmit(frame)) {
         break;
       }
-      frameCount++;
-      long packetBytes = (long) length + model.packetOverheadBytes();
-      long arrivalMicros = nowMicros + 1 + packetBytes * 1_000_000 / model.bytesPerSecond();
-      if (arrivalMicros <= durationMicros && lossRandom.nextDouble() >= model.loss()) {
-        frames.add(new Turn.Frame(Arrays.copyOf(frameBuffer, length), arrivalMicros));
-      }
-      advanceTo(arrivalMicros);
+      sentCount++;
     }
-    return frameCount > 0;
+    return sentCount > 0;
   }
 
-  private Turn createTurn(List<Turn.Frame> frames, boolean silent, boolean last) {
-    return new Turn(frames, nowMicros, silent, isIdle(), getDeadlineMicros(), last);
+  private boolean tryTransmit(Turn.FrameSlot frame) {
+    long packetMicros = model.computePacketMicros(frame.length);
+    long deviceMicros = startMillis * 1000 + nowMicros;
+    if (!budget.canSpend(packetMicros, deviceMicros)) {
+      budgetExhausted = true;
+      return false;
+    }
+    budget.spend(packetMicros, deviceMicros);
+    outgoing.airtimeMicros += packetMicros;
+    frameBytes += frame.length;
+    frame.arrivalMicros = nowMicros + packetMicros;
+    if (frame.arrivalMicros <= durationMicros && lossRandom.nextDouble() >= model.loss()) {
+      outgoing.frameCount++;
+    }
+    advanceTo(frame.arrivalMicros);
+    return true;
+  }
+
+  private Turn finishTurn(boolean silent, boolean last) {
+    airtimeMicros += outgoing.airtimeMicros;
+    outgoing.endMicros = nowMicros;
+    outgoing.deadlineMicros = getDeadlineMicros();
+    outgoing.silent = silent;
+    outgoing.idle = isIdle();
+    outgoing.last = last;
+    return outgoing;
   }
 
   private void advanceTo(long micros) {
@@ -135,7 +167,9 @@ final class LinkSide {
   }
 
   private boolean isOver() {
-    return nowMicros >= durationMicros || (encounter != null && encounter.isClosed());
+    return nowMicros >= durationMicros
+        || budgetExhausted
+        || (encounter != null && encounter.isClosed());
   }
 
   private boolean isIdle() {

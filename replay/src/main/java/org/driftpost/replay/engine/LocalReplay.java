@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.report.ReplayResult;
-import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
 
 /**
@@ -41,7 +40,7 @@ public record LocalReplay(
     long startNanos = System.nanoTime();
     long startCpuNanos = ProcessCpu.getNanos();
     ReplayResult result;
-    try (RowReader<? extends Event> events = EventStream.open(scenario, settings);
+    try (ScenarioEvents events = new ScenarioEvents(scenario, settings);
         ChunkPool pool = new ChunkPool(memoryBytes, spillDirectory);
         Shard shard =
             new Shard(
@@ -61,7 +60,6 @@ public record LocalReplay(
       result = ResultCollector.collect(settings, shard.getLogs());
     }
     result.recordTiming(
-        0,
         TimeUnit.NANOSECONDS.toMillis(ProcessCpu.getNanos() - startCpuNanos),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     return result;

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.driftpost.replay.report.Usage;
 
 /**
  * What happened at one node. It is part of the node's snapshot, so a coordinator keeps no result of
@@ -16,7 +17,9 @@ import java.util.List;
 public final class NodeLog {
   private static final int MAX_VIOLATION_TEXTS = 3;
 
-  /** The logs of all nodes stay in the heap for the whole run, so they keep little spare room. */
+  /**
+   * The logs of all nodes stay in the heap for the whole run, so they keep little spare capacity.
+   */
   private static final ArraySizingStrategy SLOW_GROWTH =
       new BoundedProportionalArraySizingStrategy(
           16, BoundedProportionalArraySizingStrategy.MAX_ARRAY_LENGTH, 1.125f);
@@ -38,18 +41,20 @@ public final class NodeLog {
     /** Bytes on disk, for each hour. */
     STORAGE,
     /** The total of each counter, by ordinal. */
-    COUNTERS
+    COUNTERS,
+    /** Each {@link Usage}, by ordinal. */
+    USAGE
   }
 
   private final int node;
   private final LongArrayList[] tables = new LongArrayList[Table.values().length];
   private final List<String> violationTexts = new ArrayList<>();
   private int violationCount;
-  private int initiatedMeetingCount;
 
   NodeLog(int node) {
     this.node = node;
     Arrays.setAll(tables, table -> new LongArrayList(0, SLOW_GROWTH));
+    get(Table.USAGE).resize(Usage.values().length);
   }
 
   static long pack(int high, int low) {
@@ -83,25 +88,21 @@ public final class NodeLog {
     return texts;
   }
 
-  void countInitiatedMeeting() {
-    initiatedMeetingCount++;
-  }
-
-  int getInitiatedMeetingCount() {
-    return initiatedMeetingCount;
+  void addUsage(Usage usage, long amount) {
+    get(Table.USAGE).buffer[usage.ordinal()] += amount;
   }
 
   /** Serializes the log, for {@link #read} of the same build. */
   public byte[] encode() {
     List<byte[]> texts =
         violationTexts.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
-    int length = 3 * Integer.BYTES;
+    int length = 2 * Integer.BYTES;
     length += texts.stream().mapToInt(text -> Integer.BYTES + text.length).sum();
     length +=
         Arrays.stream(tables).mapToInt(list -> Integer.BYTES + list.size() * Long.BYTES).sum();
     byte[] encoded = new byte[length];
     ByteBuffer target = ByteBuffer.wrap(encoded);
-    target.putInt(node).putInt(initiatedMeetingCount).putInt(violationCount);
+    target.putInt(node).putInt(violationCount);
     texts.forEach(text -> target.putInt(text.length).put(text));
     for (LongArrayList table : tables) {
       target.putInt(table.size()).asLongBuffer().put(table.buffer, 0, table.size());
@@ -112,7 +113,7 @@ public final class NodeLog {
 
   public static NodeLog read(ByteBuffer source) {
     NodeLog log = new NodeLog(source.getInt());
-    log.initiatedMeetingCount = source.getInt();
+
     log.violationCount = source.getInt();
     while (log.violationTexts.size() < Math.min(log.violationCount, MAX_VIOLATION_TEXTS)) {
       byte[] text = new byte[source.getInt()];

@@ -2,6 +2,8 @@ package org.driftpost.replay.engine;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkFile;
@@ -10,26 +12,38 @@ import org.driftpost.replay.scenario.NodeRow;
 import org.driftpost.replay.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
-/** What it takes to create one node. {@code contactZones} are the homes of {@code contacts}. */
-public record NodeSpec(int index, NodeRow row, int[] contacts, int[] contactZones) {
+/**
+ * What it takes to create one node.
+ *
+ * @param contactZones the home zones of {@code contacts}
+ * @param invitations by contact, the invitations that this node accepts
+ */
+public record NodeSpec(
+    int index, NodeRow row, int[] contacts, int[] contactZones, Map<Integer, String> invitations) {
   /** Returns the specification of every node of {@code scenario}, by index. */
   public static List<NodeSpec> listAll(Scenario scenario, RunSettings settings) {
     ZoneMap zoneMap = NetworkFile.decode(settings.network()).getZoneMap();
     int[] zones = new int[scenario.getNodeCount()];
     Arrays.setAll(zones, node -> findZone(zoneMap, scenario.getNode(node).position()));
-    return IntStream.range(0, zones.length)
-        .mapToObj(
-            node -> {
-              int[] contacts = scenario.getContacts(node);
-              int[] contactZones = Arrays.stream(contacts).map(peer -> zones[peer]).toArray();
-              return new NodeSpec(node, scenario.getNode(node), contacts, contactZones);
-            })
-        .toList();
+    List<NodeSpec> nodes =
+        IntStream.range(0, zones.length)
+            .mapToObj(
+                node -> {
+                  int[] contacts = scenario.getContacts(node);
+                  int[] contactZones = Arrays.stream(contacts).map(peer -> zones[peer]).toArray();
+                  return new NodeSpec(
+                      node, scenario.getNode(node), contacts, contactZones, new TreeMap<>());
+                })
+            .toList();
+    if (settings.devices().invitedShare() > 0) {
+      ChannelSetup.distributeInvitations(nodes, settings);
+    }
+    return nodes;
   }
 
   /** Returns the specification of a node that starts from a snapshot, which has its channels. */
   public static NodeSpec createForSnapshot(int index, NodeRow row) {
-    return new NodeSpec(index, row, new int[0], new int[0]);
+    return new NodeSpec(index, row, new int[0], new int[0], Map.of());
   }
 
   private static int findZone(ZoneMap zoneMap, @Nullable Position home) {

@@ -14,6 +14,7 @@ import org.driftpost.core.model.RemovalReason;
 import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.report.EnvelopeTrace;
 import org.driftpost.replay.report.ReplayResult;
+import org.driftpost.replay.report.Usage;
 
 /**
  * Turns the logs of all nodes into a result, and checks each delivery against the send that caused
@@ -25,6 +26,10 @@ public final class ResultCollector {
 
   private final List<NodeLog> logs;
   private final int ttlSeconds;
+
+  /** Two skewed clocks disagree on the expiry by up to this much. */
+  private final int toleranceSeconds;
+
   private final ReplayResult result;
   private final BitSet deliveredRows = new BitSet();
 
@@ -34,6 +39,7 @@ public final class ResultCollector {
   private ResultCollector(RunSettings settings, List<NodeLog> logs) {
     this.logs = logs.stream().sorted(Comparator.comparingInt(NodeLog::getNode)).toList();
     ttlSeconds = settings.scenario().messageTtlSeconds();
+    toleranceSeconds = 2 * settings.devices().clockSkewSeconds();
     result = new ReplayResult(settings.nodeCount());
     sendOffsets =
         new LongIntHashMap(
@@ -95,7 +101,7 @@ public final class ResultCollector {
       result.recordViolation("message " + row + " arrived with other bytes");
     } else if (deliveredRows.get(row)) {
       result.recordViolation("message " + row + " arrived again at " + timeSeconds + " s");
-    } else if (timeSeconds > expirySeconds) {
+    } else if (timeSeconds > expirySeconds + toleranceSeconds) {
       result.recordViolation(
           "message " + row + " arrived " + (timeSeconds - expirySeconds) + " s after its expiry");
     } else {
@@ -137,6 +143,8 @@ public final class ResultCollector {
     }
     result.addCounters(log.getNode(), counters);
     log.listViolations().forEach(result::recordViolation);
-    result.recordTiming(log.getInitiatedMeetingCount(), 0, 0);
+    for (Usage usage : Usage.values()) {
+      result.addUsage(log.getNode(), usage, log.get(Table.USAGE).get(usage.ordinal()));
+    }
   }
 }

@@ -9,7 +9,6 @@ import org.driftpost.replay.scenario.ScenarioSettings;
  *
  * @param network the encoded {@link NetworkFile}
  * @param periodSeconds the interval at which every node restarts; a whole number of hours
- * @param restartOnTravel whether a phone also restarts in each village that it comes to
  */
 public record RunSettings(
     ScenarioSettings scenario,
@@ -17,7 +16,7 @@ public record RunSettings(
     byte[] network,
     long seed,
     int periodSeconds,
-    boolean restartOnTravel) {
+    DeviceOptions devices) {
   public static final int DEFAULT_PERIOD_HOURS = 24;
 
   /** Returns the settings for the scenario as it is, with the default period. */
@@ -28,12 +27,16 @@ public record RunSettings(
         network.encode(),
         seed,
         DEFAULT_PERIOD_HOURS * 3600,
-        false);
+        DeviceOptions.DEFAULT);
   }
 
-  public RunSettings withRestarts(int periodHours, boolean onTravel) {
+  public RunSettings withPeriodHours(int hours) {
     return new RunSettings(
-        scenario, nodeCount, network, seed, Math.multiplyExact(periodHours, 3600), onTravel);
+        scenario, nodeCount, network, seed, Math.multiplyExact(hours, 3600), devices);
+  }
+
+  public RunSettings withDevices(DeviceOptions options) {
+    return new RunSettings(scenario, nodeCount, network, seed, periodSeconds, options);
   }
 
   int durationSeconds() {

@@ -17,18 +17,18 @@ import org.jspecify.annotations.Nullable;
  * its snapshot, after a failure or in another process, gives the same result.
  */
 public final class Shard implements AutoCloseable {
-  /** The interval at which the storage of relay boxes is sampled. */
+  /** The interval at which the storage of relays is sampled. */
   static final int SAMPLE_SECONDS = 3600;
 
   private final RunSettings settings;
   private final ChunkPool pool;
   private final EncounterHook hook;
   private final @Nullable ShardHost host;
-  private final Set<Device> devices = new LinkedHashSet<>();
-  private final @Nullable Device[] devicesByNode;
-  private final Scheduler scheduler;
+  private final Set<ReplayDevice> devices = new LinkedHashSet<>();
+  private final @Nullable ReplayDevice[] devicesByNode;
+  private final TaskScheduler scheduler;
   private final TaskRunner runner;
-  private final @Nullable RemoteMeetings remoteMeetings;
+  private final @Nullable RemoteEncounters remoteEncounters;
   private final @Nullable SnapshotTasks snapshotTasks;
   private int nextSampleSeconds;
   private volatile int progressSeconds;
@@ -45,10 +45,10 @@ public final class Shard implements AutoCloseable {
     this.pool = pool;
     this.hook = hook;
     this.host = host;
-    devicesByNode = new Device[settings.nodeCount()];
+    devicesByNode = new ReplayDevice[settings.nodeCount()];
     nodes.forEach(this::addDevice);
-    scheduler = new Scheduler(settings.nodeCount());
-    remoteMeetings = host == null ? null : new RemoteMeetings(settings, scheduler, host);
+    scheduler = new TaskScheduler(settings.nodeCount());
+    remoteEncounters = host == null ? null : new RemoteEncounters(settings, scheduler, host);
     snapshotTasks = host == null ? null : new SnapshotTasks(scheduler, host.getSnapshotHost());
     TaskRunner.Listener listener = host == null ? idle -> {} : host::flushTurns;
     runner =
@@ -61,7 +61,7 @@ public final class Shard implements AutoCloseable {
   public void start(int period) throws InterruptedException {
     progressSeconds = period * settings.periodSeconds();
     nextSampleSeconds = progressSeconds + SAMPLE_SECONDS;
-    for (Device device : devices) {
+    for (ReplayDevice device : devices) {
       if (period == 0) {
         submitLocal(device, device::create);
       } else {
@@ -73,50 +73,21 @@ public final class Shard implements AutoCloseable {
   /** Adds an event whose nodes are all hosted here. Blocks while the window of events is full. */
   public void submit(Event event) throws InterruptedException {
     submitPeriodicTasks(event.timeSeconds(), Map.of());
-    Device device = getDevice(event.node());
-    if (event instanceof Event.Meeting meeting) {
-      scheduler.submit(new LocalMeeting(meeting, device, getDevice(meeting.peer())));
+    ReplayDevice device = getDevice(event.node());
+    if (event instanceof Event.Meeting slice) {
+      scheduler.submit(new LocalEncounter(slice, device, getDevice(slice.peer())));
     } else if (event instanceof Event.Send send) {
       submitLocal(device, () -> device.send(send));
     } else if (event instanceof Event.Fault fault) {
       submitLocal(device, () -> device.applyFault(fault));
-    } else if (event instanceof Event.Restart) {
-      submitLocal(
-          device,
-          () -> {
-            device.shutDown(event.timeSeconds());
-            device.boot();
-            recordEvent(event, false);
-          });
     }
   }
 
   /** Like {@link #submit}, for an encounter with one node on {@code peerWorker}. */
-  public void submitRemote(Event.Meeting meeting, int peerWorker) throws InterruptedException {
-    submitPeriodicTasks(meeting.timeSeconds(), Map.of());
-    int node = devicesByNode[meeting.node()] != null ? meeting.node() : meeting.peer();
-    Objects.requireNonNull(remoteMeetings).submit(meeting, getDevice(node), peerWorker);
-  }
-
-  /** Like {@link #submit}, for a restart after which the node runs on {@code worker}. */
-  public void submitDeparture(Event.Restart restart, int worker) throws InterruptedException {
-    submitPeriodicTasks(restart.timeSeconds(), Map.of());
-    Device device = getDevice(restart.node());
-    submitLocal(
-        device,
-        () -> {
-          device.shutDown(restart.timeSeconds());
-          recordEvent(restart, true);
-        });
-    removeDevice(device, worker);
-  }
-
-  /** Like {@link #submit}, for a restart before which the node ran on another worker. */
-  public void submitArrival(Event.Restart restart, NodeSpec spec) throws InterruptedException {
-    submitPeriodicTasks(restart.timeSeconds(), Map.of());
-    Device device = addDevice(spec);
-    getSnapshotTasks().submitArrival(device);
-    submitLocal(device, () -> recordEvent(restart, true));
+  public void submitRemote(Event.Meeting slice, int peerWorker) throws InterruptedException {
+    submitPeriodicTasks(slice.timeSeconds(), Map.of());
+    int node = devicesByNode[slice.node()] != null ? slice.node() : slice.peer();
+    Objects.requireNonNull(remoteEncounters).submit(slice, getDevice(node), peerWorker);
   }
 
   /**
@@ -140,7 +111,7 @@ public final class Shard implements AutoCloseable {
   /** Runs to the end of the scenario, and stops the nodes. */
   public void finish() throws InterruptedException {
     submitPeriodicTasks(settings.durationSeconds(), Map.of());
-    for (Device device : devices) {
+    for (ReplayDevice device : devices) {
       submitLocal(device, device::finish);
     }
     scheduler.waitUntilDrained();
@@ -148,8 +119,8 @@ public final class Shard implements AutoCloseable {
   }
 
   /** Passes a turn from another process to its encounter. Thread-safe. */
-  public void deliverTurn(long meetingId, Turn turn) {
-    Objects.requireNonNull(remoteMeetings).deliverTurn(meetingId, turn);
+  public void deliverTurn(long encounterId, Turn turn) {
+    Objects.requireNonNull(remoteEncounters).deliverTurn(encounterId, turn);
   }
 
   /** Returns what stopped a thread of this shard, or null. Thread-safe. */
@@ -169,7 +140,7 @@ public final class Shard implements AutoCloseable {
 
   /** Returns the logs of the hosted nodes, which are complete after {@link #finish}. */
   public List<NodeLog> getLogs() {
-    return devices.stream().map(Device::getLog).toList();
+    return devices.stream().map(ReplayDevice::getLog).toList();
   }
 
   /** Drops the remaining events, and returns when none is running. */
@@ -179,14 +150,14 @@ public final class Shard implements AutoCloseable {
     runner.waitUntilStopped();
   }
 
-  private Device addDevice(NodeSpec spec) {
-    Device device = new Device(spec, settings, pool);
+  private ReplayDevice addDevice(NodeSpec spec) {
+    ReplayDevice device = new ReplayDevice(spec, settings, pool);
     devices.add(device);
     devicesByNode[spec.index()] = device;
     return device;
   }
 
-  private void removeDevice(Device device, int targetWorker) throws InterruptedException {
+  private void removeDevice(ReplayDevice device, int targetWorker) throws InterruptedException {
     getSnapshotTasks().submitDeparture(device, targetWorker);
     devices.remove(device);
     devicesByNode[device.getIndex()] = null;
@@ -195,7 +166,7 @@ public final class Shard implements AutoCloseable {
   private void submitPeriodicTasks(int untilSeconds, Map<Integer, Integer> targetByNode)
       throws InterruptedException {
     for (; nextSampleSeconds <= untilSeconds; nextSampleSeconds += SAMPLE_SECONDS) {
-      for (Device device : devices) {
+      for (ReplayDevice device : devices) {
         if (device.getRole() == Role.RELAY) {
           submitLocal(device, device::sampleStorage);
         }
@@ -211,7 +182,7 @@ public final class Shard implements AutoCloseable {
       throws InterruptedException {
     int period = seconds / settings.periodSeconds();
     boolean saves = host != null && host.getSnapshotHost().beginCheckpoint(period, devices.size());
-    for (Device device : List.copyOf(devices)) {
+    for (ReplayDevice device : List.copyOf(devices)) {
       submitLocal(device, () -> device.shutDown(seconds));
       if (saves) {
         getSnapshotTasks().submitSave(device, period);
@@ -225,9 +196,9 @@ public final class Shard implements AutoCloseable {
     }
   }
 
-  private void submitLocal(Device device, Runnable action) throws InterruptedException {
+  private void submitLocal(ReplayDevice device, Runnable action) throws InterruptedException {
     scheduler.submit(
-        new Scheduler.Task(false, device.getIndex()) {
+        new TaskScheduler.Task(false, device.getIndex()) {
           @Override
           boolean run() {
             action.run();
@@ -249,33 +220,33 @@ public final class Shard implements AutoCloseable {
     return Objects.requireNonNull(snapshotTasks, "a shard without a host has no snapshots");
   }
 
-  private Device getDevice(int node) {
+  private ReplayDevice getDevice(int node) {
     return Objects.requireNonNull(devicesByNode[node], "the event's node is not in this shard");
   }
 
-  private final class LocalMeeting extends Scheduler.Task {
-    private final Event.Meeting meeting;
-    private final Device initiator;
-    private final Device responder;
+  private final class LocalEncounter extends TaskScheduler.Task {
+    private final Event.Meeting slice;
+    private final ReplayDevice initiator;
+    private final ReplayDevice responder;
 
-    LocalMeeting(Event.Meeting meeting, Device initiator, Device responder) {
-      super(false, meeting.node(), meeting.peer());
-      this.meeting = meeting;
+    LocalEncounter(Event.Meeting slice, ReplayDevice initiator, ReplayDevice responder) {
+      super(false, slice.node(), slice.peer());
+      this.slice = slice;
       this.initiator = initiator;
       this.responder = responder;
     }
 
     @Override
     boolean run() {
-      MeetingSide first = new MeetingSide(meeting, initiator, settings, hook);
-      MeetingSide second = new MeetingSide(meeting, responder, settings, hook);
-      Turn turn = Turn.FIRST;
+      EncounterSide first = new EncounterSide(slice, initiator, settings, hook);
+      EncounterSide second = new EncounterSide(slice, responder, settings, hook);
+      Turn turn = new Turn();
       for (int index = 0; turn != null; index++) {
         turn = (index % 2 == 0 ? first : second).takeTurn(turn);
       }
       first.end();
       second.end();
-      recordEvent(meeting, false);
+      recordEvent(slice, false);
       return true;
     }
   }

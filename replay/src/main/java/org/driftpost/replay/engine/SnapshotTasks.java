@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  * no more than its snapshot, so it can be saved, or continue on another worker.
  */
 final class SnapshotTasks {
-  private final Scheduler scheduler;
+  private final TaskScheduler scheduler;
   private final SnapshotHost host;
 
-  SnapshotTasks(Scheduler scheduler, SnapshotHost host) {
+  SnapshotTasks(TaskScheduler scheduler, SnapshotHost host) {
     this.scheduler = scheduler;
     this.host = host;
   }
 
   /** Saves a device that is shut down, for the checkpoint of {@code period}. */
-  void submitSave(Device device, int period) throws InterruptedException {
+  void submitSave(ReplayDevice device, int period) throws InterruptedException {
     submit(
         device,
         host::reserveTransfer,
@@ -27,7 +27,7 @@ final class SnapshotTasks {
   }
 
   /** Boots a new device from the checkpoint. */
-  void submitRestore(Device device) throws InterruptedException {
+  void submitRestore(ReplayDevice device) throws InterruptedException {
     submit(
         device,
         () -> host.fetchSnapshot(device.getIndex()),
@@ -35,7 +35,7 @@ final class SnapshotTasks {
   }
 
   /** Sends a device that is shut down to {@code worker}. */
-  void submitDeparture(Device device, int worker) throws InterruptedException {
+  void submitDeparture(ReplayDevice device, int worker) throws InterruptedException {
     submit(
         device,
         host::reserveTransfer,
@@ -46,15 +46,16 @@ final class SnapshotTasks {
   }
 
   /** Boots a new device from the snapshot that another worker sends. */
-  void submitArrival(Device device) throws InterruptedException {
+  void submitArrival(ReplayDevice device) throws InterruptedException {
     submit(device, () -> host.receiveNode(device.getIndex()), device::restore);
   }
 
   /** Adds a task that holds no thread until the future of {@code request} completes. */
-  private <T> void submit(Device device, Supplier<CompletableFuture<T>> request, Consumer<T> action)
+  private <T> void submit(
+      ReplayDevice device, Supplier<CompletableFuture<T>> request, Consumer<T> action)
       throws InterruptedException {
     scheduler.submit(
-        new Scheduler.Task(true, device.getIndex()) {
+        new TaskScheduler.Task(true, device.getIndex()) {
           private @Nullable CompletableFuture<T> response;
 
           @Override

@@ -1,6 +1,6 @@
 package org.driftpost.replay.engine;
 
-/** Runs the tasks of a {@link Scheduler}. Thread-safe. */
+/** Runs the tasks of a {@link TaskScheduler}. Thread-safe. */
 interface TaskRunner {
   /** Called whenever a thread has no urgent task left to run. */
   interface Listener {

@@ -6,12 +6,12 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Runs tasks on threads of its own. */
 final class ThreadRunner implements TaskRunner {
-  private final Scheduler scheduler;
+  private final TaskScheduler scheduler;
   private final Listener listener;
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder busyNanos = new LongAdder();
 
-  ThreadRunner(Scheduler scheduler, int threadCount, Listener listener) {
+  ThreadRunner(TaskScheduler scheduler, int threadCount, Listener listener) {
     this.scheduler = scheduler;
     this.listener = listener;
     for (int index = 0; index < threadCount; index++) {
@@ -46,7 +46,7 @@ final class ThreadRunner implements TaskRunner {
 
   private void runTasks() {
     try {
-      for (Scheduler.Task task; (task = scheduler.waitForTask()) != null; ) {
+      for (TaskScheduler.Task task; (task = scheduler.waitForTask()) != null; ) {
         while (task != null) {
           long startNanos = System.nanoTime();
           task = scheduler.pollTask(task.run() ? task : null, false);

@@ -8,64 +8,95 @@ import java.util.List;
  * What one side of a half-duplex link sent before it yielded the channel. Times are microseconds
  * from the start of the encounter.
  *
- * @param frames the frames that were not lost
- * @param silent whether the sender transmitted nothing
- * @param idle whether the sender has nothing left to do
- * @param deadlineMicros when the sender's next timeout is due
- * @param last whether the encounter ends with this turn
+ * <p>The sides alternate, so a side reuses one turn and its frame buffers: within a process a frame
+ * is neither allocated nor copied.
  */
-public record Turn(
-    List<Frame> frames,
-    long endMicros,
-    boolean silent,
-    boolean idle,
-    long deadlineMicros,
-    boolean last) {
-
-  /** The turn with which the initiator starts. */
-  static final Turn FIRST = new Turn(List.of(), 0, false, false, Long.MAX_VALUE, false);
-
+public final class Turn {
   private static final int SILENT_FLAG = 1;
   private static final int IDLE_FLAG = 2;
   private static final int LAST_FLAG = 4;
 
-  /** A frame, and the time at which its last byte arrives. */
-  public record Frame(byte[] bytes, long arrivalMicros) {}
+  /** A frame in a reusable buffer, and the time at which its last byte arrives. */
+  static final class FrameSlot {
+    final byte[] buffer;
+    int length;
+    long arrivalMicros;
+
+    FrameSlot(int capacity) {
+      buffer = new byte[capacity];
+    }
+  }
+
+  private final List<FrameSlot> slots = new ArrayList<>();
+
+  /** The number of frames that were not lost. */
+  int frameCount;
+
+  /** How long the sender transmitted, lost frames included. */
+  long airtimeMicros;
+
+  long endMicros;
+
+  /** When the sender's next timeout is due. */
+  long deadlineMicros = Long.MAX_VALUE;
+
+  /** Whether the sender transmitted nothing. */
+  boolean silent;
+
+  /** Whether the sender has nothing left to do. */
+  boolean idle;
+
+  /** Whether the encounter ends with this turn. */
+  boolean last;
+
+  /** Creates the turn with which the initiator starts. */
+  Turn() {}
+
+  FrameSlot getFrame(int index) {
+    return slots.get(index);
+  }
+
+  /** Returns the slot after the last frame. {@code capacity} is the same for a reused turn. */
+  FrameSlot getFreeSlot(int capacity) {
+    if (frameCount == slots.size()) {
+      slots.add(new FrameSlot(capacity));
+    }
+    return slots.get(frameCount);
+  }
 
   /** Returns the number of bytes that {@link #write} writes. */
   public int getEncodedBytes() {
-    int total = 2 * Long.BYTES + 1 + Integer.BYTES;
-    for (Frame frame : frames) {
-      total += Long.BYTES + Integer.BYTES + frame.bytes.length;
+    int total = 3 * Long.BYTES + 1 + Integer.BYTES;
+    for (FrameSlot frame : slots.subList(0, frameCount)) {
+      total += Long.BYTES + Integer.BYTES + frame.length;
     }
     return total;
   }
 
   public void write(ByteBuffer target) {
     int flags = (silent ? SILENT_FLAG : 0) | (idle ? IDLE_FLAG : 0) | (last ? LAST_FLAG : 0);
-    target.putLong(endMicros).putLong(deadlineMicros).put((byte) flags).putInt(frames.size());
-    for (Frame frame : frames) {
-      target.putLong(frame.arrivalMicros).putInt(frame.bytes.length).put(frame.bytes);
+    target.putLong(airtimeMicros).putLong(endMicros).putLong(deadlineMicros);
+    target.put((byte) flags).putInt(frameCount);
+    for (FrameSlot frame : slots.subList(0, frameCount)) {
+      target.putInt(frame.length).putLong(frame.arrivalMicros).put(frame.buffer, 0, frame.length);
     }
   }
 
   public static Turn read(ByteBuffer source) {
-    long endMicros = source.getLong();
-    long deadlineMicros = source.getLong();
+    Turn turn = new Turn();
+    turn.airtimeMicros = source.getLong();
+    turn.endMicros = source.getLong();
+    turn.deadlineMicros = source.getLong();
     int flags = source.get();
-    List<Frame> frames = new ArrayList<>();
-    for (int frameCount = source.getInt(); frameCount > 0; frameCount--) {
-      long arrivalMicros = source.getLong();
-      byte[] bytes = new byte[source.getInt()];
-      source.get(bytes);
-      frames.add(new Frame(bytes, arrivalMicros));
+    turn.silent = (flags & SILENT_FLAG) != 0;
+    turn.idle = (flags & IDLE_FLAG) != 0;
+    turn.last = (flags & LAST_FLAG) != 0;
+    for (int count = source.getInt(); turn.frameCount < count; turn.frameCount++) {
+      FrameSlot frame = turn.getFreeSlot(source.getInt());
+      frame.length = frame.buffer.length;
+      frame.arrivalMicros = source.getLong();
+      source.get(frame.buffer);
     }
-    return new Turn(
-        frames,
-        endMicros,
-        (flags & SILENT_FLAG) != 0,
-        (flags & IDLE_FLAG) != 0,
-        deadlineMicros,
-        (flags & LAST_FLAG) != 0);
+    return turn;
   }
 }

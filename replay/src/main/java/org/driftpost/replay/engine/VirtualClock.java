@@ -8,9 +8,17 @@ public final class VirtualClock implements Clock {
   /** The Unix time at which every scenario starts. */
   public static final long START_SECONDS = Instant.parse("2030-01-07T00:00:00Z").getEpochSecond();
 
+  private final long skewMillis;
   private long elapsedMillis;
 
-  VirtualClock() {}
+  /** The wall clock is {@code skewMillis} ahead of the true time. */
+  VirtualClock(long skewMillis) {
+    this.skewMillis = skewMillis;
+  }
+
+  void advanceToWall(long wallMillis) {
+    elapsedMillis += Math.max(0, wallMillis - getWallMillis());
+  }
 
   void advanceTo(long millis) {
     elapsedMillis = Math.max(elapsedMillis, millis);
@@ -22,7 +30,7 @@ public final class VirtualClock implements Clock {
 
   @Override
   public long getWallMillis() {
-    return START_SECONDS * 1000 + elapsedMillis;
+    return START_SECONDS * 1000 + skewMillis + elapsedMillis;
   }
 
   @Override

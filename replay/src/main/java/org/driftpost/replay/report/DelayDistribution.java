@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ final class DelayDistribution {
     if (delaySeconds >= 0) {
       delays.add(delaySeconds);
     }
+  }
+
+  /** Returns the counts and the shares of {@link #toJson}. */
+  ObjectNode toShares(int ttlSeconds) {
+    return toJson(ttlSeconds).remove(List.of("delay_s", "within_hours"));
   }
 
   /** Returns the figures of the group. A share of no messages, and an infinite delay, are null. */

@@ -1,8 +1,12 @@
 package org.driftpost.replay.report;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.driftpost.replay.scenario.MessageRow;
@@ -16,6 +20,10 @@ final class DeliveryFigures {
   private final EnvelopeTrace trace;
   private final RangeDistributions ranges = new RangeDistributions();
   private final Map<Integer, DelayDistribution> areas = new TreeMap<>();
+  private final Map<Integer, DelayDistribution> villages = new TreeMap<>();
+  private final Map<Whereabouts.Circumstance, DelayDistribution> circumstances =
+      new EnumMap<>(Whereabouts.Circumstance.class);
+  private final Whereabouts whereabouts;
   private final DelayDistribution manyChannels = new DelayDistribution();
   private final long[] causeCounts = new long[FailureCause.values().length];
   private long offeredCount;
@@ -25,6 +33,7 @@ final class DeliveryFigures {
   DeliveryFigures(Scenario scenario, EnvelopeTrace trace) {
     this.scenario = scenario;
     this.trace = trace;
+    whereabouts = new Whereabouts(scenario);
   }
 
   /** Adds a measured message, with its entry of {@link ReplayResult#getOutcomes}. */
@@ -36,6 +45,13 @@ final class DeliveryFigures {
         .computeIfAbsent(
             scenario.getNode(message.recipient()).area(), area -> new DelayDistribution())
         .add(delaySeconds);
+    circumstances
+        .computeIfAbsent(whereabouts.classify(message), key -> new DelayDistribution())
+        .add(delaySeconds);
+    int village = scenario.getNearestRelay(message.recipient());
+    if (village >= 0) {
+      villages.computeIfAbsent(village, key -> new DelayDistribution()).add(delaySeconds);
+    }
     if (scenario.getContacts(message.recipient()).length >= MANY_CHANNELS) {
       manyChannels.add(delaySeconds);
     }
@@ -60,6 +76,9 @@ final class DeliveryFigures {
         .ifPresent(area -> delivery.set("worst_area", area));
     delivery.set("many_channels", manyChannels.toJson(ttlSeconds));
 
+    addVillages(report.putArray("delivery_by_village"), ttlSeconds);
+    addCircumstances(report.putObject("delivery_by_circumstance"), ttlSeconds);
+
     long sampledCount = Arrays.stream(causeCounts).sum();
     ObjectNode failures = report.putObject("failures");
     failures
@@ -76,5 +95,41 @@ final class DeliveryFigures {
                   / Math.max(1, sampledCount);
       shares.put(ReportWriter.toKey(cause), estimate / Math.max(1, offeredCount));
     }
+  }
+
+  private void addCircumstances(ObjectNode target, int ttlSeconds) {
+    circumstances.forEach(
+        (circumstance, delays) -> {
+          ObjectNode group = delays.toShares(ttlSeconds);
+          long lostCount = group.path("offered").asLong() - group.path("delivered").asLong();
+          target.set(
+              ReportWriter.toKey(circumstance),
+              group.put("undelivered_share_of_offered", (double) lostCount / offeredCount));
+        });
+  }
+
+  /** A village is the homes nearest to one relay. The worst comes first. */
+  private void addVillages(ArrayNode target, int ttlSeconds) {
+    int[] phoneCounts = new int[scenario.getNodeCount()];
+    for (int node = 0; node < phoneCounts.length; node++) {
+      if (!scenario.isRelay(node) && scenario.getNearestRelay(node) >= 0) {
+        phoneCounts[scenario.getNearestRelay(node)]++;
+      }
+    }
+    List<ObjectNode> rows = new ArrayList<>();
+    villages.forEach(
+        (relay, delays) ->
+            rows.add(
+                target
+                    .objectNode()
+                    .put("village", scenario.getVillageName(relay))
+                    .put("relay", relay)
+                    .put("area", scenario.getNode(relay).area())
+                    .put("x_m", scenario.getHome(relay).xMetres())
+                    .put("y_m", scenario.getHome(relay).yMetres())
+                    .put("phones", phoneCounts[relay])
+                    .setAll(delays.toShares(ttlSeconds))));
+    rows.sort(Comparator.comparingDouble(row -> row.path("within_ttl").asDouble()));
+    target.addAll(rows);
   }
 }

@@ -1,9 +1,6 @@
 package org.driftpost.replay.report;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EnvelopeTrace {
   /** One envelope in (nodes / this), rounded to a power of two, is traced. */
-  private static final int FULLY_TRACED_NODES = 300;
+  private static final int FULLY_TRACED_NODES = 64;
 
   /** What is known about one envelope. */
   private static final class Fate {
@@ -113,33 +110,5 @@ public final class EnvelopeTrace {
             .anyMatch(
                 node -> scenario.getRange(node, message.recipient()) == MessageRange.SAME_VILLAGE);
     return arrived ? FailureCause.NOT_FETCHED : FailureCause.IN_TRANSIT;
-  }
-
-  synchronized void writeTo(DataOutput output) throws IOException {
-    output.writeInt(origins.size());
-    for (Map.Entry<Integer, Origin> entry : origins.entrySet()) {
-      output.writeInt(entry.getKey());
-      output.writeLong(entry.getValue().address);
-      output.writeInt(entry.getValue().timeSeconds);
-    }
-    output.writeInt(fates.size());
-    for (Map.Entry<Long, Fate> entry : fates.entrySet()) {
-      output.writeLong(entry.getKey());
-      output.writeInt(entry.getValue().removedCount);
-      output.writeInt(entry.getValue().lastRemoval);
-      ReplayResult.writeInts(output, entry.getValue().holders);
-    }
-  }
-
-  synchronized void mergeFrom(DataInput input) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      recordCreated(input.readInt(), input.readLong(), input.readInt());
-    }
-    for (int count = input.readInt(); count > 0; count--) {
-      Fate fate = getFate(input.readLong());
-      fate.removedCount += input.readInt();
-      fate.lastRemoval = Math.max(fate.lastRemoval, input.readInt());
-      ReplayResult.readInts(input, fate.holders);
-    }
   }
 }

@@ -10,6 +10,6 @@ public enum FailureCause {
   IN_TRANSIT,
   /** Its last copy was evicted before expiry. */
   EVICTED,
-  /** A resident or the box of the recipient's village held a copy, which was not fetched. */
+  /** A resident or the relay of the recipient's village held a copy, which was not fetched. */
   NOT_FETCHED
 }

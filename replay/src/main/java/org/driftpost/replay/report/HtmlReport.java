@@ -70,7 +70,7 @@ final class HtmlReport {
         "Why messages were not delivered",
         "Share of offered messages, from the first envelopes of "
             + formatCount(report.at("/failures/sampled"))
-            + " sampled undelivered messages. Evicted: the last copy was. Not fetched: a copy reached the box or a resident of the right village.",
+            + " sampled undelivered messages. Evicted: the last copy was. Not fetched: a copy reached the relay or a resident of the right village.",
         false,
         SvgPlot.drawBars(
             "Failure causes", report.at("/failures/share_of_offered"), TextSummary::formatShare));
@@ -166,11 +166,11 @@ final class HtmlReport {
     JsonNode storage = report.path("relay_storage");
     List<Series> series =
         List.of(
-            new Series("fullest box", toArray(storage.path("hourly_max_bytes")), 3, false),
+            new Series("fullest relay", toArray(storage.path("hourly_max_bytes")), 3, false),
             new Series("mean", toArray(storage.path("hourly_mean_bytes")), 2, false));
     addSection(
         "Relay storage",
-        "Peak bytes on disk in each hour, over " + formatCount(storage.path("relays")) + " boxes.",
+        "Peak bytes on disk in each hour, over " + formatCount(storage.path("relays")) + " relays.",
         false,
         SvgPlot.drawLines(
             "Relay storage",
@@ -198,7 +198,7 @@ final class HtmlReport {
     if (!rows.isEmpty()) {
       addSection(
           "Privacy",
-          "How often the pooled relay boxes name the right phone.",
+          "How often the pooled relays name the right phone.",
           true,
           createTable(
               List.of("Metric", "Success", "95% interval", "Chance", "Shuffled labels", "Trials"),
@@ -253,7 +253,7 @@ final class HtmlReport {
         "Evictions, refusals and other events",
         "Totals of the whole replay.",
         false,
-        createTable(List.of("Event", "All nodes", "Relay boxes"), rows));
+        createTable(List.of("Event", "All nodes", "Relays"), rows));
   }
 
   private void addSection(String title, String note, boolean wide, String content) {

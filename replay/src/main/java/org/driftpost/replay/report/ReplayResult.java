@@ -1,9 +1,6 @@
 package org.driftpost.replay.report;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,19 +9,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
-import org.driftpost.core.model.MalformedDataException;
 
 /**
- * What a replay, or one worker's share of it, produced. It holds only what was recorded, so a share
- * is small. Thread-safe, and independent of the order of calls. A message is its row of
- * messages.csv; one that is never recorded is undelivered. Times are scenario seconds.
+ * What a replay produced. Thread-safe, and independent of the order of calls. A message is its row
+ * of messages.csv; one that is never recorded is undelivered. Times are scenario seconds.
  */
 public final class ReplayResult {
   static final int UNDELIVERED = -1;
   static final int REFUSED = -2;
   static final int STORAGE_INTERVAL_SECONDS = 3600;
 
-  private static final int VERSION = 1;
   private static final int MAX_VIOLATION_TEXTS = 100;
   private static final Counter[] COUNTERS = Counter.values();
 
@@ -39,12 +33,12 @@ public final class ReplayResult {
   private final TreeSet<String> violationTexts = new TreeSet<>();
   private final EnvelopeTrace envelopeTrace;
   private long violationCount;
-  private long encounterCount;
+  private final long[][] usages;
   private long cpuMillis;
   private long wallMillis;
 
-  /** {@code nodeCount} is the whole scenario's, also for a share. */
   public ReplayResult(int nodeCount) {
+    usages = new long[Usage.values().length][nodeCount];
     envelopeTrace = new EnvelopeTrace(EnvelopeTrace.getSampleMask(nodeCount));
   }
 
@@ -79,11 +73,13 @@ public final class ReplayResult {
     addViolationText(description);
   }
 
-  /** Adds encounters and CPU time, and keeps the longest wall time. */
-  public synchronized void recordTiming(long encounterCount, long cpuMillis, long wallMillis) {
-    this.encounterCount += encounterCount;
-    this.cpuMillis += cpuMillis;
-    this.wallMillis = Math.max(this.wallMillis, wallMillis);
+  public synchronized void addUsage(int node, Usage usage, long amount) {
+    usages[usage.ordinal()][node] += amount;
+  }
+
+  public synchronized void recordTiming(long cpuMillis, long wallMillis) {
+    this.cpuMillis = cpuMillis;
+    this.wallMillis = wallMillis;
   }
 
   public EnvelopeTrace getEnvelopeTrace() {
@@ -96,64 +92,6 @@ public final class ReplayResult {
 
   public synchronized List<String> getViolationTexts() {
     return List.copyOf(violationTexts);
-  }
-
-  /** Serializes the result, for {@link #mergeFrom} of the same build. */
-  public synchronized void writeTo(DataOutput output) throws IOException {
-    output.writeInt(VERSION);
-    output.writeInt(COUNTERS.length);
-    writeInts(output, outcomes);
-    output.writeInt(counters.size());
-    for (Map.Entry<Integer, Counters> entry : counters.entrySet()) {
-      output.writeInt(entry.getKey());
-      for (Counter counter : COUNTERS) {
-        output.writeLong(entry.getValue().get(counter));
-      }
-    }
-    output.writeInt(storagePeaks.size());
-    for (Map.Entry<Long, Long> entry : storagePeaks.entrySet()) {
-      output.writeLong(entry.getKey());
-      output.writeLong(entry.getValue());
-    }
-    output.writeLong(violationCount);
-    output.writeInt(violationTexts.size());
-    for (String text : violationTexts) {
-      output.writeUTF(text);
-    }
-    output.writeLong(encounterCount);
-    output.writeLong(cpuMillis);
-    output.writeLong(wallMillis);
-    envelopeTrace.writeTo(output);
-  }
-
-  /** Adds a serialized result to this one. */
-  public synchronized void mergeFrom(DataInput input) throws IOException {
-    int version = input.readInt();
-    int counterCount = input.readInt();
-    if (version != VERSION || counterCount != COUNTERS.length) {
-      throw new MalformedDataException(
-          "the replay result is from another build: version "
-              + version
-              + ", "
-              + counterCount
-              + " counters");
-    }
-    readInts(input, outcomes);
-    for (int count = input.readInt(); count > 0; count--) {
-      Counters totals = getCounters(input.readInt());
-      for (Counter counter : COUNTERS) {
-        totals.add(counter, input.readLong());
-      }
-    }
-    for (int count = input.readInt(); count > 0; count--) {
-      storagePeaks.merge(input.readLong(), input.readLong(), Math::max);
-    }
-    violationCount += input.readLong();
-    for (int count = input.readInt(); count > 0; count--) {
-      addViolationText(input.readUTF());
-    }
-    recordTiming(input.readLong(), input.readLong(), input.readLong());
-    envelopeTrace.mergeFrom(input);
   }
 
   private void addViolationText(String description) {
@@ -202,7 +140,11 @@ public final class ReplayResult {
   }
 
   synchronized long getEncounterCount() {
-    return encounterCount;
+    return Arrays.stream(usages[Usage.INITIATED_ENCOUNTERS.ordinal()]).sum();
+  }
+
+  synchronized long getUsage(int node, Usage usage) {
+    return usages[usage.ordinal()][node];
   }
 
   synchronized long getCpuMillis() {
@@ -211,18 +153,5 @@ public final class ReplayResult {
 
   synchronized long getWallMillis() {
     return wallMillis;
-  }
-
-  static void writeInts(DataOutput output, IntArrayList values) throws IOException {
-    output.writeInt(values.size());
-    for (int i = 0; i < values.size(); i++) {
-      output.writeInt(values.get(i));
-    }
-  }
-
-  static void readInts(DataInput input, IntArrayList values) throws IOException {
-    for (int count = input.readInt(); count > 0; count--) {
-      values.add(input.readInt());
-    }
   }
 }

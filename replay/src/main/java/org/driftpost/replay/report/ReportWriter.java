@@ -1,6 +1,7 @@
 package org.driftpost.replay.report;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.Writer;
@@ -16,7 +17,8 @@ import org.driftpost.replay.scenario.Scenario;
 /** Writes deliveries.csv, report.json and report.html. */
 public final class ReportWriter {
   private static final int VERSION = 1;
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private ReportWriter() {}
 

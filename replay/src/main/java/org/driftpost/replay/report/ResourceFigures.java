@@ -3,15 +3,21 @@ package org.driftpost.replay.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
+import org.driftpost.replay.scenario.LinkSettings;
+import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.Scenario;
 
 /** The report's figures about airtime, storage and CPU time. They cover the whole replay. */
 final class ResourceFigures {
   private static final double DAY_SECONDS = 86_400;
   private static final String BYTES_SUFFIX = "_bytes";
+
+  /** Flash is written in whole pages, so a sync costs one page more than its bytes, on average. */
+  private static final int FLASH_PAGE_BYTES = 4_096;
 
   private ResourceFigures() {}
 
@@ -46,7 +52,7 @@ final class ResourceFigures {
 
   /** Each counter named X_BYTES is a purpose; the link's share is the rest of the frame bytes. */
   private static void addAirtime(ObjectNode airtime, Counters totals) {
-    long linkBytes = totals.get(Counter.FRAME_BYTES_SENT);
+    long linkBytes = getCounter(totals, "frame_bytes_sent");
     for (Counter counter : Counter.values()) {
       String key = ReportWriter.toKey(counter);
       if (key.endsWith(BYTES_SUFFIX)) {
@@ -63,24 +69,30 @@ final class ResourceFigures {
         IntStream.range(0, scenario.getNodeCount())
             .filter(node -> !scenario.isRelay(node))
             .toArray();
-    double[] dailyBytes =
-        Arrays.stream(phones)
-            .mapToObj(result::getCounters)
-            .mapToDouble(
-                counters ->
-                    (counters.get(Counter.FRAME_BYTES_SENT)
-                            + counters.get(Counter.FRAME_BYTES_RECEIVED))
-                        / dayCount)
-            .sorted()
-            .toArray();
-    report
-        .putObject("phone_bytes_per_day")
-        .put("mean", Math.round(Arrays.stream(dailyBytes).average().orElse(0)))
-        .put(
-            "p99",
-            phones.length == 0
-                ? 0
-                : Math.round(dailyBytes[(int) Math.ceil(0.99 * phones.length) - 1]));
+    ObjectNode airtime = report.putObject("phone_airtime_s_per_day");
+    for (LinkType type : LinkType.values()) {
+      LinkSettings link = scenario.getSettings().links().get(type);
+      double beaconSeconds = link == null ? 0 : link.computeBeaconShare() * DAY_SECONDS;
+      addDistribution(
+          airtime.putObject(ReportWriter.toKey(type)),
+          phones,
+          node -> beaconSeconds + result.getUsage(node, Usage.getAirtime(type)) / 1e6 / dayCount);
+    }
+    addDistribution(
+        report.putObject("phone_bytes_per_day"),
+        phones,
+        node -> result.getUsage(node, Usage.FRAME_BYTES) / dayCount);
+    addDistribution(
+        report.putObject("phone_appended_bytes_per_day"),
+        phones,
+        node -> result.getUsage(node, Usage.APPENDED_BYTES) / dayCount);
+    addDistribution(
+        report.putObject("phone_flash_bytes_per_day"),
+        phones,
+        node ->
+            (result.getUsage(node, Usage.APPENDED_BYTES)
+                    + FLASH_PAGE_BYTES * result.getUsage(node, Usage.FILE_SYNCS))
+                / dayCount);
     report
         .putObject("address_tests_per_announcement")
         .put("all", getTestsPerAnnouncement(result, Arrays.stream(phones)))
@@ -94,12 +106,26 @@ final class ResourceFigures {
                             scenario.getContacts(node).length >= DeliveryFigures.MANY_CHANNELS)));
   }
 
+  private static void addDistribution(ObjectNode target, int[] phones, IntToDoubleFunction figure) {
+    double[] values = Arrays.stream(phones).mapToDouble(figure).sorted().toArray();
+    target.put("mean", Arrays.stream(values).average().orElse(0));
+    target.put("p99", values.length == 0 ? 0 : values[(int) Math.ceil(0.99 * values.length) - 1]);
+  }
+
+  /** Returns the total of the counter with the report key {@code key}, or 0 if there is none. */
+  private static long getCounter(Counters counters, String key) {
+    return Arrays.stream(Counter.values())
+        .filter(counter -> counter.name().equalsIgnoreCase(key))
+        .mapToLong(counters::get)
+        .sum();
+  }
+
   private static long getTestsPerAnnouncement(ReplayResult result, IntStream phones) {
     long testCount = 0;
     long announcementCount = 0;
     for (int node : phones.toArray()) {
-      testCount += result.getCounters(node).get(Counter.ADDRESS_TESTS);
-      announcementCount += result.getCounters(node).get(Counter.ANNOUNCEMENTS_TESTED);
+      testCount += getCounter(result.getCounters(node), "address_tests");
+      announcementCount += getCounter(result.getCounters(node), "announcements_tested");
     }
     return testCount / Math.max(1, announcementCount);
   }

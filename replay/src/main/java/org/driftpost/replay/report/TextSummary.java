@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.DoubleFunction;
 
 /** The headline figures of report.json, for a terminal. */
 final class TextSummary {
@@ -35,13 +36,32 @@ final class TextSummary {
         .forEach(
             cause -> causes.add(toLabel(cause.getKey()) + " " + formatShare(cause.getValue())));
     lines.add(causes.toString());
+    report
+        .path("delivery_by_circumstance")
+        .properties()
+        .forEach(
+            entry ->
+                lines.add(
+                    String.format(
+                        "  %-16s %8s of its %s messages arrive; the rest is %s of all",
+                        toLabel(entry.getKey()),
+                        formatShare(entry.getValue().path("within_ttl")),
+                        entry.getValue().path("offered").asText(),
+                        formatShare(entry.getValue().path("undelivered_share_of_offered")))));
     lines.add(
-        "Bytes per phone per day: mean "
-            + formatBytes(report.at("/phone_bytes_per_day/mean").asDouble())
-            + ", p99 "
-            + formatBytes(report.at("/phone_bytes_per_day/p99").asDouble())
-            + ". Fullest relay: "
-            + formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
+        "Airtime per phone and day: radio "
+            + formatDistribution(
+                report.at("/phone_airtime_s_per_day/radio"), TextSummary::formatMinutes)
+            + ", Wi-Fi "
+            + formatDistribution(
+                report.at("/phone_airtime_s_per_day/wifi"), TextSummary::formatMinutes));
+    lines.add(
+        "Per phone and day: frames "
+            + formatDistribution(report.path("phone_bytes_per_day"), TextSummary::formatBytes)
+            + ", flash "
+            + formatDistribution(
+                report.path("phone_flash_bytes_per_day"), TextSummary::formatBytes));
+    lines.add("Fullest relay: " + formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
     for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {
       JsonNode value = metric.getValue();
       lines.add(
@@ -69,6 +89,17 @@ final class TextSummary {
         .limit(5)
         .forEach(text -> lines.add("  " + text.asText()));
     return lines.toString();
+  }
+
+  static String formatDistribution(JsonNode figure, DoubleFunction<String> format) {
+    return format.apply(figure.path("mean").asDouble())
+        + " (p99 "
+        + format.apply(figure.path("p99").asDouble())
+        + ")";
+  }
+
+  static String formatMinutes(double seconds) {
+    return String.format(Locale.ROOT, "%.2f min", seconds / 60);
   }
 
   static String toLabel(String key) {

@@ -1,5 +1,46 @@
 package org.driftpost.replay.scenario;
 
-/** A half-duplex link. A packet takes (size + overhead) / rate, and is lost with {@code loss}. */
+import org.driftpost.core.platform.RandomSource;
+
+/**
+ * A half-duplex link. A packet takes (size + overhead) / rate, and is lost with {@code loss}.
+ *
+ * @param setupMinSeconds with {@code setupMaxSeconds}, the range of the uniformly distributed time
+ *     that a contact loses before its first frame
+ * @param dutyCycle the share of the time for which a device may transmit, beacons included
+ * @param beaconIntervalSeconds the mean time between a device's beacons, or 0 for no beacons
+ */
 public record LinkSettings(
-    int bytesPerSecond, int mtuBytes, int packetOverheadBytes, double loss) {}
+    int bytesPerSecond,
+    int mtuBytes,
+    int packetOverheadBytes,
+    double loss,
+    double setupMinSeconds,
+    double setupMaxSeconds,
+    double dutyCycle,
+    double beaconIntervalSeconds,
+    int beaconBytes) {
+
+  /** Creates a link that costs nothing but its packets. */
+  public LinkSettings(int bytesPerSecond, int mtuBytes, int packetOverheadBytes, double loss) {
+    this(bytesPerSecond, mtuBytes, packetOverheadBytes, loss, 0, 0, 1, 0, 0);
+  }
+
+  public long computePacketMicros(int frameBytes) {
+    return 1 + ((long) frameBytes + packetOverheadBytes) * 1_000_000 / bytesPerSecond;
+  }
+
+  /** Returns the share of the time that a device spends sending beacons. */
+  public double computeBeaconShare() {
+    return beaconIntervalSeconds == 0
+        ? 0
+        : computePacketMicros(beaconBytes) / 1e6 / beaconIntervalSeconds;
+  }
+
+  /** Returns the wait for the first beacon of either device, plus the set-up time. */
+  public double sampleSetupSeconds(RandomSource random) {
+    return beaconIntervalSeconds * Math.min(random.nextDouble(), random.nextDouble())
+        + setupMinSeconds
+        + (setupMaxSeconds - setupMinSeconds) * random.nextDouble();
+  }
+}

@@ -4,5 +4,8 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.jspecify.annotations.Nullable;
 
-/** A row of nodes.csv. The position is the relay box's, or the worker's home at the start. */
-public record NodeRow(Role role, long storageBytes, int area, @Nullable Position position) {}
+/**
+ * A row of nodes.csv. The position is the relay's, or the worker's home; {@code name} may be empty.
+ */
+public record NodeRow(
+    Role role, long storageBytes, int area, @Nullable Position position, String name) {}

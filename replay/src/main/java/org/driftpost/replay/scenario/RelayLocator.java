@@ -7,7 +7,7 @@ import java.util.List;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 
-/** Finds the relay box nearest to a position, by a sweep along the x axis. Immutable. */
+/** Finds the relay nearest to a position, by a sweep along the x axis. Immutable. */
 final class RelayLocator {
   private record Site(int node, Position position) {}
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
@@ -27,9 +28,9 @@ public final class Scenario {
   private final int[] nearestRelays;
   private final int[][] contacts;
 
-  private Scenario(Path directory) {
+  private Scenario(Path directory, ScenarioSettings settings) {
     this.directory = directory;
-    settings = ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
+    this.settings = settings;
     nodes = readNodes(directory.resolve("nodes.csv"));
     relayLocator = new RelayLocator(nodes);
     nearestRelays = findNearestRelays(nodes, relayLocator);
@@ -40,7 +41,17 @@ public final class Scenario {
     if (!Files.isDirectory(directory)) {
       throw new MalformedDataException(directory + ": no such scenario directory");
     }
-    return new Scenario(directory);
+    return new Scenario(
+        directory, ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME)));
+  }
+
+  /** Returns the same scenario with other hardware for its radio link. */
+  public Scenario withRadio(RadioPreset preset) {
+    LinkSettings radio = settings.links().get(LinkType.RADIO);
+    return radio == null
+        ? this
+        : new Scenario(
+            directory, settings.withLink(LinkType.RADIO, preset.createSettings(radio.loss())));
   }
 
   public Path getDirectory() {
@@ -57,6 +68,16 @@ public final class Scenario {
 
   public NodeRow getNode(int node) {
     return nodes.get(node);
+  }
+
+  /** Returns the position of a node that has one, as every node with a nearest relay does. */
+  public Position getHome(int node) {
+    return Objects.requireNonNull(nodes.get(node).position());
+  }
+
+  public String getVillageName(int relay) {
+    String name = nodes.get(relay).name();
+    return name.isEmpty() ? "relay " + relay : name;
   }
 
   public boolean isRelay(int node) {
@@ -163,7 +184,7 @@ public final class Scenario {
             new FaultRow(
                 timeSeconds,
                 table.getInt(1, 0, nodes.size() - 1),
-                table.getEnum(2, FaultRow.Kind.values())));
+                table.getEnum(2, FaultRow.FaultKind.values())));
   }
 
   RelayLocator getRelayLocator() {
@@ -181,14 +202,15 @@ public final class Scenario {
   private static List<NodeRow> readNodes(Path file) {
     TreeMap<Integer, NodeRow> nodes = new TreeMap<>();
     try (TableReader table =
-        new TableReader(file, 3, "node", "role", "storage_bytes", "area", "x_m", "y_m")) {
+        new TableReader(file, 3, "node", "role", "storage_bytes", "area", "x_m", "y_m", "name")) {
       while (table.advance()) {
         NodeRow row =
             new NodeRow(
                 table.getEnum(1, Role.values()),
                 table.getLong(2, 1, Long.MAX_VALUE),
                 table.getText(3).isEmpty() ? 0 : table.getInt(3, 0, Integer.MAX_VALUE),
-                table.getPosition(4));
+                table.getPosition(4),
+                table.getText(6));
         if (nodes.put(table.getInt(0, 0, Integer.MAX_VALUE), row) != null) {
           throw table.createError(0, "unique");
         }

@@ -38,6 +38,19 @@ public record ScenarioSettings(
     return createdSeconds >= measureFromSeconds && createdSeconds < measureToSeconds;
   }
 
+  ScenarioSettings withLink(LinkType type, LinkSettings link) {
+    Map<LinkType, LinkSettings> changed = new EnumMap<>(LinkType.class);
+    changed.putAll(links);
+    changed.put(type, link);
+    return new ScenarioSettings(
+        name,
+        durationSeconds,
+        messageTtlSeconds,
+        measureFromSeconds,
+        measureToSeconds,
+        Collections.unmodifiableMap(changed));
+  }
+
   static ScenarioSettings load(Path file) {
     JsonNode root;
     try (Reader reader = TableReader.openText(file)) {
@@ -52,13 +65,7 @@ public record ScenarioSettings(
     for (LinkType type : LinkType.values()) {
       String table = "links." + type.name().toLowerCase(Locale.ROOT);
       if (!find(root, table).isMissingNode()) {
-        links.put(
-            type,
-            new LinkSettings(
-                getInt(file, root, table + ".bytes_per_s", 1, Integer.MAX_VALUE),
-                getInt(file, root, table + ".mtu_bytes", 64, 65_535),
-                getInt(file, root, table + ".packet_overhead_bytes", 0, 65_535),
-                getNumber(file, root, table + ".loss", 0, 1)));
+        links.put(type, readLink(file, root, table));
       }
     }
     int measureFromSeconds = getInt(file, root, "measure_from_s", 0, MAX_SECONDS);
@@ -69,6 +76,41 @@ public record ScenarioSettings(
         measureFromSeconds,
         getInt(file, root, "measure_to_s", measureFromSeconds, MAX_SECONDS),
         Collections.unmodifiableMap(links));
+  }
+
+  private static LinkSettings readLink(Path file, JsonNode root, String table) {
+    double setupMinSeconds = getOptionalNumber(file, root, table + ".setup_min_s", 3_600, 0);
+    LinkSettings link =
+        new LinkSettings(
+            getInt(file, root, table + ".bytes_per_s", 1, Integer.MAX_VALUE),
+            getInt(file, root, table + ".mtu_bytes", 64, 65_535),
+            getInt(file, root, table + ".packet_overhead_bytes", 0, 65_535),
+            getNumber(file, root, table + ".loss", 0, 1),
+            setupMinSeconds,
+            getOptionalNumber(file, root, table + ".setup_max_s", 3_600, setupMinSeconds),
+            getOptionalNumber(file, root, table + ".duty_cycle", 1, 1),
+            getOptionalNumber(file, root, table + ".beacon_interval_s", 3_600, 0),
+            (int) getOptionalNumber(file, root, table + ".beacon_bytes", 65_535, 0));
+    if (link.setupMaxSeconds() < setupMinSeconds) {
+      throw new MalformedDataException(
+          file + ": " + table + ".setup_max_s is below setup_min_s, " + setupMinSeconds);
+    }
+    if (link.dutyCycle() <= link.computeBeaconShare()) {
+      throw new MalformedDataException(
+          file
+              + ": "
+              + table
+              + ".duty_cycle must be above the beacons' share of the time, "
+              + link.computeBeaconShare()
+              + ", but is "
+              + link.dutyCycle());
+    }
+    return link;
+  }
+
+  private static double getOptionalNumber(
+      Path file, JsonNode root, String key, int maximum, double defaultValue) {
+    return find(root, key).isMissingNode() ? defaultValue : getNumber(file, root, key, 0, maximum);
   }
 
   private static JsonNode find(JsonNode root, String key) {

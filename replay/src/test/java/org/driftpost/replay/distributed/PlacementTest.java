@@ -29,8 +29,8 @@ class PlacementTest {
 
   @Test
   void teamsStayWholeAndSharesFollowTheSpeeds() throws IOException {
-    try (Placement placement = createPlacement(false)) {
-      int[] workers = placement.readPeriod(0).createPlan(new double[] {1, 3}).workerByNode();
+    try (Placement placement = createPlacement()) {
+      int[] workers = placement.readPeriod(0).createPlan(new double[] {1, 3});
 
       for (int phone = 0; phone < PHONE_COUNT; phone++) {
         assertThat(workers[phone]).as("phone " + phone).isEqualTo(workers[phone % TEAM_COUNT]);
@@ -41,10 +41,10 @@ class PlacementTest {
 
   @Test
   void onlyAsManyNodesMoveAsTheSpeedsRequire() throws IOException {
-    try (Placement placement = createPlacement(false)) {
-      int[] first = placement.readPeriod(0).createPlan(EQUAL_SPEEDS).workerByNode();
-      int[] second = placement.readPeriod(1).createPlan(EQUAL_SPEEDS).workerByNode();
-      int[] third = placement.readPeriod(2).createPlan(new double[] {1, 2}).workerByNode();
+    try (Placement placement = createPlacement()) {
+      int[] first = placement.readPeriod(0).createPlan(EQUAL_SPEEDS);
+      int[] second = placement.readPeriod(1).createPlan(EQUAL_SPEEDS);
+      int[] third = placement.readPeriod(2).createPlan(new double[] {1, 2});
 
       assertThat(second).isEqualTo(first);
       assertThat(IntStream.range(0, PHONE_COUNT).filter(phone -> third[phone] != second[phone]))
@@ -53,18 +53,8 @@ class PlacementTest {
     }
   }
 
-  @Test
-  void travellerFollowsTheTeamThatItVisits() throws IOException {
-    try (Placement placement = createPlacement(true)) {
-      Placement.Plan plan = placement.readPeriod(3).createPlan(EQUAL_SPEEDS);
-
-      assertThat(plan.workerByRestart()).containsExactly(plan.workerByNode()[1]);
-      assertThat(plan.workerByNode()[0]).isEqualTo(plan.workerByNode()[TEAM_COUNT]);
-    }
-  }
-
-  /** Even teams live in the west. In the fourth hour, phone 0 leaves to meet phone 1. */
-  private Placement createPlacement(boolean restartOnTravel) throws IOException {
+  /** Even teams live in the west. */
+  private Placement createPlacement() throws IOException {
     List<String> nodes = new ArrayList<>(List.of("node,role,storage_bytes,area,x_m,y_m"));
     for (int node = 0; node <= EAST_RELAY; node++) {
       String role = node < WEST_RELAY ? "phone" : "relay";
@@ -72,13 +62,12 @@ class PlacementTest {
     }
     List<String> encounters = new ArrayList<>(List.of("start_s,end_s,node_a,node_b,link,x_m,y_m"));
     for (int time = 0; time < 4 * 3600; time += 60) {
-      boolean visiting = time >= 3 * 3600 + 1800;
+
       for (int phone = 0; phone < PHONE_COUNT; phone++) {
-        int peer = visiting && phone == 0 ? 1 : (phone + TEAM_COUNT) % PHONE_COUNT;
-        if (!visiting || peer != 0) {
-          encounters.add(
-              "%d,%d,%d,%d,radio,%d,0".formatted(time, time + 9, phone, peer, peer % 2 * 5000));
-        }
+        int peer = (phone + TEAM_COUNT) % PHONE_COUNT;
+
+        encounters.add(
+            "%d,%d,%d,%d,radio,%d,0".formatted(time, time + 9, phone, peer, peer % 2 * 5000));
       }
     }
     Files.write(directory.resolve("nodes.csv"), nodes);
@@ -97,6 +86,6 @@ class PlacementTest {
     Scenario scenario = Scenario.load(directory);
     RunSettings settings =
         RunSettings.create(scenario, ScenarioNetwork.create(scenario, Design.ZONED, Map.of()), 1);
-    return new Placement(scenario, settings.withRestarts(1, restartOnTravel), 2);
+    return new Placement(scenario, settings.withPeriodHours(1), 2);
   }
 }

@@ -21,7 +21,7 @@ class WorkerTest {
   @Test
   void clientWithAnotherTokenIsRefused() throws IOException {
     try (Worker worker = new Worker(TOKEN, directory, 0, 1);
-        Transport transport = new Transport("another token", 1)) {
+        RpcTransport transport = new RpcTransport("another token", 1)) {
       WorkerAddress address = worker.listen(ANY_PORT);
       assertThatThrownBy(() -> connect(transport, address)).hasMessageContaining("same token");
     }
@@ -32,7 +32,7 @@ class WorkerTest {
     SnapshotStore.Key key = new SnapshotStore.Key(-5, 2, 9);
     byte[] sealed = SnapshotStore.seal(key, new byte[] {1, 2, 3});
     try (Worker worker = new Worker(TOKEN, directory, 0, 1);
-        Transport transport = new Transport(TOKEN, 1)) {
+        RpcTransport transport = new RpcTransport(TOKEN, 1)) {
       Connection connection = connect(transport, worker.listen(ANY_PORT));
       connection.call(MessageType.PUT_SNAPSHOT, sealed).get();
       assertThat(connection.call(MessageType.GET_SNAPSHOT, key.encode()).get()).isEqualTo(sealed);
@@ -67,8 +67,8 @@ class WorkerTest {
     return new Messages.SnapshotSet(period, nodes);
   }
 
-  private static Connection connect(Transport transport, WorkerAddress address)
+  private static Connection connect(RpcTransport transport, WorkerAddress address)
       throws IOException, InterruptedException {
-    return Transport.getResult(transport.connect(address, TIMEOUT_MILLIS, TIMEOUT_MILLIS));
+    return RpcTransport.getResult(transport.connect(address, TIMEOUT_MILLIS, TIMEOUT_MILLIS));
   }
 }

@@ -34,8 +34,32 @@ class LinkSideTest {
     assertThat(first.clock.getMonotonicMillis()).isEqualTo(5_100);
   }
 
-  private static void runLink(FakeEncounter first, FakeEncounter second, double loss, int millis) {
-    LinkSettings link = new LinkSettings(1_000, 90, 10, loss);
+  @Test
+  void dutyCycleLimitsAnEncounterToAnHoursAirtimeLessTheBeacons() {
+    FakeEncounter receiver = new FakeEncounter(0, 0);
+    // Beacons take half of the 7.2 s an hour, and 3.6 s of transmission refill 3.6 ms.
+    runLink(
+        new FakeEncounter(1_000, 0),
+        receiver,
+        new LinkSettings(1_000, 90, 10, 0, 0, 0, 0.002, 100, 90),
+        60_000);
+    assertThat(receiver.receivedCount).isEqualTo(36);
+  }
+
+  @Test
+  void airtimeOfBothSidesIncludesLostFrames() {
+    LinkSide[] sides = runLink(new FakeEncounter(30, 0), new FakeEncounter(20, 0), 0.25, 60_000);
+    assertThat(sides)
+        .allSatisfy(side -> assertThat(side.getAirtimeMicros() / 1000).isEqualTo(5_000));
+  }
+
+  private static LinkSide[] runLink(
+      FakeEncounter first, FakeEncounter second, double loss, int millis) {
+    return runLink(first, second, new LinkSettings(1_000, 90, 10, loss), millis);
+  }
+
+  private static LinkSide[] runLink(
+      FakeEncounter first, FakeEncounter second, LinkSettings link, int millis) {
     LinkSide[] sides = new LinkSide[2];
     for (int index = 0; index < sides.length; index++) {
       FakeEncounter side = index == 0 ? first : second;
@@ -46,17 +70,19 @@ class LinkSideTest {
               link,
               millis,
               side.clock,
+              new TransmitBudget(link),
               Seeds.createRandom(1, Seeds.Purpose.LOSS, 0, index));
     }
-    Turn turn = Turn.FIRST;
+    Turn turn = new Turn();
     for (int index = 0; turn != null; index++) {
       turn = sides[index % 2].takeTurn(turn);
     }
+    return sides;
   }
 
   /** Sends a number of full frames, from a given time on. */
   private static final class FakeEncounter implements Encounter, Participant {
-    final VirtualClock clock = new VirtualClock();
+    final VirtualClock clock = new VirtualClock(0);
     int receivedCount;
     private int remainingCount;
     private long deadlineMillis;

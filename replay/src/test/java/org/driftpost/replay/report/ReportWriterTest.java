@@ -1,13 +1,10 @@
 package org.driftpost.replay.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +19,7 @@ class ReportWriterTest {
   @TempDir Path directory;
 
   @Test
-  void mergedSharesGiveEveryFigure() throws IOException {
+  void resultGivesEveryFigure() throws IOException {
     Scenario scenario =
         ScenarioFiles.create(
             directory,
@@ -44,22 +41,21 @@ class ReportWriterTest {
     ReplayResult result = new ReplayResult(scenario.getNodeCount());
     result.recordDelivered(1, 160);
     result.recordRelayStorage(4, 3_700, 900);
-    ReplayResult share = new ReplayResult(scenario.getNodeCount());
-    share.recordDelivered(2, 100_000);
-    share.recordRefused(3);
-    share.recordViolation("<late>");
+    result.addUsage(0, Usage.RADIO_MICROS, 400_000_000);
+    result.addUsage(0, Usage.APPENDED_BYTES, 395_904);
+    result.addUsage(0, Usage.FILE_SYNCS, 1);
+    result.recordDelivered(2, 100_000);
+    result.recordRefused(3);
+    result.recordViolation("<late>");
     for (int message = 4; message < 8; message++) {
       result.getEnvelopeTrace().recordCreated(message, message, 400);
       result.getEnvelopeTrace().recordStored(0, message);
     }
-    share.getEnvelopeTrace().recordStored(5, 5);
-    share.getEnvelopeTrace().recordStored(6, 6);
-    share.getEnvelopeTrace().recordStored(5, 7);
+    result.getEnvelopeTrace().recordStored(5, 5);
+    result.getEnvelopeTrace().recordStored(6, 6);
+    result.getEnvelopeTrace().recordStored(5, 7);
     result.getEnvelopeTrace().recordRemoved(7, RemovalReason.HANDED_OVER, 500);
-    share.getEnvelopeTrace().recordRemoved(7, RemovalReason.EVICTED, 600);
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    share.writeTo(new DataOutputStream(bytes));
-    result.mergeFrom(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    result.getEnvelopeTrace().recordRemoved(7, RemovalReason.EVICTED, 600);
 
     Path output = directory.resolve("report");
     assertThat(ReportWriter.write(scenario, result, Map.of("seed", 3), output))
@@ -82,6 +78,16 @@ class ReportWriterTest {
     assertThat(report.at("/failures/share_of_offered").valueStream().map(JsonNode::asDouble))
         .hasSize(5)
         .containsOnly(1 / 7.0);
+    assertThat(report.at("/phone_airtime_s_per_day/radio/p99").asDouble())
+        .isCloseTo(86.4, within(1e-6));
+    assertThat(report.at("/phone_flash_bytes_per_day/mean").asDouble())
+        .isCloseTo(86_400 / 4.0, within(1e-6));
+    assertThat(
+            report
+                .path("delivery_by_village")
+                .valueStream()
+                .map(village -> village.path("village").asText()))
+        .containsExactly("relay 6", "relay 5", "relay 4");
     // Message 2 crosses two encounters that are open when it is created.
     assertThat(report.at("/flooding_bound/same_area/delay_s/p50").asInt(-1)).isZero();
     assertThat(report.at("/flooding_bound/all/delivered").asInt()).isEqualTo(2);

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.replay.scenario.generate.RoadMap.Road;
-import org.driftpost.replay.scenario.generate.RoadMap.Village;
+import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
 /**
  * Crews work day and night shifts at camps. All travel is on timetabled buses, and a third of the
@@ -40,7 +40,7 @@ final class Camps {
   void write(ScenarioWriter out) throws IOException {
     List<Itinerary> itineraries = new ArrayList<>();
     Traffic traffic = new Traffic(random);
-    for (Village camp : map.villages) {
+    for (RoadVillage camp : map.villages) {
       double[] weights = map.getGravityWeights(camp.index(), 1);
       int firstPhone = itineraries.size();
       Location workSite = camp.location();
@@ -77,7 +77,7 @@ final class Camps {
   }
 
   private Itinerary planWeek(
-      Village camp, Location workSite, int shiftStartHour, double[] gravityWeights) {
+      RoadVillage camp, Location workSite, int shiftStartHour, double[] gravityWeights) {
     Itinerary plan = new Itinerary(map, camp);
     boolean courier = random.nextBoolean(0.02);
     for (int day = -1; day < DAY_COUNT; day++) {

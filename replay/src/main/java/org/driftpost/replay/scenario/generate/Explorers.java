@@ -7,7 +7,7 @@ import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.replay.scenario.generate.RoadMap.Village;
+import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
 /**
  * Exploration and preferential return: no timetable and no fixed routes. A trip goes to a new
@@ -26,7 +26,7 @@ final class Explorers {
   void write(ScenarioWriter out) throws IOException {
     List<Itinerary> itineraries = new ArrayList<>();
     int[] firstPhones = new int[map.villages.size()];
-    for (Village village : map.villages) {
+    for (RoadVillage village : map.villages) {
       firstPhones[village.index()] = itineraries.size();
       for (int i = 0; i < village.population(); i++) {
         itineraries.add(planWeek(village));
@@ -34,13 +34,13 @@ final class Explorers {
     }
     new ItineraryWriter(map, itineraries, random).write(out, 0.85, 0.02);
     Traffic traffic = new Traffic(random);
-    for (Village village : map.villages) {
+    for (RoadVillage village : map.villages) {
       double[] weights = map.getGravityWeights(village.index(), 1.8);
       for (int i = 0; i < village.population(); i++) {
         for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1));
             count > 0;
             count--) {
-          Village other = map.villages.get(random.sampleIndex(weights));
+          RoadVillage other = map.villages.get(random.sampleIndex(weights));
           traffic.addChannel(
               firstPhones[village.index()] + i,
               firstPhones[other.index()] + random.nextInt(other.population()),
@@ -51,12 +51,12 @@ final class Explorers {
     traffic.write(out, 35.0 * itineraries.size(), WEEK_SECONDS, 70);
   }
 
-  private Itinerary planWeek(Village home) {
+  private Itinerary planWeek(RoadVillage home) {
     Itinerary plan = new Itinerary(map, home);
     boolean hasVehicle = random.nextBoolean(0.15);
     double metresPerSecond = (hasVehicle ? 7 : 1.6) * random.sampleLogNormal(0.25);
     double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(0.8);
-    List<Village> visits = new ArrayList<>();
+    List<RoadVillage> visits = new ArrayList<>();
     while (!plan.isComplete()) {
       int departure =
           plan.getTimeSeconds()
@@ -66,7 +66,7 @@ final class Explorers {
         // The chance of a new village falls as the number of visits grows.
         boolean explores =
             visits.isEmpty() || random.nextBoolean(0.6 * StrictMath.pow(visits.size(), -0.21));
-        Village target =
+        RoadVillage target =
             explores
                 ? map.villages.get(
                     random.sampleIndex(

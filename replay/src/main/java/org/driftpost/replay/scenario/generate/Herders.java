@@ -8,10 +8,10 @@ import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.replay.scenario.generate.RoadMap.Village;
+import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
 /**
- * Most households sleep on pastures kilometres from any box, and move between them. They mix at a
+ * Most households sleep on pastures kilometres from any relay, and move between them. They mix at a
  * market that is in another village each day of the week. A few traders follow the markets across
  * areas.
  */
@@ -35,7 +35,7 @@ final class Herders {
     map.villages.forEach(this::addResidents);
     new ItineraryWriter(map, itineraries, random).write(out, 0.7, 0.02);
     Traffic traffic = new Traffic(random);
-    for (Village village : map.villages) {
+    for (RoadVillage village : map.villages) {
       double[] weights = map.getGravityWeights(village.index(), 2.2);
       for (int phone : residents.get(village.index())) {
         traffic.addChannel(phone, Math.max(0, phone - random.nextInt(1, HOUSEHOLD_SIZE)), 3);
@@ -50,7 +50,7 @@ final class Herders {
     traffic.write(out, 20.0 * itineraries.size(), WEEK_SECONDS, 50);
   }
 
-  private void addResidents(Village village) {
+  private void addResidents(RoadVillage village) {
     List<Location> pastures = new ArrayList<>();
     for (int i = 0; i <= village.population() / PHONES_PER_PASTURE; i++) {
       pastures.add(new Location(random.samplePosition(village.location().center, 2_500), 400, 1.5));
@@ -73,7 +73,7 @@ final class Herders {
   }
 
   /** Returns where a household camps on each day. Three in ten are settled in the village. */
-  private List<Location> planNights(Village village, List<Location> pastures) {
+  private List<Location> planNights(RoadVillage village, List<Location> pastures) {
     boolean settled = random.nextBoolean(0.3);
     List<Location> nights =
         new ArrayList<>(List.of(settled ? village.location() : random.pickFrom(pastures)));
@@ -86,17 +86,17 @@ final class Herders {
     return nights;
   }
 
-  private Village getMarket(int area, int day) {
-    List<Village> villages = map.areas.get(area);
+  private RoadVillage getMarket(int area, int day) {
+    List<RoadVillage> villages = map.areas.get(area);
     return villages.get((day + 3 * area) % DAY_COUNT % villages.size());
   }
 
-  private Itinerary planHerder(Village home, List<Location> nights) {
+  private Itinerary planHerder(RoadVillage home, List<Location> nights) {
     Itinerary plan = new Itinerary(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
       plan.stayUntil(
           nights.get(day), day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 9 * HOUR_SECONDS));
-      Village market = getMarket(home.area(), day);
+      RoadVillage market = getMarket(home.area(), day);
       double distanceMetres = map.getDistanceMetres(home.index(), market.index());
       if (random.nextBoolean(0.5 * StrictMath.exp(-distanceMetres / 8_000))) {
         plan.waitFor(random.nextInt(600, 1_800));
@@ -113,7 +113,7 @@ final class Herders {
     return plan;
   }
 
-  private Itinerary planTrader(Village home) {
+  private Itinerary planTrader(RoadVillage home) {
     Itinerary plan = new Itinerary(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
       plan.waitUntil(day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 8 * HOUR_SECONDS));

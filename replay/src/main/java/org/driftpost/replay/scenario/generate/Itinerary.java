@@ -7,7 +7,7 @@ import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.replay.scenario.generate.RoadMap.Road;
-import org.driftpost.replay.scenario.generate.RoadMap.Village;
+import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
 /** One worker's week, planned stay by stay and then played back. */
 final class Itinerary {
@@ -19,15 +19,15 @@ final class Itinerary {
 
   private record Stay(Location location, int endSeconds) {}
 
-  final Village home;
+  final RoadVillage home;
   private final RoadMap map;
   private final List<Stay> stays = new ArrayList<>();
-  private Village village;
+  private RoadVillage village;
   private int timeSeconds;
   private int playbackIndex;
 
   /** Starts a day before the week, so that the week opens with some workers away. */
-  Itinerary(RoadMap map, Village home) {
+  Itinerary(RoadMap map, RoadVillage home) {
     this.map = map;
     this.home = home;
     village = home;
@@ -51,7 +51,7 @@ final class Itinerary {
   }
 
   /** Returns the village that the worker last entered. */
-  Village getVillage() {
+  RoadVillage getVillage() {
     return village;
   }
 
@@ -72,7 +72,7 @@ final class Itinerary {
   }
 
   /** Follows the shortest route, and stops for {@code stopSeconds} in each village on it. */
-  void travel(Village target, double metresPerSecond, int stopSeconds, Timetable timetable) {
+  void travel(RoadVillage target, double metresPerSecond, int stopSeconds, Timetable timetable) {
     while (village.index() != target.index()) {
       Road road = map.getNextRoad(village.index(), target.index());
       waitUntil(timetable.getDepartureSeconds(road, timeSeconds));
@@ -82,7 +82,7 @@ final class Itinerary {
     }
   }
 
-  void travelByDaylight(Village target, double metresPerSecond, int stopSeconds) {
+  void travelByDaylight(RoadVillage target, double metresPerSecond, int stopSeconds) {
     travel(target, metresPerSecond, stopSeconds, (road, seconds) -> getNextDaylight(seconds));
   }
 

@@ -16,7 +16,7 @@ import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
 
 /**
- * Turns itineraries into nodes and encounters. Workers differ widely in how many phones and boxes
+ * Turns itineraries into nodes and encounters. Workers differ widely in how many phones and relays
  * they meet, half of their encounters are with the same few people, and encounters may overlap.
  */
 final class ItineraryWriter {
@@ -41,7 +41,7 @@ final class ItineraryWriter {
   }
 
   /**
-   * Every town and {@code relayShare} of the other villages have a box. {@code nightActivity}
+   * Every town and {@code relayShare} of the other villages have a relay. {@code nightActivity}
    * scales the encounter rates from 22:00 to 06:00.
    */
   void write(ScenarioWriter out, double relayShare, double nightActivity) throws IOException {
@@ -50,7 +50,7 @@ final class ItineraryWriter {
       out.writeNode(
           Role.PHONE, itinerary.home.area(), random.samplePosition(home.center, home.sigmaMetres));
     }
-    for (RoadMap.Village village : map.villages) {
+    for (RoadMap.RoadVillage village : map.villages) {
       if (map.getTown(village.area()).equals(village) || random.nextBoolean(relayShare)) {
         village.location().relay =
             out.writeNode(Role.RELAY, village.area(), village.location().center);

@@ -12,7 +12,7 @@ final class Location {
   /** The encounters that an average phone starts there in a waking hour. */
   final double hourlyEncounters;
 
-  /** The node of the relay box there, or -1. */
+  /** The node of the relay there, or -1. */
   int relay = -1;
 
   Location(Position center, int sigmaMetres, double hourlyEncounters) {

@@ -23,13 +23,13 @@ final class RoadMap {
   private static final double MAX_DETOUR = 2.5;
 
   /** A village; the first of an area is its town. */
-  record Village(int index, int area, Location location, int population) {}
+  record RoadVillage(int index, int area, Location location, int population) {}
 
   /** One direction of a road. */
   record Road(int from, int to, int lengthMetres, Location location) {}
 
-  final List<Village> villages = new ArrayList<>();
-  final List<List<Village>> areas = new ArrayList<>();
+  final List<RoadVillage> villages = new ArrayList<>();
+  final List<List<RoadVillage>> areas = new ArrayList<>();
   private final List<List<Road>> roads = new ArrayList<>();
   private final Map<Integer, int[]> distancesByTarget = new HashMap<>();
   private final Sampler random;
@@ -60,7 +60,7 @@ final class RoadMap {
     addShortcuts();
   }
 
-  Village getTown(int area) {
+  RoadVillage getTown(int area) {
     return areas.get(area).get(0);
   }
 
@@ -92,7 +92,7 @@ final class RoadMap {
     return weights;
   }
 
-  /** Village sizes follow Zipf's law, with noise. */
+  /** RoadVillage sizes follow Zipf's law, with noise. */
   private void addArea(Position townPosition, int villageCount, double hourlyEncounters) {
     double[] weights = new double[villageCount];
     Arrays.setAll(weights, rank -> random.sampleLogNormal(0.3) * StrictMath.pow(rank + 1, -0.8));
@@ -101,11 +101,11 @@ final class RoadMap {
     for (int phone = 0; phone < PHONES_PER_AREA; phone++) {
       populations[random.sampleIndex(weights)]++;
     }
-    List<Village> area = new ArrayList<>();
+    List<RoadVillage> area = new ArrayList<>();
     for (int rank = 0; rank < villageCount; rank++) {
       Position position = rank == 0 ? townPosition : random.samplePosition(townPosition, 7_000);
       area.add(
-          new Village(
+          new RoadVillage(
               villages.size() + rank,
               areas.size(),
               new Location(position, 250, hourlyEncounters),
@@ -147,7 +147,7 @@ final class RoadMap {
    * towns.
    */
   private void addShortcuts() {
-    for (Village village : villages) {
+    for (RoadVillage village : villages) {
       boolean isTown = getTown(village.area).index == village.index;
       int[] targets =
           isTown ? IntStream.range(0, village.area).toArray() : new int[] {village.area};

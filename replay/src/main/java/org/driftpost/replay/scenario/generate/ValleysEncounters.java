@@ -13,9 +13,9 @@ import java.util.List;
 import org.driftpost.core.model.Position;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
-import org.driftpost.replay.scenario.generate.ValleysMap.Village;
+import org.driftpost.replay.scenario.generate.ValleysMap.ValleysVillage;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.Mobility;
-import org.driftpost.replay.scenario.generate.ValleysPopulation.Phone;
+import org.driftpost.replay.scenario.generate.ValleysPopulation.ValleysPhone;
 
 /** The daily movement and the encounters of the reference profiles. */
 final class ValleysEncounters {
@@ -31,7 +31,7 @@ final class ValleysEncounters {
 
   private final ValleysMap map;
   private final ValleysPopulation population;
-  private final List<Phone> phones;
+  private final List<ValleysPhone> phones;
   private final Profile profile;
   private final boolean sparse;
   private final Sampler random;
@@ -46,12 +46,12 @@ final class ValleysEncounters {
   }
 
   /** One phone's location per slot: a village, a team's work site, or NO_LOCATION on a pass. */
-  private final class Itinerary {
+  private final class DayPlan {
     final int[] locations = new int[SLOT_COUNT];
     int slot;
     int village;
 
-    Itinerary(int startVillage) {
+    DayPlan(int startVillage) {
       village = startVillage;
     }
 
@@ -75,8 +75,8 @@ final class ValleysEncounters {
     }
   }
 
-  private Itinerary planDay(Phone phone, int startVillage) {
-    Itinerary plan = new Itinerary(startVillage);
+  private DayPlan planDay(ValleysPhone phone, int startVillage) {
+    DayPlan plan = new DayPlan(startVillage);
     int town = getTown(map.getArea(phone.home()));
     double draw = random.nextDouble();
     plan.stay(startVillage, 2 + random.nextInt(3));
@@ -107,14 +107,14 @@ final class ValleysEncounters {
   }
 
   void writeEncounters(ScenarioWriter out) throws IOException {
-    int[] overnight = phones.stream().mapToInt(Phone::home).toArray();
+    int[] overnight = phones.stream().mapToInt(ValleysPhone::home).toArray();
     for (int day = 0; day < DAY_COUNT; day++) {
       if (profile == Profile.RELOCATION && day == 1) {
         population.relocateTeams();
       }
       int[][] locations = new int[phones.size()][];
       for (int phone = 0; phone < phones.size(); phone++) {
-        Itinerary plan = planDay(phones.get(phone), overnight[phone]);
+        DayPlan plan = planDay(phones.get(phone), overnight[phone]);
         overnight[phone] = plan.village;
         locations[phone] = plan.locations;
         boolean switchedOff = random.nextDouble() < 0.03;
@@ -180,7 +180,7 @@ final class ValleysEncounters {
     int endSeconds = startSeconds + 10 + random.nextInt(51);
     LinkType link = random.nextDouble() < wifiShare ? LinkType.WIFI : LinkType.RADIO;
     boolean isSite = location >= map.villages.size();
-    Village village = map.villages.get(isSite ? phones.get(nodeA).home() : location);
+    ValleysVillage village = map.villages.get(isSite ? phones.get(nodeA).home() : location);
     int dx = isSite ? location * 7_919 % 2_000 - 1_000 : 0;
     int dy = isSite ? location * 4_729 % 2_000 - 1_000 : 0;
     return new EncounterRow(

@@ -32,10 +32,10 @@ final class ValleysGenerator {
   }
 
   void write(ScenarioWriter out) throws IOException {
-    for (ValleysPopulation.Phone phone : population.phones) {
+    for (ValleysPopulation.ValleysPhone phone : population.phones) {
       writeNode(out, Role.PHONE, map.villages.get(phone.home()));
     }
-    for (ValleysMap.Village village : map.villages) {
+    for (ValleysMap.ValleysVillage village : map.villages) {
       writeNode(out, Role.RELAY, village);
     }
     for (int[] channel : population.channels) {
@@ -48,7 +48,7 @@ final class ValleysGenerator {
     }
   }
 
-  private static void writeNode(ScenarioWriter out, Role role, ValleysMap.Village village)
+  private static void writeNode(ScenarioWriter out, Role role, ValleysMap.ValleysVillage village)
       throws IOException {
     out.writeNode(role, village.area(), new Position(village.x(), village.y()));
   }
@@ -92,7 +92,9 @@ final class ValleysGenerator {
           int timeSeconds = day * DAY_SECONDS + 6 * 3_600 + random.nextInt(15 * 3_600);
           rows.add(
               new FaultRow(
-                  timeSeconds, node, destroyed ? FaultRow.Kind.DESTROY : FaultRow.Kind.CRASH));
+                  timeSeconds,
+                  node,
+                  destroyed ? FaultRow.FaultKind.DESTROY : FaultRow.FaultKind.CRASH));
         }
       }
     }

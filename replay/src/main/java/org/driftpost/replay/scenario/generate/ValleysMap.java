@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 final class ValleysMap {
   static final int VILLAGES_PER_AREA = 15;
 
-  record Village(int area, int parent, int x, int y) {}
+  record ValleysVillage(int area, int parent, int x, int y) {}
 
   final int areaCount;
-  final List<Village> villages = new ArrayList<>();
+  final List<ValleysVillage> villages = new ArrayList<>();
   private final Sampler random;
   private final List<List<Integer>> roads = new ArrayList<>();
   private final int[][] nextHops;
@@ -45,7 +45,7 @@ final class ValleysMap {
       int town = getTown(area);
       int x = area % columnCount * 40_000;
       int y = area / columnCount * 40_000;
-      addVillage(new Village(area, -1, x, y));
+      addVillage(new ValleysVillage(area, -1, x, y));
       double rotation = random.nextDouble() * Math.PI;
       for (int index = 0; index < VILLAGES_PER_AREA - 1; index++) {
         int depth = index / 3 + 1;
@@ -53,7 +53,7 @@ final class ValleysMap {
         int parent = depth == 1 ? town : town + index - 2;
         int dx = (int) (StrictMath.cos(angle) * depth * 3_500);
         int dy = (int) (StrictMath.sin(angle) * depth * 3_500);
-        addVillage(new Village(area, parent, x + dx, y + dy));
+        addVillage(new ValleysVillage(area, parent, x + dx, y + dy));
         addRoad(parent, villages.size() - 1);
       }
       boolean hasWest = area % columnCount > 0;
@@ -69,7 +69,7 @@ final class ValleysMap {
     }
   }
 
-  private void addVillage(Village village) {
+  private void addVillage(ValleysVillage village) {
     villages.add(village);
     roads.add(new ArrayList<>());
   }

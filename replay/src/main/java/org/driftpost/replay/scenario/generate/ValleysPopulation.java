@@ -19,9 +19,9 @@ final class ValleysPopulation {
     LONG_HAUL
   }
 
-  record Phone(int home, int team, Mobility mobility, int routeEnd, boolean dispatcher) {}
+  record ValleysPhone(int home, int team, Mobility mobility, int routeEnd, boolean dispatcher) {}
 
-  final List<Phone> phones = new ArrayList<>();
+  final List<ValleysPhone> phones = new ArrayList<>();
   final List<int[]> channels = new ArrayList<>();
   private final List<List<Integer>> residents = new ArrayList<>();
   private final ValleysMap map;
@@ -66,7 +66,8 @@ final class ValleysPopulation {
           int routeEnd = getTown(map.walkAreas(area, 1 + random.nextInt(3)));
           boolean dispatcher = i == 0 && member < 8;
           residents.get(getTown(area) + i).add(phones.size());
-          phones.add(new Phone(getTown(area) + i, teamCount - 1, mobility, routeEnd, dispatcher));
+          phones.add(
+              new ValleysPhone(getTown(area) + i, teamCount - 1, mobility, routeEnd, dispatcher));
         }
       }
     }
@@ -76,7 +77,7 @@ final class ValleysPopulation {
   private void createChannels() {
     Set<Long> existing = new HashSet<>();
     for (int phone = 0; phone < phones.size(); phone++) {
-      Phone owner = phones.get(phone);
+      ValleysPhone owner = phones.get(phone);
       int area = map.getArea(owner.home());
       int count =
           owner.dispatcher() ? 400 : (int) Math.min(80, 3 + 10 * random.sampleLogNormal(0.6));
@@ -114,7 +115,7 @@ final class ValleysPopulation {
           int home = getTown(map.getArea(phone.home())) + offset;
           return offset >= VILLAGES_PER_AREA
               ? phone
-              : new Phone(
+              : new ValleysPhone(
                   home, phone.team(), phone.mobility(), phone.routeEnd(), phone.dispatcher());
         });
   }

@@ -1,20 +1,19 @@
 package org.driftpost.replay.engine;
 
-import java.util.List;
+import java.util.random.RandomGenerator;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.replay.report.Usage;
 import org.jspecify.annotations.Nullable;
 
 /** One device's part in one encounter, from its position fix to reading what arrived. */
-final class MeetingSide {
-  /** The answer of a device that has failed: the link is gone. */
-  private static final Turn ABORT = new Turn(List.of(), 0, true, true, Long.MAX_VALUE, true);
+final class EncounterSide {
 
-  private final Event.Meeting meeting;
-  private final Device device;
+  private final Event.Meeting slice;
+  private final ReplayDevice device;
   private final boolean initiator;
   private @Nullable Participant participant;
   private @Nullable LinkSide link;
@@ -32,36 +31,50 @@ final class MeetingSide {
     }
   }
 
-  MeetingSide(Event.Meeting meeting, Device device, RunSettings settings, EncounterHook hook) {
-    this.meeting = meeting;
+  EncounterSide(
+      Event.Meeting slice, ReplayDevice device, RunSettings settings, EncounterHook hook) {
+    this.slice = slice;
     this.device = device;
-    initiator = meeting.node() == device.getIndex();
+    initiator = slice.node() == device.getIndex();
     if (initiator) {
-      device.getLog().countInitiatedMeeting();
+      device.getLog().addUsage(Usage.INITIATED_ENCOUNTERS, 1);
     }
-    device.getClock().advanceTo(meeting.timeSeconds() * 1000L);
+    device.getClock().advanceTo(slice.timeSeconds() * 1000L);
     device.callNode(node -> begin(node, settings, hook));
   }
 
   private void begin(Node node, RunSettings settings, EncounterHook hook) {
-    Position position = meeting.position();
+    Position position = slice.position();
     if (position != null && device.getRole() == Role.PHONE) {
-      node.setPosition(position);
+      takeFix(node, position, settings);
     }
-    int peer = initiator ? meeting.peer() : meeting.node();
+    int peer = initiator ? slice.peer() : slice.node();
     participant =
         hook.intercept(
-            new EncounterHook.Side(meeting, device.getIndex(), peer, node, device.getClock()),
+            new EncounterHook.Side(slice, device.getIndex(), peer, node, device.getClock()),
             new NodeParticipant(node));
     device.getObserver().setParticipant(participant);
     link =
         new LinkSide(
             participant,
             initiator,
-            settings.scenario().getLink(meeting.link()),
-            meeting.airtimeMillis(),
+            settings.scenario().getLink(slice.link()),
+            slice.airtimeMillis(),
             device.getClock(),
-            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, meeting.id(), peer));
+            device.getBudget(slice.link()),
+            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer));
+  }
+
+  private void takeFix(Node node, Position position, RunSettings settings) {
+    RandomGenerator random =
+        Seeds.createGenerator(settings.seed(), Seeds.Purpose.FIX, slice.id(), device.getIndex());
+    if (random.nextDouble() >= settings.devices().missingFixShare()) {
+      int errorMetres = settings.devices().fixErrorMetres();
+      node.setPosition(
+          new Position(
+              position.xMetres() + (int) (errorMetres * random.nextGaussian()),
+              position.yMetres() + (int) (errorMetres * random.nextGaussian())));
+    }
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */
@@ -74,12 +87,19 @@ final class MeetingSide {
       link = null;
       device.handleException(e);
     }
-    return incoming.last() ? null : ABORT;
+    // The device has failed, so the link is gone.
+    Turn abort = new Turn();
+    abort.last = true;
+    return incoming.last ? null : abort;
   }
 
   void end() {
     LinkSide endedLink = link;
-    if (initiator ? meeting.nodeCrashes() : meeting.peerCrashes()) {
+    if (endedLink != null) {
+      device.getLog().addUsage(Usage.getAirtime(slice.link()), endedLink.getAirtimeMicros());
+      device.getLog().addUsage(Usage.FRAME_BYTES, endedLink.getFrameBytes());
+    }
+    if (initiator ? slice.nodeCrashes() : slice.peerCrashes()) {
       device.crash();
     } else if (endedLink != null) {
       device.callNode(node -> endedLink.close());

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 
 /** Opens and accepts the {@link Connection}s of one process. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures surface through Connection.getCloseCause.
-final class Transport implements AutoCloseable {
+final class RpcTransport implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 1 << 30;
   private static final int AUTHENTICATION_TIMEOUT_MILLIS = 60_000;
   private static final int PINGS_PER_TIMEOUT = 4;
@@ -47,7 +47,7 @@ final class Transport implements AutoCloseable {
   private final ExecutorService blockingExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("replay-requests", true));
 
-  Transport(String token, int threadCount) {
+  RpcTransport(String token, int threadCount) {
     this.token = token;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -76,7 +76,7 @@ final class Transport implements AutoCloseable {
   }
 
   /** Starts to serve {@code address}, and returns it with the port that was bound. */
-  InetSocketAddress listen(InetSocketAddress address, Connection.Handler handler)
+  InetSocketAddress listen(InetSocketAddress address, Connection.RpcHandler handler)
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
@@ -104,7 +104,7 @@ final class Transport implements AutoCloseable {
   /** Connects to a worker, and refuses its requests. */
   CompletableFuture<Connection> connect(
       WorkerAddress address, int connectTimeoutMillis, int timeoutMillis) {
-    Connection.Handler refusingHandler =
+    Connection.RpcHandler refusingHandler =
         (connection, type, payload) -> {
           throw new IOException("unexpected request " + type);
         };
@@ -116,7 +116,7 @@ final class Transport implements AutoCloseable {
       WorkerAddress address,
       int connectTimeoutMillis,
       int timeoutMillis,
-      Connection.Handler handler) {
+      Connection.RpcHandler handler) {
     CompletableFuture<Connection> result = new CompletableFuture<>();
     Consumer<Channel> initializer =
         channel -> {
@@ -148,7 +148,7 @@ final class Transport implements AutoCloseable {
   }
 
   private CompletableFuture<Connection> addHandlers(
-      Channel channel, boolean client, Connection.Handler handler, int timeoutMillis) {
+      Channel channel, boolean client, Connection.RpcHandler handler, int timeoutMillis) {
     CompletableFuture<Void> authentication = new CompletableFuture<>();
     Connection connection = new Connection(channel, handler, blockingExecutor);
     channel

@@ -4,6 +4,9 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
@@ -17,27 +20,38 @@ import org.driftpost.core.platform.Platform;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link Node} with its simulated disk, clock and owner. Not thread-safe. */
-final class Device {
-  private static final int CHANNEL_SECRET_BYTES = 32;
+final class ReplayDevice {
+
   private static final int REPORTED_STACK_FRAMES = 5;
 
   private final NodeSpec spec;
   private final RunSettings settings;
   private final SimulatedDisk disk;
-  private final VirtualClock clock = new VirtualClock();
+  private final VirtualClock clock;
+  private final Map<LinkType, TransmitBudget> budgets = new EnumMap<>(LinkType.class);
   private NodeLog log;
   private NodeObserver observer;
   private @Nullable Node node;
   private int bootCount;
   private boolean destroyed;
 
-  Device(NodeSpec spec, RunSettings settings, ChunkPool pool) {
+  ReplayDevice(NodeSpec spec, RunSettings settings, ChunkPool pool) {
     this.spec = spec;
     this.settings = settings;
     disk = new SimulatedDisk(pool);
+    long skewMillis = settings.devices().clockSkewSeconds() * 1000L;
+    clock =
+        new VirtualClock(
+            Seeds.createGenerator(settings.seed(), Seeds.Purpose.CLOCK, spec.index(), 0)
+                .nextLong(-skewMillis, skewMillis + 1));
+    settings
+        .scenario()
+        .links()
+        .forEach((type, link) -> budgets.put(type, new TransmitBudget(link)));
     log = new NodeLog(spec.index());
     log.get(Table.COUNTERS).resize(Counter.values().length);
     observer = new NodeObserver(log, clock, settings);
@@ -63,24 +77,28 @@ final class Device {
     return observer;
   }
 
-  /** Creates the node at its home, with its channels. A contact's name is its node number. */
+  TransmitBudget getBudget(LinkType link) {
+    return Objects.requireNonNull(budgets.get(link));
+  }
+
+  /** Creates the node at its home, with its channels. */
   void create() {
-    NetworkFile network = NetworkFile.decode(settings.network());
-    Node created = Node.create(createPlatform(), getRole(), spec.row().storageBytes(), network);
-    setHomePosition(created);
-    for (int index = 0; index < spec.contacts().length; index++) {
-      int peer = spec.contacts()[index];
-      int lower = Math.min(getIndex(), peer);
-      byte[] secret =
-          Seeds.createRandom(
-                  settings.seed(), Seeds.Purpose.CHANNEL, lower, Math.max(getIndex(), peer))
-              .nextBytes(CHANNEL_SECRET_BYTES);
-      created
-          .getMessenger()
-          .importChannel(
-              Integer.toString(peer), secret, lower == getIndex(), spec.contactZones()[index]);
-    }
+    Node created = createNode();
+    ChannelSetup.addChannels(created.getMessenger(), spec, settings);
     node = created;
+  }
+
+  Node createNode() {
+    Node created =
+        Node.create(
+            createPlatform(), getRole(), getStorageBytes(), NetworkFile.decode(settings.network()));
+    setHomePosition(created);
+    return created;
+  }
+
+  private long getStorageBytes() {
+    long phoneBytes = settings.devices().phoneStorageBytes();
+    return getRole() == Role.PHONE && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
   }
 
   void send(Event.Send send) {
@@ -123,7 +141,7 @@ final class Device {
         running -> {
           // The app waits for a message from a sender whose clock is a little ahead.
           for (ReceivedMessage message : running.getMessenger().listInbox(null, deliveryCount)) {
-            clock.advanceTo((message.createdSeconds() - VirtualClock.START_SECONDS) * 1000);
+            clock.advanceToWall(message.createdSeconds() * 1000);
           }
           for (ReceivedMessage message : running.getMessenger().receive(Integer.MAX_VALUE)) {
             log.get(Table.RECEIVED)
@@ -162,9 +180,9 @@ final class Device {
     dropNode();
     disk.syncAll();
     long peakBytes = disk.takePeakBytes();
-    if (peakBytes > spec.row().storageBytes()) {
+    if (peakBytes > getStorageBytes()) {
       log.addViolation(
-          "its files took " + peakBytes + " bytes, above its cap of " + spec.row().storageBytes());
+          "its files took " + peakBytes + " bytes, above its cap of " + getStorageBytes());
     }
   }
 
@@ -195,9 +213,16 @@ final class Device {
   byte[] createSnapshot() {
     byte[] encodedLog = log.encode();
     byte[] snapshot =
-        new byte[Long.BYTES + Integer.BYTES + 1 + encodedLog.length + disk.getImageBytes()];
+        new byte
+            [Long.BYTES
+                + Integer.BYTES
+                + 1
+                + budgets.size() * TransmitBudget.ENCODED_BYTES
+                + encodedLog.length
+                + disk.getImageBytes()];
     ByteBuffer target = ByteBuffer.wrap(snapshot);
     target.putLong(clock.getMonotonicMillis()).putInt(bootCount).put((byte) (destroyed ? 1 : 0));
+    budgets.values().forEach(budget -> budget.write(target));
     disk.writeImage(target.put(encodedLog));
     return snapshot;
   }
@@ -207,6 +232,7 @@ final class Device {
     clock.advanceTo(source.getLong());
     bootCount = source.getInt();
     destroyed = source.get() != 0;
+    budgets.values().forEach(budget -> budget.read(source));
     log = NodeLog.read(source);
     observer = new NodeObserver(log, clock, settings);
     disk.readImage(source);
@@ -263,7 +289,7 @@ final class Device {
   /** Each boot has its own random stream, so a snapshot needs no generator state. */
   private Platform createPlatform() {
     return new Platform(
-        disk,
+        new MeteredStorage(disk, log),
         clock,
         Seeds.createRandom(settings.seed(), Seeds.Purpose.NODE, getIndex(), bootCount++),
         observer);

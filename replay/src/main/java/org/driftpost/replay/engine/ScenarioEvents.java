@@ -13,47 +13,42 @@ import org.jspecify.annotations.Nullable;
  * A scenario's events before its end, in the one order that defines a replay: by time, and within a
  * second faults, then sends, then encounters, each in the order of its file.
  */
-public final class EventStream implements RowReader<Event> {
+public final class ScenarioEvents implements RowReader<Event> {
   private final int durationSeconds;
   private final ArrayDeque<FaultRow> faults;
   private final RowReader<MessageRow> messages;
-  private final MeetingStream meetings;
+  private final EncounterSlicer encounters;
   private @Nullable MessageRow nextMessage;
-  private Event.@Nullable Meeting nextMeeting;
+  private Event.@Nullable Meeting nextEncounter;
 
-  public EventStream(Scenario scenario) {
+  public ScenarioEvents(Scenario scenario, RunSettings settings) {
     durationSeconds = scenario.getSettings().durationSeconds();
     List<FaultRow> faultRows = readFaults(scenario);
     faults = new ArrayDeque<>(faultRows);
     messages = scenario.openMessages();
-    meetings = createMeetingStream(scenario, faultRows);
+    encounters = createEncounterSlicer(scenario, settings, faultRows);
     nextMessage = messages.read();
-    nextMeeting = meetings.read();
+    nextEncounter = encounters.read();
   }
 
-  /** Opens the events of a run: those of the scenario, and the restarts of travelling phones. */
-  public static RowReader<? extends Event> open(Scenario scenario, RunSettings settings) {
-    return addRestarts(scenario, settings, new EventStream(scenario));
-  }
-
-  /** Like {@link #open}, without the sends and faults. */
-  public static RowReader<? extends Event> openMeetings(Scenario scenario, RunSettings settings) {
-    return addRestarts(scenario, settings, createMeetingStream(scenario, readFaults(scenario)));
+  /** Opens the encounters alone. */
+  public static RowReader<Event.Meeting> openEncounters(Scenario scenario, RunSettings settings) {
+    return createEncounterSlicer(scenario, settings, readFaults(scenario));
   }
 
   @Override
   public @Nullable Event read() {
     MessageRow message = nextMessage;
-    Event.Meeting meeting = nextMeeting;
-    int meetingSeconds = meeting == null ? durationSeconds - 1 : meeting.timeSeconds();
+    Event.Meeting slice = nextEncounter;
+    int encounterSeconds = slice == null ? durationSeconds - 1 : slice.timeSeconds();
     int messageSeconds = message == null ? Integer.MAX_VALUE : message.timeSeconds();
     FaultRow fault = faults.peek();
-    if (fault != null && fault.timeSeconds() <= Math.min(messageSeconds, meetingSeconds)) {
+    if (fault != null && fault.timeSeconds() <= Math.min(messageSeconds, encounterSeconds)) {
       faults.remove();
       return new Event.Fault(
-          fault.timeSeconds(), fault.node(), fault.kind() == FaultRow.Kind.DESTROY);
+          fault.timeSeconds(), fault.node(), fault.kind() == FaultRow.FaultKind.DESTROY);
     }
-    if (message != null && messageSeconds <= meetingSeconds) {
+    if (message != null && messageSeconds <= encounterSeconds) {
       nextMessage = messages.read();
       return new Event.Send(
           message.index(),
@@ -62,27 +57,19 @@ public final class EventStream implements RowReader<Event> {
           message.recipient(),
           message.sizeBytes());
     }
-    nextMeeting = meetings.read();
-    return meeting;
+    nextEncounter = encounters.read();
+    return slice;
   }
 
   @Override
   public void close() {
     messages.close();
-    meetings.close();
+    encounters.close();
   }
 
-  private static RowReader<? extends Event> addRestarts(
-      Scenario scenario, RunSettings settings, RowReader<? extends Event> events) {
-    return settings.restartOnTravel() ? new TravelRestarts(scenario, events) : events;
-  }
-
-  private static MeetingStream createMeetingStream(Scenario scenario, List<FaultRow> faults) {
-    return new MeetingStream(
-        scenario.openEncounters(),
-        faults,
-        scenario.getNodeCount(),
-        scenario.getSettings().durationSeconds());
+  private static EncounterSlicer createEncounterSlicer(
+      Scenario scenario, RunSettings settings, List<FaultRow> faults) {
+    return new EncounterSlicer(scenario.openEncounters(), faults, settings);
   }
 
   private static List<FaultRow> readFaults(Scenario scenario) {

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SchedulerTest {
-  private final Scheduler scheduler = new Scheduler(8);
+class TaskSchedulerTest {
+  private final TaskScheduler scheduler = new TaskScheduler(8);
   private final List<String> steps = new ArrayList<>();
   private final ArrayDeque<Runnable> commands = new ArrayDeque<>();
   private final TaskRunner runner =
@@ -60,7 +60,7 @@ class SchedulerTest {
 
   private void submit(String name, boolean urgent, int... nodes) throws InterruptedException {
     scheduler.submit(
-        new Scheduler.Task(urgent, nodes) {
+        new TaskScheduler.Task(urgent, nodes) {
           @Override
           boolean run() {
             return steps.add(name);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only a window of tasks is held at once. That cannot deadlock across processes: all submit in
  * trace order, so the oldest unfinished encounter is in the window of both of its processes.
  */
-final class Scheduler {
+final class TaskScheduler {
   private static final int WINDOW_TASK_COUNT = 1 << 17;
   private static final int LOCK_SPIN_COUNT =
       Runtime.getRuntime().availableProcessors() > 1 ? 10_000 : 0;
@@ -51,14 +51,15 @@ final class Scheduler {
       return nodes[0] == node ? 0 : 1;
     }
 
-    /** Returns false to keep the nodes, and run again after {@link Scheduler#resume}. */
+    /** Returns false to keep the nodes, and run again after {@link TaskScheduler#resume}. */
     abstract boolean run();
   }
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition taskReady = lock.newCondition();
   private final Condition windowDrained = lock.newCondition();
-  private final PriorityQueue<Task> readyTasks = new PriorityQueue<>(Scheduler::comparePriority);
+  private final PriorityQueue<Task> readyTasks =
+      new PriorityQueue<>(TaskScheduler::comparePriority);
   private final @Nullable Task[] lastTasks;
   private final List<Task> heldTasks = new ArrayList<>();
   private @Nullable Runnable readyAction;
@@ -68,14 +69,15 @@ final class Scheduler {
   private boolean closed;
   private volatile @Nullable Throwable failure;
 
-  Scheduler(int nodeCount) {
+  TaskScheduler(int nodeCount) {
     lastTasks = new Task[nodeCount];
   }
 
   /**
-   * Adds a task, after waiting for room in the window. Tasks are held back and added in batches:
-   * with one task per lock, the submitter queues behind the threads that it woke, and they starve.
-   * Only for a single submitter, which calls {@link #addHeldTasks} before it waits for input.
+   * Adds a task, after waiting for free space in the window. Tasks are held back and added in
+   * batches: with one task per lock, the submitter queues behind the threads that it woke, and they
+   * starve. Only for a single submitter, which calls {@link #addHeldTasks} before it waits for
+   * input.
    */
   void submit(Task task) throws InterruptedException {
     heldTasks.add(task);

@@ -6,35 +6,38 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.driftpost.replay.engine.Event.Meeting;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.FaultRow;
+import org.driftpost.replay.scenario.LinkSettings;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.RowReader;
+import org.driftpost.replay.scenario.ScenarioSettings;
 import org.junit.jupiter.api.Test;
 
-class MeetingStreamTest {
+class EncounterSlicerTest {
   @Test
   void overlappingEncountersOnOneLinkTypeShareAirtime() {
-    List<Meeting> meetings =
-        readMeetings(
+    List<Meeting> encounters =
+        readEncounters(
             List.of(),
             createRow(0, 40, 0, 1),
             new EncounterRow(10, 30, 0, 3, LinkType.WIFI, null),
             createRow(20, 60, 2, 0),
             createRow(60, 70, 0, 1));
 
-    assertThat(meetings)
+    assertThat(encounters)
         .extracting(Meeting::airtimeMillis)
         .containsExactly(30_000, 20_000, 30_000, 10_000);
   }
 
   @Test
   void longContactIsSlicedInTimeOrderUpToTheEndOfTheScenario() {
-    List<Meeting> meetings =
-        readMeetings(List.of(), createRow(700, 5_000, 0, 1), createRow(850, 860, 2, 3));
+    List<Meeting> encounters =
+        readEncounters(List.of(), createRow(700, 5_000, 0, 1), createRow(850, 860, 2, 3));
 
-    assertThat(meetings)
+    assertThat(encounters)
         .extracting(Meeting::timeSeconds, Meeting::airtimeMillis)
         .containsExactly(
             tuple(700, 120_000), tuple(820, 120_000), tuple(850, 10_000), tuple(940, 60_000));
@@ -42,16 +45,16 @@ class MeetingStreamTest {
 
   @Test
   void faultCutsTheEncounterAndDestructionRemovesLaterOnes() {
-    List<Meeting> meetings =
-        readMeetings(
+    List<Meeting> encounters =
+        readEncounters(
             List.of(
-                new FaultRow(15, 1, FaultRow.Kind.CRASH),
-                new FaultRow(110, 0, FaultRow.Kind.DESTROY)),
+                new FaultRow(15, 1, FaultRow.FaultKind.CRASH),
+                new FaultRow(110, 0, FaultRow.FaultKind.DESTROY)),
             createRow(10, 50, 0, 1),
             createRow(100, 600, 0, 1),
             createRow(200, 250, 2, 0));
 
-    assertThat(meetings)
+    assertThat(encounters)
         .extracting(Meeting::airtimeMillis, Meeting::nodeCrashes, Meeting::peerCrashes)
         .containsExactly(tuple(5_000, false, true), tuple(10_000, true, false));
   }
@@ -60,7 +63,25 @@ class MeetingStreamTest {
     return new EncounterRow(startSeconds, endSeconds, nodeA, nodeB, LinkType.RADIO, null);
   }
 
-  private static List<Meeting> readMeetings(List<FaultRow> faults, EncounterRow... rows) {
+  @Test
+  void setupTimeShortensOnlyTheFirstSliceOfAContact() {
+    LinkSettings link = new LinkSettings(1_000, 90, 10, 0, 7.5, 7.5, 1, 0, 0);
+    assertThat(readEncounters(link, List.of(), createRow(0, 150, 0, 1), createRow(200, 205, 2, 3)))
+        .extracting(Meeting::airtimeMillis)
+        .containsExactly(112_500, 30_000, 0);
+  }
+
+  private static List<Meeting> readEncounters(List<FaultRow> faults, EncounterRow... rows) {
+    return readEncounters(new LinkSettings(1_000, 90, 10, 0), faults, rows);
+  }
+
+  private static List<Meeting> readEncounters(
+      LinkSettings link, List<FaultRow> faults, EncounterRow... rows) {
+    ScenarioSettings scenario =
+        new ScenarioSettings(
+            "test", 1_000, 1_000, 0, 1_000, Map.of(LinkType.RADIO, link, LinkType.WIFI, link));
+    RunSettings settings =
+        new RunSettings(scenario, 4, new byte[0], 1, 3_600, DeviceOptions.DEFAULT);
     ArrayDeque<EncounterRow> remaining = new ArrayDeque<>(List.of(rows));
     RowReader<EncounterRow> reader =
         new RowReader<>() {
@@ -72,12 +93,12 @@ class MeetingStreamTest {
           @Override
           public void close() {}
         };
-    List<Meeting> meetings = new ArrayList<>();
-    try (MeetingStream stream = new MeetingStream(reader, faults, 4, 1_000)) {
-      for (Meeting meeting; (meeting = stream.read()) != null; ) {
-        meetings.add(meeting);
+    List<Meeting> encounters = new ArrayList<>();
+    try (EncounterSlicer stream = new EncounterSlicer(reader, faults, settings)) {
+      for (Meeting slice; (slice = stream.read()) != null; ) {
+        encounters.add(slice);
       }
     }
-    return meetings;
+    return encounters;
   }
 }

@@ -5,31 +5,32 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The hosted sides of the encounters whose other side runs in another process. Thread-safe. */
-final class RemoteMeetings {
+final class RemoteEncounters {
   private final RunSettings settings;
-  private final Scheduler scheduler;
+  private final TaskScheduler scheduler;
   private final ShardHost host;
 
-  /** Guards itself and {@link #waitingTasks}. Both are keyed by meeting ID. */
+  /** Guards itself and {@link #waitingTasks}. Both are keyed by encounter ID. */
   private final Map<Long, Turn> arrivedTurns = new HashMap<>();
 
-  private final Map<Long, Scheduler.Task> waitingTasks = new HashMap<>();
+  private final Map<Long, TaskScheduler.Task> waitingTasks = new HashMap<>();
 
-  RemoteMeetings(RunSettings settings, Scheduler scheduler, ShardHost host) {
+  RemoteEncounters(RunSettings settings, TaskScheduler scheduler, ShardHost host) {
     this.settings = settings;
     this.scheduler = scheduler;
     this.host = host;
   }
 
-  void submit(Event.Meeting meeting, Device device, int peerWorker) throws InterruptedException {
-    scheduler.submit(new SideTask(meeting, device, peerWorker));
+  void submit(Event.Meeting slice, ReplayDevice device, int peerWorker)
+      throws InterruptedException {
+    scheduler.submit(new SideTask(slice, device, peerWorker));
   }
 
-  void deliverTurn(long meetingId, Turn turn) {
-    Scheduler.Task task;
+  void deliverTurn(long encounterId, Turn turn) {
+    TaskScheduler.Task task;
     synchronized (arrivedTurns) {
-      arrivedTurns.put(meetingId, turn);
-      task = waitingTasks.remove(meetingId);
+      arrivedTurns.put(encounterId, turn);
+      task = waitingTasks.remove(encounterId);
     }
     if (task != null) {
       scheduler.resume(task);
@@ -37,36 +38,36 @@ final class RemoteMeetings {
   }
 
   /** Gives up its thread while the turn is the peer's. */
-  private final class SideTask extends Scheduler.Task {
-    private final Event.Meeting meeting;
-    private final Device device;
+  private final class SideTask extends TaskScheduler.Task {
+    private final Event.Meeting slice;
+    private final ReplayDevice device;
     private final int peerWorker;
-    private @Nullable MeetingSide side;
+    private @Nullable EncounterSide side;
 
-    SideTask(Event.Meeting meeting, Device device, int peerWorker) {
+    SideTask(Event.Meeting slice, ReplayDevice device, int peerWorker) {
       super(true, device.getIndex());
-      this.meeting = meeting;
+      this.slice = slice;
       this.device = device;
       this.peerWorker = peerWorker;
     }
 
     @Override
     boolean run() {
-      boolean initiator = meeting.node() == device.getIndex();
-      Turn incoming = initiator && side == null ? Turn.FIRST : pollTurn();
+      boolean initiator = slice.node() == device.getIndex();
+      Turn incoming = initiator && side == null ? new Turn() : pollTurn();
       while (incoming != null) {
         if (side == null) {
-          side = new MeetingSide(meeting, device, settings, EncounterHook.NONE);
+          side = new EncounterSide(slice, device, settings, EncounterHook.NONE);
         }
         Turn outgoing = side.takeTurn(incoming);
         if (outgoing != null) {
-          host.sendTurn(peerWorker, meeting, outgoing);
+          host.sendTurn(peerWorker, slice, outgoing);
         }
-        if (outgoing == null || outgoing.last()) {
+        if (outgoing == null || outgoing.last) {
           side.end();
           // The task may be in the old generation by now, and would get the side promoted.
           side = null;
-          host.recordEvent(meeting, true);
+          host.recordEvent(slice, true);
           return true;
         }
         incoming = pollTurn();
@@ -77,9 +78,9 @@ final class RemoteMeetings {
     /** After a null result another thread may already be running this task. */
     private @Nullable Turn pollTurn() {
       synchronized (arrivedTurns) {
-        Turn turn = arrivedTurns.remove(meeting.id());
+        Turn turn = arrivedTurns.remove(slice.id());
         if (turn == null) {
-          waitingTasks.put(meeting.id(), this);
+          waitingTasks.put(slice.id(), this);
         }
         return turn;
       }

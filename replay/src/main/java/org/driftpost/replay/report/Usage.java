@@ -1,0 +1,18 @@
+package org.driftpost.replay.report;
+
+import org.driftpost.replay.scenario.LinkType;
+
+/** What the replay measures on a device, outside its node. Airtime is sending plus receiving. */
+public enum Usage {
+  INITIATED_ENCOUNTERS,
+  RADIO_MICROS,
+  WIFI_MICROS,
+  /** The frames that were sent, and those that arrived. */
+  FRAME_BYTES,
+  APPENDED_BYTES,
+  FILE_SYNCS;
+
+  public static Usage getAirtime(LinkType link) {
+    return link == LinkType.RADIO ? RADIO_MICROS : WIFI_MICROS;
+  }
+}

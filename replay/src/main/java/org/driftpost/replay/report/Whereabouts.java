@@ -1,0 +1,88 @@
+package org.driftpost.replay.report;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.driftpost.core.model.Position;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.Geometry;
+import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.Nights;
+import org.driftpost.replay.scenario.RowReader;
+import org.driftpost.replay.scenario.Scenario;
+
+/**
+ * Where each phone lives and spends its nights, as far as the trace's positions show. Immutable.
+ */
+final class Whereabouts {
+  /** A home farther than this from every relay is far. */
+  static final int FAR_METRES = 2_000;
+
+  /**
+   * A phone is away if its last position before a night and its first after it are this far from
+   * home.
+   */
+  static final int AWAY_METRES = 5_000;
+
+  /** The circumstances of a message. The first that applies counts. */
+  enum Circumstance {
+    RECIPIENT_AWAY,
+    RECIPIENT_FAR,
+    SENDER_AWAY,
+    SENDER_FAR,
+    BOTH_NEAR_RELAY
+  }
+
+  private final Scenario scenario;
+  private final BitSet[] awayNights;
+
+  Whereabouts(Scenario scenario) {
+    this.scenario = scenario;
+    awayNights = new BitSet[scenario.getNodeCount()];
+    Arrays.setAll(awayNights, node -> new BitSet());
+    int[] lastAwaySeconds = new int[awayNights.length];
+    Arrays.fill(lastAwaySeconds, -1);
+    try (RowReader<EncounterRow> rows = scenario.openEncounters()) {
+      for (EncounterRow row; (row = rows.read()) != null; ) {
+        if (row.position() != null) {
+          addPosition(row.nodeA(), row.startSeconds(), row.position(), lastAwaySeconds);
+          addPosition(row.nodeB(), row.startSeconds(), row.position(), lastAwaySeconds);
+        }
+      }
+    }
+  }
+
+  Circumstance classify(MessageRow message) {
+    if (isAway(message.recipient(), message)) {
+      return Circumstance.RECIPIENT_AWAY;
+    }
+    if (isFar(message.recipient())) {
+      return Circumstance.RECIPIENT_FAR;
+    }
+    if (isAway(message.sender(), message)) {
+      return Circumstance.SENDER_AWAY;
+    }
+    return isFar(message.sender()) ? Circumstance.SENDER_FAR : Circumstance.BOTH_NEAR_RELAY;
+  }
+
+  private void addPosition(int node, int timeSeconds, Position position, int[] lastAwaySeconds) {
+    Position home = scenario.getNode(node).position();
+    boolean away = home != null && Geometry.getDistanceMetres(home, position) > AWAY_METRES;
+    if (away && lastAwaySeconds[node] >= 0) {
+      awayNights[node].set(
+          Nights.countUntil(lastAwaySeconds[node]), Nights.countUntil(timeSeconds));
+    }
+    lastAwaySeconds[node] = away ? timeSeconds : -1;
+  }
+
+  /** Returns whether the phone was away in the night before the send, or in the one after it. */
+  private boolean isAway(int node, MessageRow message) {
+    int nextNight = Nights.countUntil(message.timeSeconds());
+    return awayNights[node].get(nextNight) || awayNights[node].get(Math.max(0, nextNight - 1));
+  }
+
+  private boolean isFar(int node) {
+    int relay = scenario.getNearestRelay(node);
+    return relay >= 0
+        && Geometry.getDistanceMetres(scenario.getHome(node), scenario.getHome(relay)) > FAR_METRES;
+  }
+}
