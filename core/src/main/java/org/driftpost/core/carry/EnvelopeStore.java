@@ -153,6 +153,19 @@ public final class EnvelopeStore {
     }
   }
 
+  /** Drops this node's own envelope at {@code address}, unless a handoff has locked it. */
+  public void removeOwn(long address) {
+    for (int slot = 0; slot < index.getSlotCount(); slot++) {
+      if (index.isLive(slot)
+          && index.getAddress(slot) == address
+          && EnvelopeState.hasFlag(index.getState(slot), EnvelopeState.OWN)
+          && !isLocked(slot)) {
+        remove(slot, RemovalReason.EVICTED);
+        return;
+      }
+    }
+  }
+
   void changeCount(int slot, int change) {
     long state = index.getState(slot);
     int count = Math.min(EnvelopeState.COUNT_LIMIT, EnvelopeState.getCount(state) + change);

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Addresses with the window and index of each, in parallel arrays. */
 final class AddressList {
-  private static final int ADDRESSES_PER_FILTER_WORD = 8;
+  private static final int ADDRESSES_PER_FILTER_WORD = 4;
 
   long[] addresses;
   ReceiveWindow[] windows;
@@ -13,7 +13,7 @@ final class AddressList {
 
   /**
    * A blocked Bloom filter of the first {@link #filteredCount} addresses. Every received envelope
-   * is looked up, and the filter spares 19 of 20 the scan.
+   * is looked up, and about 1 miss in 200 passes the filter and needs the linear scan.
    */
   private long[] filter = new long[1];
 
@@ -80,6 +80,6 @@ final class AddressList {
   }
 
   private static long getFilterBits(long address) {
-    return 1L << address | 1L << (address >>> 6) | 1L << (address >>> 12);
+    return 1L << address | 1L << (address >>> 6) | 1L << (address >>> 12) | 1L << (address >>> 18);
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.envelope.Vaccine;
+
 /**
  * An epoch and a destination zone, packed into the high and low half of an int. Indexes restart in
  * each space, so envelopes lost in a zone that the contact has left do not hide later ones.
@@ -19,8 +21,16 @@ final class AddressSpace {
     return space & 0xffff;
   }
 
-  /** Returns the value that the epoch's address key maps to the address at {@code index}. */
+  /** Returns the value that the epoch's address key maps to the secret at {@code index}. */
   static long getPrfInput(int space, int index) {
     return (long) getZone(space) << Integer.SIZE | index;
+  }
+
+  static long computeAddress(int space, long secret) {
+    return Vaccine.computeAddress(secret, getZone(space), getEpoch(space));
+  }
+
+  static byte[] createVaccine(int space, long secret) {
+    return Vaccine.create(secret, getZone(space), getEpoch(space));
   }
 }

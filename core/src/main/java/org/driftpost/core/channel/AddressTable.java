@@ -44,6 +44,7 @@ final class AddressTable {
   private long rankingPeriod = -1;
   private int rankingKeyVersion;
   private int rankingZones;
+  private boolean outdated;
   private long directPeriod = -1;
   private int directKeyVersion;
   private int frequentOffset;
@@ -55,12 +56,8 @@ final class AddressTable {
   }
 
   void collectExpected(Role announcer, LongArrayList addresses) {
-    if (rankingPeriod != getPeriod()
-        || rankingKeyVersion != channels.getKeyVersion()
-        || rankingZones != services.getOwnZones()
-        || following.size > getBudget(Role.PHONE) / 3) {
-      rank();
-    }
+    checkRanking();
+    rankIfOutdated();
     int budget = getBudget(announcer);
     addresses.add(following.addresses, 0, following.size);
     // Three tiers: every time, about every fourth time, and as often as the rest of the budget
@@ -73,6 +70,18 @@ final class AddressTable {
     frequentOffset =
         addRotating(fixedEnd, frequentEnd, frequentOffset, spareCount - rareCount, addresses);
     rareOffset = addRotating(frequentEnd, ranked.size, rareOffset, rareCount, addresses);
+  }
+
+  /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
+  void checkRanking() {
+    outdated |=
+        rankingZones != services.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
+  }
+
+  private void rankIfOutdated() {
+    if (outdated || rankingKeyVersion != channels.getKeyVersion() || rankingPeriod != getPeriod()) {
+      rank();
+    }
   }
 
   /** Appends a cyclic run of the ranks in [{@code start}, {@code end}); returns the next offset. */
@@ -100,9 +109,7 @@ final class AddressTable {
 
   /** Returns the outstanding address {@code address}, or null. */
   @Nullable Match find(long address) {
-    if (rankingPeriod < 0) {
-      rank();
-    }
+    rankIfOutdated();
     Match match = find(following, address);
     if (match == null) {
       match = find(ranked, address);
@@ -176,6 +183,7 @@ final class AddressTable {
   }
 
   private void rank() {
+    outdated = false;
     rankingPeriod = getPeriod();
     rankingKeyVersion = channels.getKeyVersion();
     rankingZones = services.getOwnZones();

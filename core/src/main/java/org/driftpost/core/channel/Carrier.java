@@ -8,6 +8,15 @@ public interface Carrier {
   /** Starts to carry an envelope of this node; {@code control} if its loss costs little. */
   void addOwnEnvelope(byte[] envelope, boolean control);
 
+  /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
+  void removeOwnEnvelope(long address);
+
+  /**
+   * Starts to spread the proof that an envelope to or from this node is no longer needed. It must
+   * not leave before the next commit. Its envelope expires by {@code expirySeconds}.
+   */
+  void addOwnVaccine(byte[] vaccine, long expirySeconds);
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 

@@ -6,11 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving role of a {@link DirectSession}. */
 final class DirectReceiver {
-  private static final int MAX_RECEIPT_COUNT = 128;
+  private static final int MAX_RECEIPT_COUNT = 63;
 
   /** A receive window that matched the peer's entry at {@code slot}. */
   private record Match(int slot, ReceiveWindow window) {}
@@ -81,18 +82,26 @@ final class DirectReceiver {
     while (input.remaining() > DirectRecords.PACKET_PREFIX_BYTES && current.isLive()) {
       int space = input.getInt();
       int index = input.getInt();
-      Packet packet = Packet.decode(input);
+      boolean hasLeft = input.get() != 0;
+      Packet packet = DirectRecords.getPacket(input);
       if (packet == null || !components.receiver.applyPacket(current.chain, packet)) {
         break;
       }
       appliedCount++;
-      retireEnvelope(current, space, index);
+      retireEnvelope(
+          current,
+          space,
+          index,
+          hasLeft && !components.receiver.isRefused(current.chain.channel, packet)
+              ? packet.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS
+              : 0);
     }
     return appliedCount;
   }
 
   /** Saves fetching the envelope of a directly delivered message, and moves the tests past it. */
-  private void retireEnvelope(ReceiveWindow current, int space, int index) {
+  private void retireEnvelope(
+      ReceiveWindow current, int space, int index, long vaccineExpirySeconds) {
     int epoch = AddressSpace.getEpoch(space);
     int zone = AddressSpace.getZone(space);
     if (index >= 0
@@ -102,6 +111,12 @@ final class DirectReceiver {
       ReceiveWindow window = current.chain.getWindow(epoch, zone);
       if (window != null && !window.isRetired(index)) {
         components.addresses.retire(window, index);
+        if (vaccineExpirySeconds != 0) {
+          components
+              .services
+              .carrier()
+              .addOwnVaccine(window.createVaccine(index), vaccineExpirySeconds);
+        }
       }
     }
   }
@@ -131,6 +146,7 @@ final class DirectReceiver {
   private byte[] createReceipts(Match match) {
     ReceiveChain chain = match.window().chain;
     Packet packet = new Packet(Packet.Kind.RECEIPT);
+    packet.sealedSeconds = components.services.getNowSeconds();
     // On a handshake's chain the answer proves the key and tells nothing else.
     if (chain.kind.carriesMessages()) {
       components.transmitter.stamp(chain.channel, packet);
@@ -139,8 +155,8 @@ final class DirectReceiver {
         receiptsDue.add(match);
       }
     }
-    ByteBuffer plaintext = ByteBuffer.allocate(packet.getEncodedBytes());
-    packet.encode(plaintext);
+    ByteBuffer plaintext = ByteBuffer.allocate(6 + packet.getEncodedBytes());
+    DirectRecords.putPacket(plaintext, packet);
     return DirectRecords.seal(DirectRecords.RECEIPTS, match.slot(), deriveKey(match), plaintext);
   }
 

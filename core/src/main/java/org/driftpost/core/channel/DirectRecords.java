@@ -20,7 +20,7 @@ final class DirectRecords {
   /**
    * The address space and index of the envelope that carries the same message, before each packet.
    */
-  static final int PACKET_PREFIX_BYTES = 4 + 4;
+  static final int PACKET_PREFIX_BYTES = 4 + 4 + 1;
 
   static final int NO_INDEX = -1;
 
@@ -51,5 +51,20 @@ final class DirectRecords {
     new AddressPrf(Kdf.derive(offerSalt, "driftpost direct offer"))
         .apply(addresses, 0, count, entries, 0);
     return entries;
+  }
+
+  static void putPacket(ByteBuffer output, Packet packet) {
+    output.putInt((int) packet.getEndSeconds()).putShort((short) packet.getEncodedBytes());
+    packet.encode(output, packet.getEndSeconds());
+  }
+
+  static @Nullable Packet getPacket(ByteBuffer input) {
+    try {
+      long endSeconds = Fields.getSeconds(input);
+      return Packet.decode(
+          ByteBuffer.wrap(Fields.getBytes(input, Fields.getUnsignedShort(input))), endSeconds);
+    } catch (java.nio.BufferUnderflowException e) {
+      return null;
+    }
   }
 }

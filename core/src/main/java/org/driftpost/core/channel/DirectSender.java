@@ -99,7 +99,7 @@ final class DirectSender {
       if (offer.slot == slot && offer.isLive()) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
-        Packet packet = plaintext == null ? null : Packet.decode(plaintext);
+        Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext);
         if (packet != null) {
           applyReceipts(offer, packet);
         }
@@ -189,12 +189,12 @@ final class DirectSender {
   }
 
   private byte[] createPackets(Offer offer, ArrayDeque<Outbox.Entry> unsent) {
-    ByteBuffer plaintext = ByteBuffer.allocate(offer.recordBytes + Envelope.MAX_BYTES);
+    ByteBuffer plaintext = ByteBuffer.allocate(offer.recordBytes + 2 * Envelope.MAX_BYTES);
     while (!unsent.isEmpty() && plaintext.position() < offer.recordBytes) {
       Outbox.Entry entry = unsent.remove();
       if (entry.isPending(services.clock().getWallSeconds())) {
         int index = entry.chainId == offer.chainId ? entry.index : DirectRecords.NO_INDEX;
-        plaintext.putInt(entry.space).putInt(index);
+        plaintext.putInt(entry.space).putInt(index).put((byte) (Outbox.hasLeft(entry) ? 1 : 0));
         appendPacket(offer, components.outbox.readPacket(entry), plaintext);
       }
     }
@@ -203,7 +203,7 @@ final class DirectSender {
           offer.handshake == null
               ? new Packet(Packet.Kind.RECEIPT)
               : offer.handshake.createPacket();
-      appendPacket(offer, packet, plaintext.putInt(0).putInt(DirectRecords.NO_INDEX));
+      appendPacket(offer, packet, plaintext.putInt(0).putInt(DirectRecords.NO_INDEX).put((byte) 0));
     }
     if (!unsent.isEmpty()) {
       offer.recordBytes = Math.min(2 * offer.recordBytes, MAX_RECORD_BYTES);
@@ -220,7 +220,7 @@ final class DirectSender {
       packet.acknowledgments = components.inbox.takeReceipts(offer.channel, RECEIPTS_PER_PACKET);
       offer.channel.replyPending = false;
     }
-    packet.encode(plaintext);
+    DirectRecords.putPacket(plaintext, packet);
   }
 
   private byte[] deriveKey(Offer offer) {

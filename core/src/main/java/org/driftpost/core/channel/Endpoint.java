@@ -57,6 +57,22 @@ public final class Endpoint {
     components.outbox.markSent(address);
   }
 
+  /** Stages a receipt: a valid vaccine matched this node's envelope at {@code address}. */
+  public void handleVaccine(long address) {
+    components.outbox.handleVaccine(address);
+  }
+
+  /** Stages new envelopes for all unacknowledged messages and handshakes, after an erasure. */
+  public void resealPending() {
+    for (Channel channel : components.channels.getAll()) {
+      channel.pendingMessages.forEach(entry -> entry.chainId = 0);
+      channel.handshakes.forEach(handshake -> handshake.dueSeconds = 0);
+      channel.resendDueSeconds = 0;
+    }
+    components.channels.setNextDueSeconds(0);
+    runDueTasks();
+  }
+
   /** The salts are secret to the link and the round; the peer passes them swapped. */
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt) {
     return new DirectSession(components, ownSalt, peerSalt);
@@ -70,6 +86,7 @@ public final class Endpoint {
     if (components.maintenance.finishRestore()) {
       components.maintenance.runDailyTasks();
       components.scheduler.runDueTasks();
+      components.addresses.checkRanking();
     }
   }
 

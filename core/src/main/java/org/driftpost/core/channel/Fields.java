@@ -76,4 +76,37 @@ final class Fields {
   static long hash64(byte[] bytes) {
     return Sha256.hash64(bytes, 0, bytes.length);
   }
+
+  static int[] getInts(ByteBuffer input, int count) {
+    int[] values = new int[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = input.getInt();
+    }
+    return values;
+  }
+
+  static int getVarintBytes(int value) {
+    return Math.max(1, (Integer.SIZE - Integer.numberOfLeadingZeros(value) + 6) / 7);
+  }
+
+  /** Writes unsigned LEB128. */
+  static void putVarint(ByteBuffer output, int value) {
+    int rest = value;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      output.put((byte) (rest | 0x80));
+    }
+    output.put((byte) rest);
+  }
+
+  static int getVarint(ByteBuffer input) {
+    int value = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = input.get();
+      value |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        break;
+      }
+    }
+    return value;
+  }
 }

@@ -66,7 +66,7 @@ final class KeyChain {
   }
 
   static AddressPrf createAddressPrf(byte[] epochKey) {
-    return new AddressPrf(Kdf.derive(epochKey, "driftpost address"));
+    return new AddressPrf(Kdf.derive(epochKey, "driftpost address 2"));
   }
 
   static byte[] deriveEnvelopeKey(byte[] epochKey) {

@@ -12,14 +12,13 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** Sent messages. One stays until it is acknowledged or expires, and then as history. */
 final class Outbox {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The version, the identifiers, the times, and the fields of the latest envelope. */
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4 + (8 + 8 + 4 + 4 + 4 + 4 + 1);
@@ -29,6 +28,7 @@ final class Outbox {
   private static final int DELIVERED = 2;
   private static final int INTRODUCTION = 4;
   private static final int FLAG_BITS = 8;
+  private static final long[] NO_ENVELOPES = new long[0];
 
   /** The outbox's share of the store. The node's own envelopes take about as much again. */
   private static final double STORE_SHARE = 0.25;
@@ -47,7 +47,10 @@ final class Outbox {
 
     // The latest envelope. The chain ID is 0 while there is none.
     long chainId;
-    long address;
+
+    /** For each envelope of a pending message, its address space and its secret. */
+    long[] envelopes = NO_ENVELOPES;
+
     long sealedSeconds;
     int zones;
     int space;
@@ -80,7 +83,7 @@ final class Outbox {
 
   // None of these maps is iterated.
   private final IntObjectHashMap<Entry> byAcknowledgment = new IntObjectHashMap<>();
-  private final LongObjectHashMap<Entry> queuedByAddress = new LongObjectHashMap<>();
+  private final LongObjectHashMap<Entry> byAddress = new LongObjectHashMap<>();
   private final LongObjectHashMap<Entry> byIdempotencyHash = new LongObjectHashMap<>();
 
   private long nextSequence;
@@ -94,7 +97,7 @@ final class Outbox {
         .forEach(
             RecordType.OUTBOX,
             (recordId, buffer, offset, length) -> {
-              Entry entry = decode(RecordBody.open(buffer, offset, length, VERSION), channelsById);
+              Entry entry = decode(ByteBuffer.wrap(buffer, offset, length), channelsById);
               entry.recordId = recordId;
               entry.state = services.store().getState(recordId);
               loaded.add(entry);
@@ -139,7 +142,7 @@ final class Outbox {
     entry.to = channel.name;
     entry.idempotencyHash = idempotencyKey == null ? 0 : hashKey(idempotencyKey);
     entry.expirySeconds = services.clock().getWallSeconds() + ttlSeconds;
-    entry.state = nextSequence << FLAG_BITS | (kind == Packet.Kind.INTRODUCTION ? INTRODUCTION : 0);
+    entry.state = nextSequence << FLAG_BITS | (kind == Packet.Kind.NOTICE ? INTRODUCTION : 0);
     entry.recordId = -1;
     return entry;
   }
@@ -147,29 +150,42 @@ final class Outbox {
   /** Stages a new entry, or its latest envelope. */
   void save(Channel channel, Entry entry, Packet packet) {
     ByteBuffer output =
-        ByteBuffer.allocate(FIXED_BYTES + 2 + Channels.MAX_NAME_BYTES + packet.body.length);
+        ByteBuffer.allocate(
+            FIXED_BYTES
+                + 2
+                + Channels.MAX_NAME_BYTES
+                + packet.body.length
+                + 1
+                + 6 * entry.envelopes.length);
     output.put((byte) VERSION).putLong(channel.id).putLong(entry.messageId);
     output.putLong(entry.idempotencyHash).putInt((int) entry.expirySeconds);
-    output.putLong(entry.chainId).putLong(entry.address).putInt((int) entry.sealedSeconds);
+    output.putLong(entry.chainId).putLong(0).putInt((int) entry.sealedSeconds);
     output.putInt(entry.zones).putInt(entry.space).putInt(entry.index);
     output.put((byte) entry.timeoutCount).putInt((int) packet.createdSeconds);
     Fields.putString(output, entry.to);
     Fields.putVariable(output, packet.body);
+    output.put((byte) (entry.envelopes.length / 2));
+    for (int i = 0; i < entry.envelopes.length; i += 2) {
+      output.putInt((int) entry.envelopes[i]).putLong(entry.envelopes[i + 1]);
+    }
     byte[] body = Fields.toArray(output);
     if (entry.recordId < 0) {
       entry.recordId =
           services.store().insert(RecordType.OUTBOX, body, 0, body.length, entry.state);
       index(entry);
     } else {
+      usedBytes -= getRecordBytes(entry);
       services.store().replace(entry.recordId, body);
+      usedBytes += getRecordBytes(entry);
       indexAddress(entry);
     }
   }
 
   /** Returns a packet with the message fields of {@code entry}. */
   Packet readPacket(Entry entry) {
-    ByteBuffer input = services.readRecord(entry.recordId, VERSION);
-    Fields.getBytes(input, FIXED_BYTES - 1 - 4);
+    ByteBuffer input = ByteBuffer.allocate(services.store().getLength(entry.recordId));
+    services.store().read(entry.recordId, input.array(), 0);
+    Fields.getBytes(input, FIXED_BYTES - 4);
     Packet packet = createPacket(entry, Fields.getSeconds(input));
     Fields.getVariable(input);
     packet.body = Fields.getVariable(input);
@@ -178,15 +194,16 @@ final class Outbox {
 
   static Packet createPacket(Entry entry, long createdSeconds) {
     boolean introduction = (entry.state & INTRODUCTION) != 0;
-    Packet packet = new Packet(introduction ? Packet.Kind.INTRODUCTION : Packet.Kind.MESSAGE);
+    Packet packet = new Packet(introduction ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
     packet.messageId = entry.messageId;
+    packet.hasExplicitId = true;
     packet.createdSeconds = createdSeconds;
     packet.expirySeconds = entry.expirySeconds;
     return packet;
   }
 
   void markSent(long address) {
-    Entry entry = queuedByAddress.remove(address);
+    Entry entry = byAddress.get(address);
     if (entry != null && entry.recordId >= 0) {
       setFlags(entry, SENT);
     }
@@ -196,9 +213,52 @@ final class Outbox {
   void markDelivered(Channel channel, int acknowledgment) {
     Entry entry = byAcknowledgment.get(acknowledgment);
     if (entry != null && channel.equals(entry.channel)) {
-      queuedByAddress.remove(entry.address);
-      setFlags(entry, SENT | DELIVERED);
+      finishDelivery(entry, 0);
     }
+  }
+
+  void handleVaccine(long address) {
+    Entry entry = byAddress.get(address);
+    if (entry != null) {
+      finishDelivery(entry, address);
+    }
+  }
+
+  /** Withdraws the envelopes of a delivered message, by vaccine if copies have left. */
+  private void finishDelivery(Entry entry, long vaccinatedAddress) {
+    for (int i = 0; i < entry.envelopes.length; i += 2) {
+      int space = (int) entry.envelopes[i];
+      long address = AddressSpace.computeAddress(space, entry.envelopes[i + 1]);
+      byAddress.remove(address);
+      if (address == vaccinatedAddress) {
+        continue;
+      }
+      if ((entry.state & SENT) == 0 && vaccinatedAddress == 0) {
+        services.carrier().removeOwnEnvelope(address);
+      } else if (entry.expirySeconds > services.getNowSeconds()) {
+        services
+            .carrier()
+            .addOwnVaccine(
+                AddressSpace.createVaccine(space, entry.envelopes[i + 1]),
+                entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+      }
+    }
+    entry.envelopes = NO_ENVELOPES;
+    setFlags(entry, SENT | DELIVERED);
+  }
+
+  static boolean hasLeft(Entry entry) {
+    return (entry.state & SENT) != 0;
+  }
+
+  /** Remembers a new envelope of {@code entry}, and forgets the oldest beyond 8. */
+  static void addEnvelope(Entry entry, int space, long secret) {
+    long[] envelopes =
+        java.util.Arrays.copyOfRange(
+            entry.envelopes, entry.envelopes.length < 16 ? 0 : 2, entry.envelopes.length + 2);
+    envelopes[envelopes.length - 2] = space;
+    envelopes[envelopes.length - 1] = secret;
+    entry.envelopes = envelopes;
   }
 
   List<SentMessage> list(MessageQuery query) {
@@ -246,7 +306,10 @@ final class Outbox {
     entry.recordId = -1;
     listed.handleUnlisting();
     byAcknowledgment.remove((int) entry.messageId);
-    queuedByAddress.remove(entry.address);
+    for (int i = 0; i < entry.envelopes.length; i += 2) {
+      byAddress.remove(
+          AddressSpace.computeAddress((int) entry.envelopes[i], entry.envelopes[i + 1]));
+    }
     byIdempotencyHash.remove(entry.idempotencyHash);
   }
 
@@ -296,8 +359,12 @@ final class Outbox {
   }
 
   private void indexAddress(Entry entry) {
-    if (entry.chainId != 0 && (entry.state & SENT) == 0) {
-      queuedByAddress.put(entry.address, entry);
+    if ((entry.state & DELIVERED) != 0) {
+      entry.envelopes = NO_ENVELOPES;
+    }
+    for (int i = 0; i < entry.envelopes.length; i += 2) {
+      byAddress.put(
+          AddressSpace.computeAddress((int) entry.envelopes[i], entry.envelopes[i + 1]), entry);
     }
   }
 
@@ -306,13 +373,18 @@ final class Outbox {
   }
 
   private static Entry decode(ByteBuffer input, Map<Long, Channel> channelsById) {
+    int version = input.get();
+    if (version < 1 || version > VERSION) {
+      throw new org.driftpost.core.model.MalformedDataException(
+          "the record has version " + version + ", expected " + VERSION);
+    }
     Entry entry = new Entry();
     entry.channel = channelsById.get(input.getLong());
     entry.messageId = input.getLong();
     entry.idempotencyHash = input.getLong();
     entry.expirySeconds = Fields.getSeconds(input);
     entry.chainId = input.getLong();
-    entry.address = input.getLong();
+    input.getLong();
     entry.sealedSeconds = Fields.getSeconds(input);
     entry.zones = input.getInt();
     entry.space = input.getInt();
@@ -322,6 +394,12 @@ final class Outbox {
     String to = Fields.getString(input);
     entry.to = entry.channel != null ? entry.channel.name : to;
     Fields.skipVariable(input);
+    if (version == 1) {
+      entry.chainId = 0;
+    }
+    for (int remaining = version == 1 ? 0 : input.get(); remaining > 0; remaining--) {
+      addEnvelope(entry, input.getInt(), input.getLong());
+    }
     return entry;
   }
 

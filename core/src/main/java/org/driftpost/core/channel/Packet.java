@@ -5,104 +5,174 @@ import java.nio.ByteBuffer;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
-/** The plaintext of an envelope or of a direct record; see docs/protocol/channels.md. */
+/**
+ * The plaintext of an envelope or of a direct slot; see docs/protocol/channels.md. A few mandatory
+ * bytes are followed by tagged options, most of which use space that would otherwise be padding.
+ */
 final class Packet {
   /** What the body holds. The ordinal is the wire code. */
   enum Kind {
-    /** No body: only acknowledgments and zones. */
+    /** No body: only options. */
     RECEIPT,
     MESSAGE,
-    INTRODUCTION,
+    /** A message to the contact's node, which its owner does not read. */
+    NOTICE,
     HANDSHAKE;
 
     boolean hasMessageId() {
-      return this == MESSAGE || this == INTRODUCTION;
+      return this == MESSAGE || this == NOTICE;
     }
   }
 
   /** The {@link #previousEpochCount} that states nothing. */
   static final int UNKNOWN_COUNT = 255;
 
-  static final int ACKNOWLEDGMENT_BYTES = 4;
+  /** The largest {@link #sequence}, which takes 3 bytes. */
+  static final int MAX_SEQUENCE = (1 << 21) - 1;
 
-  private static final int KIND_MASK = 0x07;
-  private static final int HAS_TRIP = 0x08;
-  private static final int HAS_CREATION_TIME = 0x10;
-  private static final int HAS_TTL = 0x20;
-  private static final int REPLY_REQUESTED = 0x40;
+  static final int[] NO_IDS = new int[0];
 
-  /** Flags, sealing time, home zone, zone digest, previous count and acknowledgment count. */
-  private static final int FIXED_BYTES = 1 + 4 + 2 + 1 + 1 + 1;
+  private static final int SLACK_BITS = 14;
+  private static final int MAX_ID_COUNT = 63;
+
+  private static final int TAG_STATUS = 1;
+  private static final int TAG_TRIP = 2;
+  private static final int TAG_REPLY_REQUESTED = 3;
+  private static final int TAG_TTL = 4;
+  private static final int TAG_SEALING_TIME = 5;
+  private static final int TAG_MESSAGE_ID = 6;
+  private static final int TAG_STREAM = 7;
+  private static final int TAG_KEY_SHARE = 8;
+
+  // The low 6 bits of these tags count the IDs that follow.
+  private static final int TAG_ACKNOWLEDGMENTS = 0x80;
+  private static final int TAG_REFUSALS = 0xc0;
 
   final Kind kind;
   long sealedSeconds;
+  boolean replyRequested;
+
+  /** Whether the next three fields are present. */
+  boolean hasStatus;
+
   int senderZones = Zones.UNKNOWN;
 
   /** The digest of the recipient's zones, as the sender knows them. */
   int recipientZonesDigest;
 
   int previousEpochCount = UNKNOWN_COUNT;
-  boolean replyRequested;
+
+  /** Whether {@link #messageId} is transmitted. Otherwise the recipient derives it. */
+  boolean hasExplicitId;
+
   long messageId;
+
+  /** Identifies the sender's run of sequence numbers, which a restore ends. */
+  int stream;
+
+  /** The message's position in the order of writing, from 1; 0 if it has none. */
+  int sequence;
+
   long createdSeconds;
   long expirySeconds;
   byte[] body = new byte[0];
+  @Nullable KeyShare keyShare;
 
   /** The low 32 bits of the IDs of delivered messages. */
-  int[] acknowledgments = new int[0];
+  int[] acknowledgments = NO_IDS;
+
+  /** The same for messages that the recipient will never deliver. */
+  int[] refusals = NO_IDS;
 
   Packet(Kind kind) {
     this.kind = kind;
   }
 
-  int getEncodedBytes() {
-    int flags = getFlags();
-    return FIXED_BYTES
-        + ((flags & HAS_TRIP) != 0 ? 2 : 0)
-        + (kind.hasMessageId() ? 8 : 0)
-        + ((flags & HAS_CREATION_TIME) != 0 ? 4 : 0)
-        + ((flags & HAS_TTL) != 0 ? 3 : 0)
-        + (kind == Kind.RECEIPT ? 0 : 1 + body.length)
-        + acknowledgments.length * ACKNOWLEDGMENT_BYTES;
+  /** Returns the exact time at which the packet becomes useless. */
+  long getEndSeconds() {
+    return kind.hasMessageId() ? expirySeconds : sealedSeconds + Envelope.MAX_TTL_SECONDS;
   }
 
-  void encode(ByteBuffer output) {
-    int flags = getFlags();
-    output.put((byte) flags).putInt((int) sealedSeconds);
-    output.putShort((short) Zones.getHome(senderZones));
-    if ((flags & HAS_TRIP) != 0) {
-      output.putShort((short) Zones.getTrip(senderZones));
-    }
-    output.put((byte) recipientZonesDigest).put((byte) previousEpochCount);
+  /** Returns how many IDs one list can hold in {@code spareBytes}. */
+  static int getIdCapacity(int spareBytes) {
+    return Math.max(0, Math.min(MAX_ID_COUNT, (spareBytes - 1) / Integer.BYTES));
+  }
+
+  static int getIdListBytes(int count) {
+    return count == 0 ? 0 : 1 + count * Integer.BYTES;
+  }
+
+  int getStatusBytes() {
+    return 1 + 4 + (hasTrip() ? 1 + 2 : 0);
+  }
+
+  int getEncodedBytes() {
+    int bytes = 2 + (kind == Kind.RECEIPT ? 0 : 1 + body.length);
     if (kind.hasMessageId()) {
-      output.putLong(messageId);
+      bytes += Fields.getVarintBytes(sequence);
+      bytes += hasCustomTtl() ? 1 + 3 : 0;
+      bytes += sealedSeconds != createdSeconds ? 1 + 4 : 0;
+      bytes += hasExplicitId ? 1 + 8 : 0;
+      bytes += stream != 0 ? 1 + 2 : 0;
     }
-    if ((flags & HAS_CREATION_TIME) != 0) {
-      output.putInt((int) createdSeconds);
-    }
-    if ((flags & HAS_TTL) != 0) {
-      long ttlSeconds = expirySeconds - createdSeconds;
-      output.put((byte) (ttlSeconds >>> 16)).putShort((short) ttlSeconds);
+    return bytes
+        + (hasStatus ? getStatusBytes() : 0)
+        + (replyRequested ? 1 : 0)
+        + (keyShare != null ? 1 + KeyShare.ENCODED_BYTES : 0)
+        + getIdListBytes(acknowledgments.length)
+        + getIdListBytes(refusals.length);
+  }
+
+  /** {@code referenceSeconds} follows {@link #getEndSeconds} by at most 4 hours. */
+  void encode(ByteBuffer output, long referenceSeconds) {
+    long slackSeconds = referenceSeconds - getEndSeconds();
+    assert slackSeconds >>> SLACK_BITS == 0 : "slackSeconds " + slackSeconds + " exceeds its field";
+    output.putShort((short) (kind.ordinal() << SLACK_BITS | (int) slackSeconds));
+    if (kind.hasMessageId()) {
+      Fields.putVarint(output, sequence);
     }
     if (kind != Kind.RECEIPT) {
       Fields.putVariable(output, body);
     }
-    output.put((byte) acknowledgments.length);
-    for (int acknowledgment : acknowledgments) {
-      output.putInt(acknowledgment);
+    if (hasStatus) {
+      output.put((byte) TAG_STATUS).putShort((short) Zones.getHome(senderZones));
+      output.put((byte) recipientZonesDigest).put((byte) previousEpochCount);
+      if (hasTrip()) {
+        output.put((byte) TAG_TRIP).putShort((short) Zones.getTrip(senderZones));
+      }
     }
+    if (replyRequested) {
+      output.put((byte) TAG_REPLY_REQUESTED);
+    }
+    if (kind.hasMessageId()) {
+      encodeMessageOptions(output);
+    }
+    if (keyShare != null) {
+      keyShare.encode(output.put((byte) TAG_KEY_SHARE));
+    }
+    putIds(output, TAG_ACKNOWLEDGMENTS, acknowledgments);
+    putIds(output, TAG_REFUSALS, refusals);
   }
 
-  /** Returns the packet, or null if it is malformed or of an unknown kind. Ignores padding. */
-  static @Nullable Packet decode(ByteBuffer input) {
+  /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
+  static @Nullable Packet decode(ByteBuffer input, long referenceSeconds) {
     try {
-      int flags = Fields.getUnsignedByte(input);
-      if ((flags & KIND_MASK) >= Kind.values().length) {
-        return null;
+      int head = Fields.getUnsignedShort(input);
+      Packet packet = new Packet(Kind.values()[head >>> SLACK_BITS]);
+      packet.expirySeconds = referenceSeconds - (head & ((1 << SLACK_BITS) - 1));
+      packet.createdSeconds = packet.expirySeconds - Envelope.MAX_TTL_SECONDS;
+      if (packet.kind.hasMessageId()) {
+        packet.sequence = Fields.getVarint(input);
       }
-      Packet packet = decodeFields(input, flags);
+      if (packet.kind != Kind.RECEIPT) {
+        packet.body = Fields.getVariable(input);
+      }
+      packet.decodeOptions(input);
       boolean valid =
           packet.body.length <= Messenger.MAX_MESSAGE_BYTES
+              && packet.sequence >= 0
+              && packet.sequence <= MAX_SEQUENCE
+              && packet.createdSeconds > 0
               && packet.expirySeconds - packet.createdSeconds <= Envelope.MAX_TTL_SECONDS;
       return valid ? packet : null;
     } catch (BufferUnderflowException e) {
@@ -110,43 +180,78 @@ final class Packet {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal") // Kind documents that its order is on the wire.
-  private static Packet decodeFields(ByteBuffer input, int flags) {
-    Packet packet = new Packet(Kind.values()[flags & KIND_MASK]);
-    packet.replyRequested = (flags & REPLY_REQUESTED) != 0;
-    packet.sealedSeconds = Fields.getSeconds(input);
-    int home = Fields.getUnsignedShort(input);
-    int trip = (flags & HAS_TRIP) != 0 ? Fields.getUnsignedShort(input) : Zones.NONE;
-    packet.senderZones = Zones.pack(home, trip);
-    packet.recipientZonesDigest = Fields.getUnsignedByte(input);
-    packet.previousEpochCount = Fields.getUnsignedByte(input);
-    if (packet.kind.hasMessageId()) {
-      packet.messageId = input.getLong();
+  private void encodeMessageOptions(ByteBuffer output) {
+    if (hasCustomTtl()) {
+      output.putInt(TAG_TTL << 24 | (int) (expirySeconds - createdSeconds));
     }
-    packet.createdSeconds =
-        (flags & HAS_CREATION_TIME) != 0 ? Fields.getSeconds(input) : packet.sealedSeconds;
-    int ttlSeconds =
-        (flags & HAS_TTL) != 0
-            ? Fields.getUnsignedByte(input) << 16 | Fields.getUnsignedShort(input)
-            : Envelope.MAX_TTL_SECONDS;
-    packet.expirySeconds = packet.createdSeconds + ttlSeconds;
-    if (packet.kind != Kind.RECEIPT) {
-      packet.body = Fields.getVariable(input);
+    if (sealedSeconds != createdSeconds) {
+      output.put((byte) TAG_SEALING_TIME).putInt((int) sealedSeconds);
     }
-    packet.acknowledgments = new int[Fields.getUnsignedByte(input)];
-    for (int i = 0; i < packet.acknowledgments.length; i++) {
-      packet.acknowledgments[i] = input.getInt();
+    if (hasExplicitId) {
+      output.put((byte) TAG_MESSAGE_ID).putLong(messageId);
     }
-    return packet;
+    if (stream != 0) {
+      output.put((byte) TAG_STREAM).putShort((short) stream);
+    }
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  private int getFlags() {
-    boolean hasMessageId = kind.hasMessageId();
-    return kind.ordinal()
-        | (Zones.getTrip(senderZones) != Zones.NONE ? HAS_TRIP : 0)
-        | (hasMessageId && createdSeconds != sealedSeconds ? HAS_CREATION_TIME : 0)
-        | (hasMessageId && expirySeconds - createdSeconds != Envelope.MAX_TTL_SECONDS ? HAS_TTL : 0)
-        | (replyRequested ? REPLY_REQUESTED : 0);
+  /** Stops at the padding's first zero, or at a tag of a later release. */
+  private void decodeOptions(ByteBuffer input) {
+    boolean known = true;
+    while (known && input.hasRemaining()) {
+      known = decodeOption(Fields.getUnsignedByte(input), input);
+    }
+    if (sealedSeconds == 0) {
+      sealedSeconds = createdSeconds;
+    }
+  }
+
+  private boolean decodeOption(int tag, ByteBuffer input) {
+    switch (tag < TAG_ACKNOWLEDGMENTS ? tag : tag & ~MAX_ID_COUNT) {
+      case TAG_STATUS -> {
+        hasStatus = true;
+        senderZones = Zones.pack(Fields.getUnsignedShort(input), Zones.NONE);
+        recipientZonesDigest = Fields.getUnsignedByte(input);
+        previousEpochCount = Fields.getUnsignedByte(input);
+      }
+      case TAG_TRIP ->
+          senderZones = Zones.pack(Zones.getHome(senderZones), Fields.getUnsignedShort(input));
+      case TAG_REPLY_REQUESTED -> replyRequested = true;
+      case TAG_TTL ->
+          createdSeconds =
+              expirySeconds
+                  - (Fields.getUnsignedByte(input) << 16 | Fields.getUnsignedShort(input));
+      case TAG_SEALING_TIME -> sealedSeconds = Fields.getSeconds(input);
+      case TAG_MESSAGE_ID -> {
+        hasExplicitId = true;
+        messageId = input.getLong();
+      }
+      case TAG_STREAM -> stream = Fields.getUnsignedShort(input);
+      case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
+      case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);
+      case TAG_REFUSALS -> refusals = Fields.getInts(input, tag & MAX_ID_COUNT);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void putIds(ByteBuffer output, int tag, int[] ids) {
+    assert ids.length <= MAX_ID_COUNT : ids.length + " IDs exceed one list";
+    if (ids.length > 0) {
+      output.put((byte) (tag | ids.length));
+      for (int id : ids) {
+        output.putInt(id);
+      }
+    }
+  }
+
+  private boolean hasTrip() {
+    return Zones.getTrip(senderZones) != Zones.NONE;
+  }
+
+  private boolean hasCustomTtl() {
+    return expirySeconds - createdSeconds != Envelope.MAX_TTL_SECONDS;
   }
 }

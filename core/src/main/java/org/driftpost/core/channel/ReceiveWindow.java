@@ -42,10 +42,18 @@ final class ReceiveWindow {
 
   long computeAddress(int index) {
     if (index != cachedIndex) {
-      cachedAddress = getAddressPrf().apply(AddressSpace.getPrfInput(space, index));
+      cachedAddress = AddressSpace.computeAddress(space, computeSecret(index));
       cachedIndex = index;
     }
     return cachedAddress;
+  }
+
+  byte[] createVaccine(int index) {
+    return AddressSpace.createVaccine(space, computeSecret(index));
+  }
+
+  private long computeSecret(int index) {
+    return getAddressPrf().apply(AddressSpace.getPrfInput(space, index));
   }
 
   /** Returns how many addresses the contact is known to have used. */

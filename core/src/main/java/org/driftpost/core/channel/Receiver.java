@@ -39,7 +39,7 @@ final class Receiver {
   /** Returns whether the envelope was authentic and its address is retired. */
   boolean acceptEnvelope(byte[] buffer, int offset) {
     AddressTable.Match match = addresses.find(Envelope.getAddress(buffer, offset));
-    if (match == null) {
+    if (match == null || !Envelope.isCurrentVersion(buffer[offset])) {
       return false;
     }
     ReceiveWindow window = match.window();
@@ -49,7 +49,9 @@ final class Receiver {
             KeyChain.deriveEnvelopeKey(window.deriveEpochKey()),
             Arrays.copyOfRange(buffer, offset, bodyOffset),
             Arrays.copyOfRange(buffer, bodyOffset, offset + Envelope.getLength(buffer[offset])));
-    Packet packet = plaintext == null ? null : Packet.decode(ByteBuffer.wrap(plaintext));
+    long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
+    Packet packet =
+        plaintext == null ? null : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
     if (packet == null || !applyPacket(window.chain, packet)) {
       return false;
     }
@@ -58,6 +60,9 @@ final class Receiver {
       checkDestination(window, packet);
     }
     addresses.retire(window, match.index());
+    if (!isRefused(channel, packet)) {
+      services.carrier().addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+    }
     applyPreviousEpochCount(window, packet);
     int delaySeconds = (int) Math.max(1, services.getNowSeconds() - packet.sealedSeconds);
     channel.delaySeconds =
@@ -105,6 +110,11 @@ final class Receiver {
       requestReply(channel);
     }
     return true;
+  }
+
+  /** Returns whether an applied packet holds a message that was not delivered. */
+  boolean isRefused(Channel channel, Packet packet) {
+    return packet.kind.hasMessageId() && inbox.find(channel, packet.messageId) == null;
   }
 
   /** Applies the acknowledgments and zones of an authentic packet. */
@@ -161,7 +171,7 @@ final class Receiver {
   }
 
   private void applyZones(Channel channel, Packet packet) {
-    if (packet.sealedSeconds < channel.peerZonesSeconds) {
+    if (!packet.hasStatus || packet.sealedSeconds < channel.peerZonesSeconds) {
       return;
     }
     channel.peerZonesSeconds = packet.sealedSeconds;
@@ -190,7 +200,9 @@ final class Receiver {
     if (AddressSpace.getZone(window.space) == newestZone) {
       channel.zoneUpdateDueSeconds = Epochs.NEVER;
     }
-    if (packet.sealedSeconds == channel.peerZonesSeconds && !knowsOwnZones(packet)) {
+    if (packet.hasStatus
+        && packet.sealedSeconds == channel.peerZonesSeconds
+        && !knowsOwnZones(packet)) {
       // The contact also sends to a zone that this node has left, or misses one.
       requestReply(channel);
     }

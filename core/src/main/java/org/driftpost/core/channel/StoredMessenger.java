@@ -130,8 +130,8 @@ final class StoredMessenger implements Messenger {
     byte[] toSecond = components.introductions.encode(first, secret, false);
     components.outbox.requireSpace(2, toFirst.length + toSecond.length);
     int ttlSeconds = Envelope.MAX_TTL_SECONDS;
-    components.transmitter.submit(first, Packet.Kind.INTRODUCTION, toFirst, ttlSeconds, null);
-    components.transmitter.submit(second, Packet.Kind.INTRODUCTION, toSecond, ttlSeconds, null);
+    components.transmitter.submit(first, Packet.Kind.NOTICE, toFirst, ttlSeconds, null);
+    components.transmitter.submit(second, Packet.Kind.NOTICE, toSecond, ttlSeconds, null);
     commitChange();
   }
 

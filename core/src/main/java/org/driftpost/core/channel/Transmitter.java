@@ -17,6 +17,7 @@ final class Transmitter {
   private final Channels channels;
   private final Inbox inbox;
   private final Outbox outbox;
+  private long sealedSecret;
 
   Transmitter(Services services, Channels channels, Inbox inbox, Outbox outbox) {
     this.services = services;
@@ -60,9 +61,11 @@ final class Transmitter {
         entry.space = services.getSendSpace(chain, zone);
         entry.index = chain.getCount(entry.space);
         byte[] envelope = seal(channel, chain, packet, zone, true);
-        entry.address = Envelope.getAddress(envelope, 0);
+        Outbox.addEnvelope(entry, entry.space, sealedSecret);
         if (packet.kind == Packet.Kind.MESSAGE) {
-          services.listener().onEnvelopeCreated(entry.messageId, entry.address, zone);
+          services
+              .listener()
+              .onEnvelopeCreated(entry.messageId, Envelope.getAddress(envelope, 0), zone);
         }
         services.carrier().addOwnEnvelope(envelope, false);
         channels.saveSendCount(channel, entry.space, entry.index + 1);
@@ -127,6 +130,7 @@ final class Transmitter {
   /** Sets the fields that describe the sender at this moment. */
   void stamp(Channel channel, Packet packet) {
     packet.sealedSeconds = services.getNowSeconds();
+    packet.hasStatus = true;
     packet.senderZones = services.getOwnZones();
     packet.recipientZonesDigest = Zones.getDigest(channel.peerZones);
     packet.replyRequested =
@@ -158,51 +162,56 @@ final class Transmitter {
     chain.setCount(space, index + 1);
     int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
     packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
-    packet.acknowledgments = new int[0];
-    int sizeClass = selectSizeClass(channel, packet);
+    packet.acknowledgments = Packet.NO_IDS;
+    boolean needsStatus =
+        packet.kind != Packet.Kind.MESSAGE
+            || packet.replyRequested
+            || channel.replyPending
+            || channel.announcedZones != packet.senderZones;
+    packet.hasStatus = false;
+    boolean acknowledges = withReceipts && services.hasReceipts();
+    int sizeClass =
+        Envelope.selectSizeClass(
+            ENVELOPE_OVERHEAD_BYTES
+                + packet.getEncodedBytes()
+                + (needsStatus ? packet.getStatusBytes() : 0)
+                + Packet.getIdListBytes(acknowledges ? channel.pendingReceipts.size() : 0));
     int plaintextBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
-    if (withReceipts && services.hasReceipts()) {
-      int spareCount = (plaintextBytes - packet.getEncodedBytes()) / Packet.ACKNOWLEDGMENT_BYTES;
-      packet.acknowledgments = inbox.takeReceipts(channel, spareCount);
+    packet.hasStatus =
+        packet.getEncodedBytes()
+                + packet.getStatusBytes()
+                + (needsStatus || !acknowledges
+                    ? 0
+                    : Packet.getIdListBytes(channel.pendingReceipts.size()))
+            <= plaintextBytes;
+    if (acknowledges) {
+      packet.acknowledgments =
+          inbox.takeReceipts(
+              channel, Packet.getIdCapacity(plaintextBytes - packet.getEncodedBytes()));
     }
-    if (withReceipts) {
+    if (withReceipts && packet.hasStatus) {
       channel.replyPending = false;
     }
-    ByteBuffer plaintext = ByteBuffer.allocate(plaintextBytes);
-    packet.encode(plaintext);
-
     byte[] epochKey = chain.keys.deriveEpochKey(epoch);
-    long address =
+    sealedSecret =
         KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
-    byte[] envelope = Envelope.create(sizeClass, address, drawHeaderExpiry(packet), zone);
+    byte[] envelope =
+        Envelope.create(
+            sizeClass,
+            AddressSpace.computeAddress(space, sealedSecret),
+            drawHeaderExpiry(packet),
+            zone);
+    ByteBuffer plaintext = ByteBuffer.allocate(plaintextBytes);
+    packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0));
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
     System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
     return envelope;
   }
 
-  /** Returns the smallest class that fits; a receipt grows to fit its acknowledgments. */
-  private static int selectSizeClass(Channel channel, Packet packet) {
-    int receiptCount = packet.kind == Packet.Kind.RECEIPT ? channel.pendingReceipts.size() : 0;
-    int bytes =
-        ENVELOPE_OVERHEAD_BYTES
-            + packet.getEncodedBytes()
-            + receiptCount * Packet.ACKNOWLEDGMENT_BYTES;
-    int sizeClass = 0;
-    while (sizeClass < Envelope.SIZE_CLASS_COUNT - 1
-        && Envelope.getSizeClassBytes(sizeClass) < bytes) {
-      sizeClass++;
-    }
-    return sizeClass;
-  }
-
   /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */
   private long drawHeaderExpiry(Packet packet) {
-    long exactSeconds =
-        packet.kind.hasMessageId()
-            ? packet.expirySeconds
-            : packet.sealedSeconds + Envelope.MAX_TTL_SECONDS;
-    return exactSeconds
+    return packet.getEndSeconds()
         + services.random().nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Epochs.HOUR_SECONDS);
   }
 }

@@ -10,6 +10,7 @@ import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.channel.Carrier;
 import org.driftpost.core.channel.Endpoint;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
@@ -132,6 +133,17 @@ public final class NodeContext implements Carrier {
     }
     envelopes.add(envelope, 0, count, EnvelopeState.OWN | EnvelopeState.UNSENT);
     changeCount++;
+  }
+
+  @Override
+  public void removeOwnEnvelope(long address) {
+    envelopes.removeOwn(address);
+  }
+
+  /** This router spreads no vaccines, and applies only its own. */
+  @Override
+  public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
+    envelopes.removeOwn(Vaccine.computeAddress(vaccine, 0));
   }
 
   @Override

@@ -1,15 +1,20 @@
 package org.driftpost.core.envelope;
 
 import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
- * The immutable bytes that carriers see: version and size class (1 byte), address (8), expiry in
- * hours since the Unix epoch (3), destination zone (2), then the ciphertext. All big-endian.
+ * The immutable bytes that carriers see: a header and a ciphertext, big-endian. The header of
+ * version 2 is a byte (0x18, plus the size class, plus 8 times the expiry's high bits), the address
+ * (8), the expiry's 16 low bits and the destination zone (2). The expiry counts hours since 2025.
+ *
+ * <p>The accessors also read version 1, whose first byte is 0x10 plus the size class, and whose
+ * expiry has 3 bytes and counts from 1970.
  */
 public final class Envelope {
-  public static final int HEADER_BYTES = 1 + 8 + 3 + 2;
-  public static final int SIZE_CLASS_COUNT = 3;
+  public static final int HEADER_BYTES = 1 + 8 + 2 + 2;
+  public static final int SIZE_CLASS_COUNT = 8;
   public static final int MAX_BYTES = 288;
   public static final int MAX_TTL_SECONDS = 72 * 3600;
 
@@ -20,49 +25,92 @@ public final class Envelope {
   public static final int MAX_REMAINING_SECONDS =
       MAX_TTL_SECONDS + MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
 
-  private static final int VERSION = 1;
-  private static final int[] SIZE_CLASS_BYTES = {112, 184, MAX_BYTES};
+  /** A receipt, six classes fitted to text lengths, and the longest text with every option. */
+  private static final int[] SIZE_CLASS_BYTES = {45, 82, 108, 135, 167, 207, 265, MAX_BYTES};
+
+  private static final int[] VERSION_1_SIZE_CLASS_BYTES = {112, 184, MAX_BYTES};
+  private static final int VERSION_1_FIRST_BYTE = 0x10;
+  private static final int VERSION_2_FIRST_BYTE = 0x18;
+
+  /** First bytes from this value on are free for other items that share a store or a link. */
+  private static final int FIRST_BYTE_LIMIT = 0x70;
+
   private static final int SECONDS_PER_HOUR = 3600;
+
+  /** 2025-01-01T00:00:00Z, in hours since 1970. */
+  private static final int FIRST_HOUR = 482_136;
+
+  private static final int MAX_HOUR_OFFSET =
+      ((FIRST_BYTE_LIMIT - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT << 16) - 1;
 
   private Envelope() {}
 
-  /** Returns the length, header included, of every envelope of {@code sizeClass}. */
+  /** Returns the length, header included, of every version 2 envelope of {@code sizeClass}. */
   public static int getSizeClassBytes(int sizeClass) {
     return SIZE_CLASS_BYTES[sizeClass];
   }
 
-  /** Returns an envelope with an all-zero ciphertext. The expiry is rounded up to an hour. */
+  /** Returns the smallest class that holds {@code length} bytes, or else the largest class. */
+  public static int selectSizeClass(int length) {
+    int sizeClass = 0;
+    while (sizeClass < SIZE_CLASS_COUNT - 1 && SIZE_CLASS_BYTES[sizeClass] < length) {
+      sizeClass++;
+    }
+    return sizeClass;
+  }
+
+  /**
+   * Returns an envelope with an all-zero ciphertext. The expiry is rounded up to an hour, and
+   * clamped to the years 2025 to 2107.
+   */
   public static byte[] create(int sizeClass, long address, long expirySeconds, int zone) {
-    int hour = (int) ((expirySeconds + SECONDS_PER_HOUR - 1) / SECONDS_PER_HOUR);
+    long hour = (expirySeconds + SECONDS_PER_HOUR - 1) / SECONDS_PER_HOUR;
+    int hourOffset = (int) Math.max(0, Math.min(MAX_HOUR_OFFSET, hour - FIRST_HOUR));
     return ByteBuffer.allocate(SIZE_CLASS_BYTES[sizeClass])
-        .put((byte) (VERSION << 4 | sizeClass))
+        .put((byte) (VERSION_2_FIRST_BYTE + sizeClass + SIZE_CLASS_COUNT * (hourOffset >>> 16)))
         .putLong(address)
-        .put((byte) (hour >>> 16))
-        .putShort((short) hour)
+        .putShort((short) hourOffset)
         .putShort((short) zone)
         .array();
   }
 
+  /** Returns whether {@code firstByte} starts an envelope of the version that this build opens. */
+  public static boolean isCurrentVersion(byte firstByte) {
+    return firstByte >= VERSION_2_FIRST_BYTE && firstByte < FIRST_BYTE_LIMIT;
+  }
+
   /** Returns the length of the envelope that starts with {@code firstByte}. */
   public static int getLength(byte firstByte) {
-    int version = (firstByte & 0xff) >>> 4;
-    int sizeClass = firstByte & 0x0f;
-    if (version != VERSION || sizeClass >= SIZE_CLASS_COUNT) {
-      throw new MalformedDataException(
-          "unsupported envelope: version " + version + ", size class " + sizeClass);
+    if (isCurrentVersion(firstByte)) {
+      return SIZE_CLASS_BYTES[(firstByte - VERSION_2_FIRST_BYTE) % SIZE_CLASS_COUNT];
     }
-    return SIZE_CLASS_BYTES[sizeClass];
+    int sizeClass = firstByte - VERSION_1_FIRST_BYTE;
+    if (sizeClass < 0 || sizeClass >= VERSION_1_SIZE_CLASS_BYTES.length) {
+      throw new MalformedDataException(
+          "unsupported envelope: its first byte is " + (firstByte & 0xff));
+    }
+    return VERSION_1_SIZE_CLASS_BYTES[sizeClass];
   }
 
   public static long getAddress(byte[] buffer, int offset) {
-    return ByteBuffer.wrap(buffer).getLong(offset + 1);
+    return Pack.bigEndianToLong(buffer, offset + 1);
   }
 
   public static long getExpirySeconds(byte[] buffer, int offset) {
-    return (long) (ByteBuffer.wrap(buffer).getInt(offset + 8) & 0xffffff) * SECONDS_PER_HOUR;
+    long hour =
+        isCurrentVersion(buffer[offset])
+            ? FIRST_HOUR
+                + ((buffer[offset] - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT << 16
+                    | getUnsignedShort(buffer, offset + 9))
+            : Pack.bigEndianToInt(buffer, offset + 8) & 0xffffff;
+    return hour * SECONDS_PER_HOUR;
   }
 
   public static int getZone(byte[] buffer, int offset) {
-    return ByteBuffer.wrap(buffer).getShort(offset + 12) & 0xffff;
+    return getUnsignedShort(buffer, offset + (isCurrentVersion(buffer[offset]) ? 11 : 12));
+  }
+
+  private static int getUnsignedShort(byte[] buffer, int offset) {
+    return Pack.bigEndianToShort(buffer, offset) & 0xffff;
   }
 }

@@ -45,6 +45,7 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
         Packet packet = new Packet(kind);
         peer.components.transmitter.stamp(host, packet);
         packet.messageId = chunks.size();
+        packet.hasExplicitId = true;
         packet.createdSeconds = packet.sealedSeconds;
         packet.expirySeconds = packet.sealedSeconds + 3600;
         packet.acknowledgments =
@@ -53,7 +54,7 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
         introduction[2] ^= 1; // The static key, which would otherwise be the recipient's own.
         packet.body = kind == Packet.Kind.HANDSHAKE ? host.handshakes.get(0).message : introduction;
         ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
-        packet.encode(chunk);
+        packet.encode(chunk, packet.getEndSeconds());
         chunks.add(chunk.array());
       }
       seeds.add(FuzzTarget.joinChunks(chunks));
@@ -79,7 +80,9 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
         continue;
       }
       byte[] epochKey = keys.deriveEpochKey(epoch);
-      long address = KeyChain.createAddressPrf(epochKey).apply(index++);
+      long address =
+          AddressSpace.computeAddress(
+              AddressSpace.pack(epoch, 0), KeyChain.createAddressPrf(epochKey).apply(index++));
       byte[] envelope =
           Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, address, nowSeconds + 3600, 0);
       byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);

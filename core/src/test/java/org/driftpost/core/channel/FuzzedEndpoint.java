@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
@@ -72,6 +73,14 @@ final class FuzzedEndpoint implements Carrier {
   public void addOwnEnvelope(byte[] envelope, boolean control) {
     assertThat(envelope).hasSize(Envelope.getLength(envelope[0]));
     sentEnvelopes.add(envelope);
+  }
+
+  @Override
+  public void removeOwnEnvelope(long address) {}
+
+  @Override
+  public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
+    assertThat(vaccine).hasSize(Vaccine.BYTES);
   }
 
   @Override

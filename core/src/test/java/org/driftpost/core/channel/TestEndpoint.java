@@ -37,6 +37,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   /** Every address that this endpoint used, across restores. */
   final List<Long> usedAddresses = new ArrayList<>();
 
+  final List<byte[]> vaccines = new ArrayList<>();
   final List<Long> deliveredIds = new ArrayList<>();
   MemoryStorage storage = new MemoryStorage();
   boolean diskFull;
@@ -218,6 +219,16 @@ final class TestEndpoint implements Carrier, NodeListener {
   public void addOwnEnvelope(byte[] envelope, boolean control) {
     envelopes.add(envelope);
     usedAddresses.add(Envelope.getAddress(envelope, 0));
+  }
+
+  @Override
+  public void removeOwnEnvelope(long address) {
+    envelopes.removeIf(envelope -> Envelope.getAddress(envelope, 0) == address);
+  }
+
+  @Override
+  public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
+    vaccines.add(vaccine);
   }
 
   @Override

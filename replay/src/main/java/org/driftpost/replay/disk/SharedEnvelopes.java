@@ -17,8 +17,8 @@ final class SharedEnvelopes {
   static final int NOT_SHARED = -1;
 
   private static final int STRIPE_COUNT = 256;
-  private static final int SLOT_BITS = 6;
-  private static final int SIZE_CLASS_BITS = 2;
+  private static final int SLOT_BITS = 7;
+  private static final int SIZE_CLASS_BITS = 3;
   private static final int COUNT_BYTES = Integer.BYTES;
 
   /** The envelope's address, which follows its first byte, is uniformly distributed. */

@@ -80,7 +80,7 @@ final class TokenBuffer {
     if (nextOffset == size) {
       return false;
     }
-    int header = view.getShort(nextOffset);
+    int header = Short.toUnsignedInt(view.getShort(nextOffset));
     nextOffset += Short.BYTES;
     literalLength = header & ((1 << LENGTH_BITS) - 1);
     sizeClass = (header >> LENGTH_BITS) - 1;

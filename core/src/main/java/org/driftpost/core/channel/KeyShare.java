@@ -1,0 +1,24 @@
+package org.driftpost.core.channel;
+
+import java.nio.ByteBuffer;
+
+/**
+ * One side's half of a key update.
+ *
+ * @param firstEpoch the epoch in which the sender drew the key
+ * @param peerKeyCheck a nonzero hash of the recipient's share, or 0 if the sender lacks it
+ */
+record KeyShare(byte[] publicKey, int firstEpoch, int peerKeyCheck) {
+  static final int ENCODED_BYTES = Fields.KEY_BYTES + 2 + 2;
+
+  static KeyShare decode(ByteBuffer input) {
+    return new KeyShare(
+        Fields.getBytes(input, Fields.KEY_BYTES),
+        Fields.getUnsignedShort(input),
+        Fields.getUnsignedShort(input));
+  }
+
+  void encode(ByteBuffer output) {
+    output.put(publicKey).putShort((short) firstEpoch).putShort((short) peerKeyCheck);
+  }
+}

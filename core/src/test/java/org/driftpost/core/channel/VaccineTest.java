@@ -1,0 +1,71 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class VaccineTest extends EndpointPairFixture {
+  @BeforeEach
+  void connect() {
+    bob.homeZone = 2;
+    importChannel();
+  }
+
+  @Test
+  void recipientReleasesAVaccineThatTheSenderTakesAsAReceipt() {
+    alice.send("bob", "hello");
+    byte[] envelope = alice.takeEnvelopes().get(0);
+    bob.fetch(List.of(envelope));
+    assertThat(bob.vaccines).hasSize(1);
+    byte[] vaccine = bob.vaccines.get(0);
+    long expirySeconds = Envelope.getExpirySeconds(envelope, 0);
+    assertThat(Vaccine.computeAddress(vaccine, 0)).isEqualTo(Envelope.getAddress(envelope, 0));
+    assertThat(Vaccine.isValidFor(vaccine, 0, 2, expirySeconds)).isTrue();
+    assertThat(Vaccine.isValidFor(vaccine, 0, 1, expirySeconds)).isFalse();
+    assertThat(Vaccine.isValidFor(vaccine, 0, 2, expirySeconds + 2 * DAY_SECONDS)).isFalse();
+    alice.restart();
+    alice.endpoint.handleVaccine(Envelope.getAddress(envelope, 0));
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
+    assertThat(alice.vaccines).isEmpty();
+  }
+
+  @Test
+  void senderReleasesVaccinesForTheOtherEnvelopesOfADeliveredMessage() {
+    alice.send("bob", "hello");
+    long firstAddress = Envelope.getAddress(alice.takeEnvelopes().get(0), 0);
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.restore(alice.storage);
+    alice.takeEnvelopes();
+    alice.endpoint.handleVaccine(firstAddress);
+    assertThat(alice.vaccines).hasSize(1);
+    assertThat(alice.usedAddresses.subList(1, alice.usedAddresses.size()))
+        .contains(Vaccine.computeAddress(alice.vaccines.get(0), 0));
+  }
+
+  @Test
+  void refusedMessageGetsNoVaccine() {
+    alice.getMessenger().send("bob", new byte[1], 60, null);
+    clock.advanceSeconds(60);
+    assertThat(bob.fetch(alice.takeEnvelopes())).isEqualTo(1);
+    assertThat(bob.vaccines).isEmpty();
+  }
+
+  @Test
+  void directDeliveryVaccinatesOnlyEnvelopesThatHaveLeft() {
+    alice.send("bob", "has left");
+    long address = Envelope.getAddress(alice.takeEnvelopes().get(0), 0);
+    alice.send("bob", "has not left");
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(bob.vaccines)
+        .map(vaccine -> Vaccine.computeAddress(vaccine, 0))
+        .containsExactly(address);
+    assertThat(alice.vaccines)
+        .map(vaccine -> Vaccine.computeAddress(vaccine, 0))
+        .containsExactly(address);
+    assertThat(alice.envelopes).isEmpty();
+  }
+}
