@@ -41,7 +41,7 @@ public final class Envelope {
   private static final int FIRST_HOUR = 482_136;
 
   private static final int MAX_HOUR_OFFSET =
-      ((FIRST_BYTE_LIMIT - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT << 16) - 1;
+      ((FIRST_BYTE_LIMIT - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT * 0x10000) - 1;
 
   private Envelope() {}
 
@@ -100,8 +100,8 @@ public final class Envelope {
     long hour =
         isCurrentVersion(buffer[offset])
             ? FIRST_HOUR
-                + ((buffer[offset] - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT << 16
-                    | getUnsignedShort(buffer, offset + 9))
+                + ((buffer[offset] - VERSION_2_FIRST_BYTE) / SIZE_CLASS_COUNT * 0x10000
+                    + getUnsignedShort(buffer, offset + 9))
             : Pack.bigEndianToInt(buffer, offset + 8) & 0xffffff;
     return hour * SECONDS_PER_HOUR;
   }
