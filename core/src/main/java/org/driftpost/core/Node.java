@@ -9,7 +9,9 @@ import org.driftpost.core.encounter.LinkEncounter;
 import org.driftpost.core.encounter.NodeContext;
 import org.driftpost.core.extension.NetworkTransfer;
 import org.driftpost.core.extension.RelayBeacon;
+import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.EnrollmentTransfer;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
@@ -44,6 +46,7 @@ public final class Node implements AutoCloseable {
   private final EncounterTable encounters;
   private NodeContext context;
   private Keyring keyring;
+  private Enroller enroller;
   private RelayBeacon relayBeacon;
 
   /** Set when the stored network file is newer than the one in {@link #context}. */
@@ -54,6 +57,7 @@ public final class Node implements AutoCloseable {
     encounters = new EncounterTable(platform.clock());
     context = loadContext(records, create);
     keyring = new Keyring(records, context.network, context.role);
+    enroller = new Enroller(records, keyring, context.clock::getNowSeconds, platform.random());
     relayBeacon = addExtensions(context);
   }
 
@@ -89,7 +93,9 @@ public final class Node implements AutoCloseable {
     node.extensions.add(beacon);
     node.extensions.add(
         new NetworkTransfer(
-            node.network,
+            keyring,
+            node.clock::getNowSeconds,
+            node.router::getCurrentZone,
             platform.random(),
             update -> {
               // With a reload pending, this call would close the encounter that is making it.
@@ -97,6 +103,18 @@ public final class Node implements AutoCloseable {
                 updateNetwork(update);
               }
             }));
+    node.extensions.add(
+        new EnrollmentTransfer(
+            enroller,
+            code -> {
+              if (!networkUpdated) {
+                enroll(code);
+              }
+            }));
+    Position home = keyring.getHomePosition();
+    if (home != null && node.router.getCurrentZone() < 0) {
+      node.router.setPosition(home);
+    }
     return beacon;
   }
 
@@ -110,6 +128,7 @@ public final class Node implements AutoCloseable {
               : context.records;
       context = loadContext(records, false);
       keyring = new Keyring(records, context.network, context.role);
+      enroller = new Enroller(records, keyring, context.clock::getNowSeconds, platform.random());
       relayBeacon = addExtensions(context);
       networkUpdated = false;
     }
@@ -124,8 +143,11 @@ public final class Node implements AutoCloseable {
 
   /** Tells the node where it is. Only the zone is kept, and it never leaves the device as such. */
   public void setPosition(Position position) {
-    getContext().router.setPosition(position);
-    relayBeacon.handlePositionFix();
+    NodeContext node = getContext();
+    if (!node.network.isPlaceholder()) {
+      node.router.setPosition(position);
+      relayBeacon.handlePositionFix();
+    }
   }
 
   /** Gives a relay box the credential with which it signs beacons, and with it its position. */
@@ -137,26 +159,25 @@ public final class Node implements AutoCloseable {
 
   /**
    * Stores the keys of {@code code} in place of any earlier enrollment, and its network file if
-   * that is newer. A node that has no position yet takes the code's home position. Ends open
-   * encounters.
+   * that is newer. A node that has no position yet takes the code's home position. A one-time code
+   * takes effect in an encounter with its issuer. The node's next call ends its open encounters.
    */
   public void enroll(EnrollmentCode code) {
     NodeContext node = getContext();
-    keyring.checkCode(code);
-    if (!node.reserveSpace(keyring.getRequiredBytes(code))) {
-      throw new RefusedException("the store has no free space for the enrollment code");
+    NetworkFile update = enroller.stageCode(code, node::reserveSpace);
+    if (update != null) {
+      NodeRecords.replaceNetwork(node.records, update.encode());
     }
-    if (keyring.needsNetworkOf(code)) {
-      NodeRecords.replaceNetwork(node.records, code.getNetwork().encode());
-    }
-    keyring.stageEnrollment(code);
     node.records.commit();
     networkUpdated = true;
-    node = getContext();
-    if (node.router.getCurrentZone() < 0) {
-      node.router.setPosition(code.getHomePosition());
-      node.records.commit();
-    }
+  }
+
+  /** Returns a code with which one phone can enroll in this phone's village, within an hour. */
+  public EnrollmentCode createOneTimeCode() {
+    NodeContext node = getContext();
+    EnrollmentCode code = enroller.issueOneTimeCode(node::reserveSpace);
+    node.records.commit();
+    return code;
   }
 
   /** States that the owner travels to {@code zone}, and receives there until the given time. */

@@ -6,6 +6,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
 import org.driftpost.daemon.Daemon;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,11 +17,14 @@ class NetworkSpreadTest {
   @Test
   @SuppressWarnings("try") // The daemons only have to run.
   void nodeThatGetsNoCallPassesAnUpdateToAPeerInRange() throws Exception {
-    String networkPath = TestNode.writeNetwork(root);
+    NetworkFile original =
+        new NetworkBuilder(new byte[32], new byte[32])
+            .set(Setting.PRIVACY_DELAY_SECONDS, 0)
+            .build();
+    String networkPath = Files.write(root.resolve("network.dpn"), original.encode()).toString();
     TestNode source = TestNode.create(root, "source", "--network", networkPath);
     TestNode middle = TestNode.create(root, "middle", "--network", networkPath);
     TestNode last = TestNode.create(root, "last", "--network", networkPath);
-    NetworkFile original = NetworkFile.decode(Files.readAllBytes(Path.of(networkPath)));
     Position position = original.getProjection().toPosition(0, 0);
     NetworkFile update =
         NetworkBuilder.startUpdate(new byte[32], original)

@@ -1,9 +1,18 @@
 package org.driftpost.core.extension;
 
+import static org.bouncycastle.util.Arrays.prepend;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.encounter.Extension;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -14,11 +23,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Spreads the newest network file through encounters. A transfer resumes with any later peer, and
  * no record depends on the receiver's progress, which would link its encounters. Not thread-safe.
+ *
+ * <p>A relay could mark a phone by giving it a file before all others have it. So phones offer and
+ * request under the worker key, and show a relay their serial number in their enrolled zone only.
  */
 public final class NetworkTransfer implements Extension.Factory {
   private static final byte OFFER = 1;
   private static final byte REQUEST = 2;
   private static final byte SYMBOL = 3;
+  private static final byte SEALED_OFFER = 4;
+  private static final byte SEALED_REQUEST = 5;
+
+  /** Decoding time is quadratic, so an offer is ignored if it exceeds both of these limits. */
+  private static final int ACCEPTED_LENGTH = 256 * 1024;
+
+  private static final int ACCEPTED_GROWTH_FACTOR = 32;
 
   /** The symbols per request beyond the block count: under 1 request in 256 falls short. */
   private static final int EXTRA_SYMBOL_COUNT = 8;
@@ -31,24 +50,47 @@ public final class NetworkTransfer implements Extension.Factory {
 
   private record Download(int serialNumber, int fileLength, FountainCode.Decoder decoder) {}
 
+  private final Keyring keyring;
   private final NetworkFile network;
+  private final LongSupplier nowSeconds;
+  private final IntSupplier currentZone;
   private final RandomSource random;
   private final Consumer<NetworkFile> installer;
 
   /** The unfinished downloads, the most recently offered last. */
   private final ArrayDeque<Download> downloads = new ArrayDeque<>(MAX_DOWNLOAD_COUNT);
 
-  /** {@code installer} receives each verified file that supersedes {@code network}. */
+  /** {@code installer} receives each verified file that supersedes that of {@code keyring}. */
   public NetworkTransfer(
-      NetworkFile network, RandomSource random, Consumer<NetworkFile> installer) {
-    this.network = network;
+      Keyring keyring,
+      LongSupplier nowSeconds,
+      IntSupplier currentZone,
+      RandomSource random,
+      Consumer<NetworkFile> installer) {
+    this.keyring = keyring;
+    network = keyring.getNetwork();
+    this.nowSeconds = nowSeconds;
+    this.currentZone = currentZone;
     this.random = random;
     this.installer = installer;
   }
 
   @Override
   public Extension create(byte[] handshakeHash, boolean initiator, Role peerRole) {
-    return new Session();
+    return new Session(handshakeHash, initiator, peerRole);
+  }
+
+  /** Returns whether this node takes a file from a peer that has not proved the worker key. */
+  private boolean acceptsPlainOffer() {
+    return keyring.isDerivedFromNetworkKey() || keyring.getRole() == Role.RELAY;
+  }
+
+  private boolean sendsPlainOffer(Role peerRole) {
+    int enrolledZone = keyring.getEnrolledZone();
+    boolean atHome = enrolledZone >= 0 && enrolledZone == currentZone.getAsInt();
+    return keyring.isDerivedFromNetworkKey()
+        || (peerRole == Role.RELAY
+            && (keyring.getRole() == Role.RELAY || keyring.isCourier() || atHome));
   }
 
   private Download resumeDownload(int serialNumber, int fileLength) {
@@ -85,31 +127,57 @@ public final class NetworkTransfer implements Extension.Factory {
   }
 
   private final class Session implements Extension {
-    /** Every node already has the first file of its network. */
-    private boolean offerDue = network.getSerialNumber() > 1;
+    private final byte[] handshakeHash;
+    private final boolean initiator;
+    private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>(2);
+    private final boolean plainOfferSent;
 
     private byte[] servedFile = new byte[0];
     private int servedRequestCount;
     private int pendingSymbolCount;
 
     private @Nullable Download download;
-    private boolean requestDue;
+    private byte[] requestRecord = {REQUEST};
     private int sentRequestCount;
     private int expectedSymbolCount;
 
+    Session(byte[] handshakeHash, boolean initiator, Role peerRole) {
+      this.handshakeHash = handshakeHash;
+      this.initiator = initiator;
+      // Every node already has the first file of its network.
+      boolean updated = network.getSerialNumber() > 1;
+      plainOfferSent = updated && sendsPlainOffer(peerRole);
+      if (plainOfferSent) {
+        controlRecords.add(prepend(encodeOffer(), OFFER));
+      }
+      if (updated && peerRole == Role.PHONE) {
+        List<byte[]> workerKeys = keyring.getEnrolledWorkerKeys(nowSeconds.getAsLong());
+        if (!workerKeys.isEmpty()) {
+          controlRecords.add(sealRecord(workerKeys.get(0), SEALED_OFFER, encodeOffer()));
+        }
+      }
+    }
+
+    private byte[] encodeOffer() {
+      return ByteBuffer.allocate(2 * Integer.BYTES)
+          .putInt(network.getSerialNumber())
+          .putInt(network.getEncodedLength())
+          .array();
+    }
+
+    private byte[] sealRecord(byte[] workerKey, byte kind, byte[] body) {
+      return prepend(Siv.seal(deriveKey(workerKey, initiator), new byte[] {kind}, body), kind);
+    }
+
+    private byte[] deriveKey(byte[] workerKey, boolean senderIsInitiator) {
+      byte[] sender = {(byte) (senderIsInitiator ? 1 : 0)};
+      return Kdf.derive(workerKey, "network transfer", handshakeHash, sender);
+    }
+
     @Override
     public byte @Nullable [] pollRecord() {
-      if (offerDue) {
-        offerDue = false;
-        return ByteBuffer.allocate(1 + 2 * Integer.BYTES)
-            .put(OFFER)
-            .putInt(network.getSerialNumber())
-            .putInt(network.getEncodedLength())
-            .array();
-      }
-      if (requestDue) {
-        requestDue = false;
-        return new byte[] {REQUEST};
+      if (!controlRecords.isEmpty()) {
+        return controlRecords.remove();
       }
       if (pendingSymbolCount == 0) {
         return null;
@@ -126,20 +194,50 @@ public final class NetworkTransfer implements Extension.Factory {
     @Override
     public void handleRecord(byte[] buffer, int offset, int length) {
       ByteBuffer record = ByteBuffer.wrap(buffer, offset, length);
-      switch (record.get()) {
-        case OFFER -> handleOffer(record.getInt(), record.getInt());
-        case REQUEST -> handleRequest();
+      byte kind = record.get();
+      switch (kind) {
+        case OFFER -> {
+          if (acceptsPlainOffer()) {
+            handleOffer(record, new byte[] {REQUEST});
+          }
+        }
+        case REQUEST -> {
+          if (plainOfferSent) {
+            handleRequest();
+          }
+        }
+        case SEALED_OFFER, SEALED_REQUEST ->
+            handleSealed(kind, Arrays.copyOfRange(buffer, offset + 1, offset + length));
         case SYMBOL -> handleSymbol(record);
         default -> {} // A later version may add kinds.
       }
     }
 
-    private void handleOffer(int serialNumber, int fileLength) {
+    private void handleSealed(byte kind, byte[] ciphertext) {
+      for (byte[] workerKey : keyring.getEnrolledWorkerKeys(nowSeconds.getAsLong())) {
+        byte[] body = Siv.open(deriveKey(workerKey, !initiator), new byte[] {kind}, ciphertext);
+        if (body != null && kind == SEALED_OFFER) {
+          handleOffer(ByteBuffer.wrap(body), sealRecord(workerKey, SEALED_REQUEST, new byte[0]));
+        } else if (body != null) {
+          handleRequest();
+        }
+      }
+    }
+
+    private void handleOffer(ByteBuffer offer, byte[] request) {
+      int serialNumber = offer.getInt();
+      int fileLength = offer.getInt();
       if (fileLength <= 0 || fileLength > NetworkFile.MAX_BYTES) {
         throw new MalformedDataException("offer of a network file of " + fileLength + " bytes");
       }
-      if (serialNumber > network.getSerialNumber() && sentRequestCount == 0 && !network.isAdHoc()) {
+      int maxLength =
+          Math.max(ACCEPTED_LENGTH, ACCEPTED_GROWTH_FACTOR * network.getEncodedLength());
+      if (serialNumber > network.getSerialNumber()
+          && fileLength <= maxLength
+          && sentRequestCount == 0
+          && !network.isAdHoc()) {
         download = resumeDownload(serialNumber, fileLength);
+        requestRecord = request;
         requestSymbols(fileLength);
       }
     }
@@ -147,7 +245,7 @@ public final class NetworkTransfer implements Extension.Factory {
     private void requestSymbols(int fileLength) {
       if (sentRequestCount < MAX_REQUEST_COUNT) {
         sentRequestCount++;
-        requestDue = true;
+        controlRecords.add(requestRecord);
         expectedSymbolCount = getSymbolsPerRequest(fileLength);
       }
     }

@@ -8,6 +8,7 @@ import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySet;
+import org.driftpost.core.network.NetworkFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,12 @@ record Enrollment(
         .filter(keys -> keys.generation() == generation.getNumber())
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns false if the operator has revoked the holder in {@code network}. */
+  boolean hasNewestKeys(NetworkFile network) {
+    List<KeyGeneration> generations = network.getKeySchedule().getGenerations();
+    return generations.isEmpty() || findKeySet(generations.get(generations.size() - 1)) != null;
   }
 
   byte[] encode() {

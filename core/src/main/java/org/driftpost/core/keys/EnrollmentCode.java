@@ -6,16 +6,17 @@ import java.util.Arrays;
 import java.util.Base64;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything with which a node joins a network: the network file, and the keys and home position of
- * a village, a courier or a relay. Secret and immutable.
+ * a village, a courier or a relay. A one-time code instead holds a {@link Ticket} for these. Secret
+ * and immutable.
  */
 public final class EnrollmentCode {
   public static final String PREFIX = "driftpost-enrollment:";
@@ -25,12 +26,25 @@ public final class EnrollmentCode {
 
   private static final int CHECKSUM_BYTES = 8;
 
-  final Enrollment enrollment;
+  private static final int FULL_CODE = 0;
+  private static final int ONE_TIME_CODE = 1;
+
+  /** Exactly one of {@code enrollment} and {@code ticket} is null. */
+  final @Nullable Enrollment enrollment;
+
+  final @Nullable Ticket ticket;
   private final NetworkFile network;
 
   EnrollmentCode(Enrollment enrollment, NetworkFile network) {
     this.enrollment = enrollment;
     this.network = network;
+    ticket = null;
+  }
+
+  EnrollmentCode(Ticket ticket) {
+    this.ticket = ticket;
+    network = NetworkFile.getPlaceholder();
+    enrollment = null;
   }
 
   /**
@@ -54,34 +68,54 @@ public final class EnrollmentCode {
     if (!Arrays.equals(bytes, appendChecksum(body))) {
       throw createDamageError();
     }
-    FieldReader reader = new FieldReader("enrollment code", body);
+    return decode(body);
+  }
+
+  /** Returns the code as one line of ASCII. */
+  public String toText() {
+    return PREFIX
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(appendChecksum(encode()));
+  }
+
+  static EnrollmentCode decode(byte[] bytes) {
+    FieldReader reader = new FieldReader("enrollment code", bytes);
+    if (reader.readUnsigned("code type", ONE_TIME_CODE) == ONE_TIME_CODE) {
+      return new EnrollmentCode(Ticket.decode(reader));
+    }
     byte[] secrets = reader.readLengthPrefixed();
     return new EnrollmentCode(
         Enrollment.decode(secrets, 0, secrets.length),
         NetworkFile.decode(reader.readLengthPrefixed()));
   }
 
-  /** Returns the code as one line of ASCII. */
-  public String toText() {
-    byte[] body =
-        new FieldWriter()
-            .writeLengthPrefixed(enrollment.encode())
-            .writeLengthPrefixed(network.encode())
-            .toByteArray();
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(appendChecksum(body));
+  byte[] encode() {
+    FieldWriter writer = new FieldWriter();
+    if (ticket != null) {
+      ticket.encode(writer.writeUnsigned(ONE_TIME_CODE));
+    } else if (enrollment != null) {
+      writer.writeUnsigned(FULL_CODE).writeLengthPrefixed(enrollment.encode());
+      writer.writeLengthPrefixed(network.encode());
+    }
+    return writer.toByteArray();
   }
 
+  /**
+   * Returns whether the keys and the network file follow in an encounter with the code's issuer.
+   */
+  public boolean isOneTime() {
+    return ticket != null;
+  }
+
+  /** Returns the file with which to create a node: for a one-time code, the placeholder. */
   public NetworkFile getNetwork() {
     return network;
   }
 
-  public Position getHomePosition() {
-    return enrollment.home();
-  }
-
   /** Returns the role of the node that the code is for. A courier has the role of a phone. */
   public Role getRole() {
-    return enrollment.kind() == KeyHolder.Kind.RELAY ? Role.RELAY : Role.PHONE;
+    return enrollment != null && enrollment.kind() == KeyHolder.Kind.RELAY
+        ? Role.RELAY
+        : Role.PHONE;
   }
 
   private static byte[] appendChecksum(byte[] body) {

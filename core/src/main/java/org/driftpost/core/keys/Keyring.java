@@ -1,21 +1,22 @@
 package org.driftpost.core.keys;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.KeySet;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Village;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -28,23 +29,22 @@ public final class Keyring {
   /** The keys of one generation. {@code workerKey} is null on a relay. */
   private record HeldKeys(KeySet secrets, byte[] networkKey, byte @Nullable [] workerKey) {}
 
-  private final RecordStore records;
   private final NetworkFile network;
   private final Role role;
   private final List<HeldKeys> heldKeys = new ArrayList<>(1);
   private @Nullable Enrollment enrollment;
-  private int recordId = -1;
+  private @Nullable Ticket heldTicket;
 
   public Keyring(RecordStore records, NetworkFile network, Role role) {
-    this.records = records;
     this.network = network;
     this.role = role;
     records.forEach(
         RecordType.ENROLLMENT,
-        (id, buffer, offset, length) -> {
-          recordId = id;
-          enrollment = Enrollment.decode(buffer, offset, length);
-        });
+        (id, buffer, offset, length) -> enrollment = Enrollment.decode(buffer, offset, length));
+    records.forEach(
+        RecordType.HELD_TICKET,
+        (id, buffer, offset, length) ->
+            heldTicket = Ticket.decode(new FieldReader("ticket", buffer, offset, length)));
     for (KeyGeneration generation : network.getKeySchedule().getGenerations()) {
       KeySet secrets = enrollment == null ? null : enrollment.findKeySet(generation);
       if (secrets != null) {
@@ -60,6 +60,14 @@ public final class Keyring {
         secrets,
         Kdf.derive(relay ? shared : KeySet.deriveNetworkSecret(shared), "network key"),
         relay ? null : Kdf.derive(shared, "worker key"));
+  }
+
+  public NetworkFile getNetwork() {
+    return network;
+  }
+
+  public Role getRole() {
+    return role;
   }
 
   /** Returns whether every phone has every key: an ad hoc or baseline network, or no delays. */
@@ -81,17 +89,30 @@ public final class Keyring {
         keys.add(held.networkKey());
       }
     }
-    return keys.isEmpty() ? network.getNetworkKeys(nowSeconds) : keys;
+    if (keys.isEmpty()) {
+      keys.addAll(network.getNetworkKeys(nowSeconds));
+    }
+    Ticket ticket = getPendingTicket(nowSeconds);
+    if (ticket != null) {
+      // The phone is new, or may have missed a rotation.
+      keys.add(0, ticket.networkKey());
+    }
+    return keys;
   }
 
   /** The first key proves, and all are accepted. Empty on a relay or an unenrolled phone. */
   public List<byte[]> getWorkerKeys(long nowSeconds) {
     if (!isDerivedFromNetworkKey() || role == Role.RELAY) {
-      return collectKeys(nowSeconds, KeySchedule.GRACE_SECONDS, HeldKeys::workerKey);
+      return getEnrolledWorkerKeys(nowSeconds);
     }
     List<byte[]> keys = new ArrayList<>(2);
     getNetworkKeys(nowSeconds).forEach(key -> keys.add(Kdf.derive(key, "derived worker key")));
     return keys;
+  }
+
+  /** Returns the worker keys of the enrollment, even if the network has since derived its keys. */
+  public List<byte[]> getEnrolledWorkerKeys(long nowSeconds) {
+    return collectKeys(nowSeconds, KeySchedule.GRACE_SECONDS, HeldKeys::workerKey);
   }
 
   /** The first key wraps and signs, and the others only unwrap. Empty without the current key. */
@@ -122,9 +143,11 @@ public final class Keyring {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
   }
 
-  /** Returns the zone of the home position, or -1 without an enrollment. */
+  /** Returns the zone of the home position, or -1 on a relay or an unenrolled phone. */
   public int getEnrolledZone() {
-    return enrollment == null ? -1 : network.getZoneMap().findZone(enrollment.home());
+    return enrollment == null || role == Role.RELAY
+        ? -1
+        : network.getZoneMap().findZone(enrollment.home());
   }
 
   /** Returns the site of the enrollment code's village, or null without an enrollment. */
@@ -135,61 +158,37 @@ public final class Keyring {
   public EnrollmentStatus getStatus(long nowSeconds) {
     List<KeyGeneration> valid = getValidGenerations(nowSeconds, 0);
     int generation = valid.isEmpty() ? 0 : valid.get(0).getNumber();
-    return new EnrollmentStatus(getState(), isCourier(), getEnrolledZone(), generation);
+    Village village =
+        enrollment == null ? null : network.getZoneMap().findVillage(enrollment.home());
+    return new EnrollmentStatus(
+        getState(nowSeconds),
+        isCourier(),
+        getEnrolledZone(),
+        generation,
+        village == null ? null : village.name());
   }
 
-  private State getState() {
+  private State getState(long nowSeconds) {
+    if (getPendingTicket(nowSeconds) != null) {
+      return State.PENDING;
+    }
     if (isDerivedFromNetworkKey()) {
       return State.NOT_REQUIRED;
     }
     if (enrollment == null) {
       return State.MISSING;
     }
-    return hasNewestKeys(enrollment, network) ? State.ENROLLED : State.REVOKED;
+    return enrollment.hasNewestKeys(network) ? State.ENROLLED : State.REVOKED;
   }
 
-  private static boolean hasNewestKeys(Enrollment candidate, NetworkFile file) {
-    List<KeyGeneration> generations = file.getKeySchedule().getGenerations();
-    return generations.isEmpty()
-        || candidate.findKeySet(generations.get(generations.size() - 1)) != null;
+  /** Returns the one-time code that this phone has accepted, until it is redeemed or expires. */
+  @Nullable Ticket getPendingTicket(long nowSeconds) {
+    return heldTicket != null && nowSeconds < heldTicket.expirySeconds() ? heldTicket : null;
   }
 
-  /** Throws {@link RefusedException} unless this node can use {@code code}. */
-  public void checkCode(EnrollmentCode code) {
-    if (!Arrays.equals(code.getNetwork().getSignerKey(), network.getSignerKey())) {
-      throw new RefusedException("the enrollment code is for another network than this node's");
-    }
-    if (code.getRole() != role) {
-      throw new RefusedException(
-          role == Role.RELAY
-              ? "the enrollment code is for a phone; a relay must never hold its keys"
-              : "the enrollment code is for a relay, and this node is a phone");
-    }
-    if (!needsNetworkOf(code) && !hasNewestKeys(code.enrollment, network)) {
-      throw new RefusedException("the enrollment code is revoked; ask the operator for a new one");
-    }
-  }
-
-  /** Returns whether enrolling with {@code code} must also install its network file. */
-  public boolean needsNetworkOf(EnrollmentCode code) {
-    return network.isSupersededBy(code.getNetwork());
-  }
-
-  /** Returns the store space that enrolling with {@code code} needs. */
-  public int getRequiredBytes(EnrollmentCode code) {
-    int networkBytes = needsNetworkOf(code) ? code.getNetwork().getEncodedLength() : 0;
-    return RecordStore.getRecordBytes(code.enrollment.encode().length)
-        + RecordStore.getRecordBytes(networkBytes);
-  }
-
-  /** Stages the keys of {@code code}. This keyring is then out of date. */
-  public void stageEnrollment(EnrollmentCode code) {
-    byte[] body = code.enrollment.encode();
-    if (recordId < 0) {
-      recordId = records.insert(RecordType.ENROLLMENT, body, 0, body.length, 0);
-    } else {
-      records.replace(recordId, body);
-    }
+  /** Returns the code with which this phone was enrolled, with the current network file. */
+  EnrollmentCode exportCode() {
+    return new EnrollmentCode(Objects.requireNonNull(enrollment), network);
   }
 
   /** Returns the selected key of each valid generation, or none if the current one lacks it. */

@@ -3,6 +3,7 @@ package org.driftpost.core.network;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -26,6 +27,7 @@ public final class NetworkBuilder {
   private final List<RelaySite> relays = new ArrayList<>();
   private final IntArrayList previousZones = new IntArrayList();
   private final List<Route> routes = new ArrayList<>();
+  private final BitSet gatewaySites = new BitSet();
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
   private @Nullable NetworkFile previous;
@@ -86,6 +88,12 @@ public final class NetworkBuilder {
               relayIndexA, relayIndexB, relays.size(), dailyTrips));
     }
     routes.add(new Route(relayIndexA, relayIndexB, dailyTrips));
+    return this;
+  }
+
+  /** States that a courier at the relay {@code relayIndex} has a link to every other gateway. */
+  public NetworkBuilder addGateway(int relayIndex) {
+    gatewaySites.set(relayIndex);
     return this;
   }
 
@@ -167,7 +175,7 @@ public final class NetworkBuilder {
       return previousMap;
     }
     double minimumPopulation = getSetting(Setting.MIN_ZONE_POPULATION);
-    return new ZonePlanner(relays, previousZones.toArray(), routes)
+    return new ZonePlanner(relays, previousZones.toArray(), routes, gatewaySites)
         .planZones((int) Math.ceil(minimumPopulation), previousMap);
   }
 

@@ -29,6 +29,8 @@ record NetworkContent(
   private static final int SETTINGS_TAG = 5;
   private static final int REVOCATIONS_TAG = 6;
   private static final int KEY_SCHEDULE_TAG = 7;
+  private static final int NAMES_TAG = 8;
+  private static final int GATEWAYS_TAG = 9;
 
   void encode(FieldWriter writer) {
     FieldWriter origin =
@@ -52,8 +54,14 @@ record NetworkContent(
     writer.writeUnsigned(ZONES_TAG).writeLengthPrefixed(zoneMap.encode());
     writer.writeUnsigned(SETTINGS_TAG).writeLengthPrefixed(overrides.toByteArray());
     writer.writeUnsigned(REVOCATIONS_TAG).writeLengthPrefixed(revocations.toByteArray());
-    if (!keySchedule.isEmpty()) {
-      writer.writeUnsigned(KEY_SCHEDULE_TAG).writeLengthPrefixed(keySchedule.encode());
+    writeOptionalSection(writer, KEY_SCHEDULE_TAG, keySchedule.encode());
+    writeOptionalSection(writer, NAMES_TAG, zoneMap.encodeNames());
+    writeOptionalSection(writer, GATEWAYS_TAG, zoneMap.encodeGateways());
+  }
+
+  private static void writeOptionalSection(FieldWriter writer, int tag, byte[] content) {
+    if (content.length > 0) {
+      writer.writeUnsigned(tag).writeLengthPrefixed(content);
     }
   }
 
@@ -74,7 +82,10 @@ record NetworkContent(
         new Projection(
             origin.readSigned("latitude", 0, 90_000_000),
             origin.readSigned("longitude", 0, 180_000_000)),
-        ZoneMap.decode(openSection(sections, ZONES_TAG)),
+        ZoneMap.decode(
+            openSection(sections, ZONES_TAG),
+            openSection(sections, NAMES_TAG),
+            openSection(sections, GATEWAYS_TAG)),
         decodeSettings(openSection(sections, SETTINGS_TAG)),
         decodeRevocations(openSection(sections, REVOCATIONS_TAG)),
         KeySchedule.decode(openSection(sections, KEY_SCHEDULE_TAG)));

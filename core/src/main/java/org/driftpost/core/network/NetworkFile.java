@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Position;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
@@ -34,6 +35,19 @@ public final class NetworkFile {
     static final byte[] SIGNER_KEY = Ed25519.generatePublicKey(KEY);
     static final NetworkFile FILE =
         new NetworkBuilder(KEY, KEY).set(Setting.PRIVACY_DELAY_SECONDS, 0).build();
+  }
+
+  /** Holds the placeholder network, so that it is built on first use. */
+  private static final class Placeholder {
+    static final byte[] KEY = "driftpost placeholder network v1".getBytes(US_ASCII);
+
+    /** With two zones and no fix a node has no home zone, so it creates no invitation. */
+    static final NetworkFile FILE =
+        new NetworkBuilder(KEY, KEY)
+            .addRelay(new RelaySite("", new Position(0, 0), 1))
+            .addRelay(new RelaySite("", new Position(1, 0), 1))
+            .set(Setting.MIN_ZONE_POPULATION, 1)
+            .build();
   }
 
   private NetworkFile(byte[] bytes) {
@@ -68,6 +82,11 @@ public final class NetworkFile {
   /** Returns the network of one zone and a well-known key, without privacy delays. */
   public static NetworkFile getAdHoc() {
     return AdHoc.FILE;
+  }
+
+  /** Returns the file of a new phone whose one-time enrollment code has not been redeemed. */
+  public static NetworkFile getPlaceholder() {
+    return Placeholder.FILE;
   }
 
   /** Verifies and decodes a file. Equal bytes give the same instance while it is in use. */
@@ -108,6 +127,10 @@ public final class NetworkFile {
     return Arrays.equals(signerKey, AdHoc.SIGNER_KEY);
   }
 
+  public boolean isPlaceholder() {
+    return Arrays.equals(signerKey, Placeholder.FILE.signerKey);
+  }
+
   public int getSerialNumber() {
     return serialNumber;
   }
@@ -119,12 +142,13 @@ public final class NetworkFile {
 
   /**
    * Returns whether {@code update} has this file's signer and a higher serial number. Nothing
-   * supersedes the ad hoc network, because anyone can sign for it.
+   * supersedes the ad hoc or the placeholder network, because anyone can sign for them.
    */
   public boolean isSupersededBy(NetworkFile update) {
     return Arrays.equals(signerKey, update.signerKey)
         && update.serialNumber > serialNumber
-        && !isAdHoc();
+        && !isAdHoc()
+        && !isPlaceholder();
   }
 
   /**
@@ -168,6 +192,11 @@ public final class NetworkFile {
 
   public ZoneMap getZoneMap() {
     return content.zoneMap();
+  }
+
+  /** Returns the named sites. A file of release 0.1.0 has none. */
+  public List<Village> getVillages() {
+    return content.zoneMap().getVillages();
   }
 
   /** Returns the projection from latitude and longitude to this network's positions. */

@@ -42,6 +42,35 @@ public record Projection(int latitudeMicrodegrees, int longitudeMicrodegrees) {
         (int) Math.round(distance * StrictMath.cos(bearing)));
   }
 
+  /** Returns the degrees north of {@code position}. */
+  public double toLatitude(Position position) {
+    return StrictMath.toDegrees(StrictMath.asin(toUnitVector(position)[2]));
+  }
+
+  /** Returns the degrees east of {@code position}, from -180 to 180. */
+  public double toLongitude(Position position) {
+    double[] vector = toUnitVector(position);
+    double difference = StrictMath.toDegrees(StrictMath.atan2(vector[1], vector[0]));
+    return StrictMath.IEEEremainder(
+        longitudeMicrodegrees / MICRODEGREES_PER_DEGREE + difference, 360);
+  }
+
+  /** The axes point to the equator at the origin's longitude, to the east of that, and north. */
+  private double[] toUnitVector(Position position) {
+    double angle = StrictMath.hypot(position.xMetres(), position.yMetres()) / EARTH_RADIUS_METRES;
+    double bearing = StrictMath.atan2(position.xMetres(), position.yMetres());
+    double north = StrictMath.sin(angle) * StrictMath.cos(bearing);
+    double up = StrictMath.cos(angle);
+    double originLatitude = StrictMath.toRadians(latitudeMicrodegrees / MICRODEGREES_PER_DEGREE);
+    double originSine = StrictMath.sin(originLatitude);
+    double originCosine = StrictMath.cos(originLatitude);
+    return new double[] {
+      originCosine * up - originSine * north,
+      StrictMath.sin(angle) * StrictMath.sin(bearing),
+      Math.max(-1, Math.min(1, originSine * up + originCosine * north))
+    };
+  }
+
   private static void checkCoordinates(double latitude, double longitude) {
     if (!(Math.abs(latitude) <= 90)) {
       throw new MalformedDataException("latitude " + latitude + " is outside [-90, 90]");

@@ -9,7 +9,12 @@ import org.driftpost.core.model.Position;
 final class Zone {
   final List<Position> sites = new ArrayList<>();
   final TreeMap<Integer, Integer> dailyTripsByNeighbor = new TreeMap<>();
+
+  /** The village name of each site; empty in a file of release 0.1.0. */
+  final List<String> siteNames = new ArrayList<>();
+
   int population;
+  boolean hasGateway;
 
   /** Adds {@code dailyTrips} between two different zones, saturating at the largest int. */
   static void connectZones(List<Zone> zones, int first, int second, int dailyTrips) {

@@ -1,10 +1,15 @@
 package org.driftpost.core.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The zones of a network and which of them adjoin. Zone IDs are stable and start at 0. An update
@@ -23,6 +28,8 @@ public final class ZoneMap {
   private final int[][] dailyTrips;
   private final Position[][] sites;
   private final SiteTree siteTree;
+  private final List<Village> villages = new ArrayList<>();
+  private final int[] gatewayZones;
 
   ZoneMap(List<Zone> zones) {
     populations = new int[zones.size()];
@@ -35,7 +42,12 @@ public final class ZoneMap {
       neighbors[id] = zone.dailyTripsByNeighbor.keySet().stream().mapToInt(i -> i).toArray();
       dailyTrips[id] = zone.dailyTripsByNeighbor.values().stream().mapToInt(i -> i).toArray();
       sites[id] = zone.sites.toArray(new Position[0]);
+      for (int site = 0; site < zone.siteNames.size(); site++) {
+        villages.add(new Village(zone.siteNames.get(site), id, zone.sites.get(site)));
+      }
     }
+    gatewayZones =
+        IntStream.range(0, zones.size()).filter(id -> zones.get(id).hasGateway).toArray();
     siteTree = new SiteTree(zones);
   }
 
@@ -44,7 +56,7 @@ public final class ZoneMap {
     return populations.length;
   }
 
-  /** Returns the zone of the relay box nearest to {@code position}. */
+  /** Returns the zone of the site nearest to {@code position}. */
   public int findZone(Position position) {
     return siteTree.findZone(position);
   }
@@ -79,9 +91,28 @@ public final class ZoneMap {
     return index < 0 ? 0 : dailyTrips[zone][index];
   }
 
-  /** Returns the positions of the zone's relay boxes. */
+  /** Returns the positions of the zone's sites: its relays, rounded by {@link SiteGrid}. */
   public List<Position> getSites(int zone) {
     return Collections.unmodifiableList(Arrays.asList(sites[zone]));
+  }
+
+  /** Returns the named sites in zone order. A file of release 0.1.0 has none. */
+  public List<Village> getVillages() {
+    return Collections.unmodifiableList(villages);
+  }
+
+  /** Returns the village nearest to {@code position}, or null if the file has no names. */
+  public @Nullable Village findVillage(Position position) {
+    Position site = findSitePosition(position);
+    return villages.stream().filter(v -> v.position().equals(site)).findFirst().orElse(null);
+  }
+
+  /**
+   * Returns the zones with a gateway, in ascending order. Any two are joined by a cheap route, but
+   * do not adjoin: their phones share no zone key. The caller must not change the array.
+   */
+  public int[] getGatewayZones() {
+    return gatewayZones;
   }
 
   public boolean isRetired(int zone) {
@@ -113,7 +144,19 @@ public final class ZoneMap {
     return writer.toByteArray();
   }
 
-  static ZoneMap decode(FieldReader reader) {
+  byte[] encodeNames() {
+    FieldWriter writer = new FieldWriter();
+    villages.forEach(village -> writer.writeLengthPrefixed(village.name().getBytes(UTF_8)));
+    return writer.toByteArray();
+  }
+
+  byte[] encodeGateways() {
+    FieldWriter writer = new FieldWriter();
+    Arrays.stream(gatewayZones).forEach(writer::writeUnsigned);
+    return writer.toByteArray();
+  }
+
+  static ZoneMap decode(FieldReader reader, FieldReader names, FieldReader gateways) {
     int zoneCount = reader.readCount("zone count");
     if (zoneCount == 0 || zoneCount > MAX_ZONE_COUNT) {
       throw reader.createError("zone count is " + zoneCount);
@@ -128,11 +171,17 @@ public final class ZoneMap {
         xMetres = reader.readSigned("x coordinate", xMetres, MAX_COORDINATE_METRES);
         yMetres = reader.readSigned("y coordinate", yMetres, MAX_COORDINATE_METRES);
         zone.sites.add(new Position(xMetres, yMetres));
+        if (names.getRemainingBytes() > 0) {
+          zone.siteNames.add(new String(names.readLengthPrefixed(), UTF_8));
+        }
       }
       for (int remaining = reader.readCount("neighbor count"); remaining > 0; remaining--) {
         int neighbor = id - 1 - reader.readUnsigned("neighbor offset", id - 1);
         Zone.connectZones(zones, id, neighbor, reader.readUnsigned("trips", Integer.MAX_VALUE));
       }
+    }
+    while (gateways.getRemainingBytes() > 0) {
+      zones.get(gateways.readUnsigned("gateway zone", zoneCount - 1)).hasGateway = true;
     }
     ZoneMap map = new ZoneMap(zones);
     for (int id = 0; id < zoneCount; id++) {

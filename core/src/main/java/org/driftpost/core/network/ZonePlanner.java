@@ -1,6 +1,7 @@
 package org.driftpost.core.network;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,16 +17,21 @@ final class ZonePlanner {
   private final List<Position> positions;
   private final List<Route> edges;
   private final int[] previousZones;
+  private final BitSet gatewaySites;
   private final DisjointSets groups;
 
   /** The population of each group, at the index of its root. */
   private final int[] populations;
 
   /** {@code previousZones} holds each relay's zone in the previous file, or {@link #NEW_SITE}. */
-  ZonePlanner(List<RelaySite> relays, int[] previousZones, List<Route> routes) {
+  ZonePlanner(
+      List<RelaySite> relays, int[] previousZones, List<Route> routes, BitSet gatewaySites) {
+    this.gatewaySites = gatewaySites;
     this.relays = relays;
     this.previousZones = previousZones;
-    positions = relays.stream().map(RelaySite::position).collect(Collectors.toList());
+    positions =
+        SiteGrid.roundPositions(
+            relays.stream().map(RelaySite::position).collect(Collectors.toList()));
     edges = SiteGraph.connectSites(positions, routes);
     groups = new DisjointSets(relays.size());
     populations = relays.stream().mapToInt(RelaySite::workerCount).toArray();
@@ -144,6 +150,8 @@ final class ZonePlanner {
     for (int site = 0; site < relays.size(); site++) {
       Zone zone = zones.get(zoneIds[site]);
       zone.sites.add(positions.get(site));
+      zone.siteNames.add(relays.get(site).name());
+      zone.hasGateway |= gatewaySites.get(site);
       zone.population += relays.get(site).workerCount();
     }
     for (Route edge : edges) {

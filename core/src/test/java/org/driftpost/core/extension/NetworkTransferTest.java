@@ -13,6 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.encounter.Extension;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -25,7 +29,7 @@ class NetworkTransferTest {
   private final NetworkFile second = NetworkBuilder.startUpdate(SIGNING_KEY, first).build();
   private final SeededRandom random = new SeededRandom(1);
   private final List<NetworkFile> installed = new ArrayList<>();
-  private final NetworkTransfer receiver = new NetworkTransfer(first, random, installed::add);
+  private final NetworkTransfer receiver = createTransfer(first, Role.PHONE, 0);
 
   @Test
   void nodesWithTheFirstFileSendNothing() {
@@ -35,14 +39,16 @@ class NetworkTransferTest {
 
   @Test
   void transferResumesAcrossPeersWithIdenticalRequests() {
+    byte[] firstRequest = exchangeRecords(startSession(receiver), startPeer(second), 2).get(0);
     int encounterCount = 0;
-    for (; installed.isEmpty() && encounterCount < 100; encounterCount++) {
+    for (; installed.isEmpty() && encounterCount < 200; encounterCount++) {
       assertThat(exchangeRecords(startSession(receiver), startPeer(second), 1 + 3))
-          .containsExactly(new byte[] {2});
+          .singleElement()
+          .satisfies(request -> assertThat(request).isEqualTo(firstRequest));
     }
     assertThat(installed).containsExactly(second);
     int blockCount = FountainCode.getBlockCount(second.getEncodedLength());
-    assertThat(encounterCount).isBetween(blockCount / 3, blockCount / 3 + 4);
+    assertThat(encounterCount).isBetween(blockCount / 3 - 1, blockCount / 3 + 4);
   }
 
   @Test
@@ -65,19 +71,56 @@ class NetworkTransferTest {
     NetworkFile foreign =
         NetworkBuilder.startUpdate(otherKey, new NetworkBuilder(otherKey, NETWORK_KEY).build())
             .build();
-    assertThat(exchangeRecords(startSession(receiver), startPeer(foreign), 1000)).hasSize(3);
+    Extension relay = createTransfer(first, Role.RELAY, 0).create(new byte[32], true, Role.RELAY);
+    Extension peer = createTransfer(foreign, Role.RELAY, 0).create(new byte[32], false, Role.RELAY);
+    assertThat(exchangeRecords(relay, peer, 1000)).hasSize(3);
     assertThat(installed).isEmpty();
   }
 
   @Test
   void oversizedOfferIsRefused() {
     byte[] offer = {1, 0, 0, 0, 9, 0x7f, 0, 0, 0};
-    assertThatThrownBy(() -> startSession(receiver).handleRecord(offer, 0, offer.length))
+    assertThatThrownBy(
+            () ->
+                startSession(createTransfer(first, Role.RELAY, 0))
+                    .handleRecord(offer, 0, offer.length))
         .isInstanceOf(MalformedDataException.class);
   }
 
+  @Test
+  void phoneTakesNoFileFromARelayAndIgnoresItsRequest() {
+    Extension relay = createTransfer(second, Role.RELAY, 0).create(new byte[32], false, Role.RELAY);
+    assertThat(exchangeRecords(startSession(receiver), relay, 1000)).isEmpty();
+    assertThat(installed).isEmpty();
+
+    Extension phone = startPeer(second);
+    assertThat(phone.pollRecord()).startsWith(4);
+    phone.handleRecord(new byte[] {2}, 0, 1);
+    assertThat(phone.pollRecord()).isNull();
+  }
+
+  @Test
+  void phoneOffersItsFileToARelayInItsEnrolledZoneOnly() {
+    assertThat(
+            createTransfer(second, Role.PHONE, 1)
+                .create(new byte[32], false, Role.RELAY)
+                .pollRecord())
+        .isNull();
+    Extension phone = createTransfer(second, Role.PHONE, 0).create(new byte[32], false, Role.RELAY);
+    exchangeRecords(startSession(createTransfer(first, Role.RELAY, 0)), phone, 1000);
+    assertThat(installed).containsExactly(second);
+  }
+
+  /** A phone is enrolled in zone 0. */
+  private NetworkTransfer createTransfer(NetworkFile network, Role role, int currentZone) {
+    EnrollmentCode code =
+        role == Role.PHONE ? new KeyAuthority(SIGNING_KEY, first).issueZoneCode(0) : null;
+    Keyring keyring = TestEnrollment.loadKeyring(network, code, role);
+    return new NetworkTransfer(keyring, () -> 0, () -> currentZone, random, installed::add);
+  }
+
   private Extension startPeer(NetworkFile network) {
-    return startSession(new NetworkTransfer(network, random, update -> {}));
+    return createTransfer(network, Role.PHONE, 0).create(new byte[32], false, Role.PHONE);
   }
 
   private static Extension startSession(NetworkTransfer transfer) {

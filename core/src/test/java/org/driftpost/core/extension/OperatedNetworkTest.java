@@ -9,6 +9,7 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -35,16 +36,16 @@ class OperatedNetworkTest {
     SITES.forEach(site -> builder.keepRelay(site, site.position()));
     createRandomSites(298, 200_000, 1).forEach(builder::addRelay);
     NetworkFile update = builder.build();
-    TestDevice phone = network.addPhone(0);
-    TestDevice box = network.addRelay(0);
-    box.node.updateNetwork(update);
+    TestDevice phone = addEnrolledPhone();
+    TestDevice source = addEnrolledPhone();
+    source.node.updateNetwork(update);
 
     int encounterCount = 0;
     for (; phone.node.getNetwork().getSerialNumber() == 1; encounterCount++) {
       assertThat(encounterCount).isLessThan(30);
-      new TestLink(phone, box, new LinkProperties(254, 680))
+      new TestLink(phone, source, new LinkProperties(254, 680))
           .withLoss(0.05, network.random)
-          .runFor(4, true)
+          .runFor(10, true)
           .close();
     }
     phone.restartAfterPowerLoss();
@@ -56,10 +57,10 @@ class OperatedNetworkTest {
   @Test
   void rotationShutsOutOnlyNodesThatMissTheOverlap() {
     TestDevice box = network.addRelay(0);
-    TestDevice present = network.addPhone(0);
+    TestDevice present = addEnrolledPhone();
     TestDevice absent = network.addPhone(0);
     long switchSeconds = network.clock.getWallMillis() / 1000 + DAY_SECONDS;
-    box.node.updateNetwork(
+    present.node.updateNetwork(
         NetworkBuilder.startUpdate(SIGNING_KEY, network.file)
             .rotateKey(createKey(8), switchSeconds)
             .build());
@@ -120,11 +121,11 @@ class OperatedNetworkTest {
   void phoneWithoutTheUpdateSendsToNewZone() {
     NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
     SITES.forEach(site -> builder.keepRelay(site, site.position()));
-    TestDevice villager = network.addPhone(0);
+    TestDevice villager = addEnrolledPhone();
     villager.node.updateNetwork(builder.addRelay(createSite(20_000, 0, 200)).build());
     long untilSeconds = network.clock.getWallMillis() / 1000 + DAY_SECONDS;
-    TestDevice courier = network.addPhone(0);
-    TestDevice sender = network.addPhone(0);
+    TestDevice courier = addEnrolledPhone();
+    TestDevice sender = addEnrolledPhone();
     byte[] secret = createKey(4);
     sender.node.getMessenger().importChannel("villager", secret, true, 2);
     villager.node.getMessenger().importChannel("sender", secret, false, 0);
@@ -138,6 +139,12 @@ class OperatedNetworkTest {
     List<Integer> carriedZones = new ArrayList<>();
     courier.node.forEachEnvelope((address, zone, count) -> carriedZones.add(zone));
     assertThat(carriedZones).contains(2);
+  }
+
+  private TestDevice addEnrolledPhone() {
+    TestDevice phone = network.addPhone(0);
+    phone.node.enroll(new KeyAuthority(SIGNING_KEY, network.file).issueZoneCode(0));
+    return phone;
   }
 
   private TestDevice createUnplacedDevice(Role role) {

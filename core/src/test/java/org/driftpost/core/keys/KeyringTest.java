@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.driftpost.core.keys.TestEnrollment.SIGNING_KEY;
 import static org.driftpost.core.keys.TestEnrollment.createAuthority;
+import static org.driftpost.core.keys.TestEnrollment.loadKeyring;
 import static org.driftpost.core.testing.TestNetwork.getPosition;
 
 import java.util.List;
@@ -18,12 +19,9 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class KeyringTest {
@@ -54,7 +52,8 @@ class KeyringTest {
   void courierHoldsItsRouteOnly() {
     Keyring keyring = loadKeyring(network, authority.issueCourierCode(7, 4, 0), Role.PHONE);
     assertThat(listZones(keyring, NOW)).containsExactly(0, 4);
-    assertThat(keyring.getStatus(NOW)).isEqualTo(new EnrollmentStatus(State.ENROLLED, true, 4, 0));
+    assertThat(keyring.getStatus(NOW))
+        .isEqualTo(new EnrollmentStatus(State.ENROLLED, true, 4, 0, "site4"));
   }
 
   @Test
@@ -154,12 +153,11 @@ class KeyringTest {
   void unusableCodesAreRefused() {
     EnrollmentCode code = authority.issueCode(VILLAGE);
     NetworkFile rotated = startUpdate().addKeyGeneration(SWITCH).build();
-    assertThatThrownBy(() -> loadKeyring(network, null, Role.RELAY).checkCode(code))
+    assertThatThrownBy(() -> enrollNode(network, Role.RELAY, code))
         .hasMessageContaining("for a phone");
-    assertThatThrownBy(() -> loadKeyring(NetworkFile.getAdHoc(), null, Role.PHONE).checkCode(code))
+    assertThatThrownBy(() -> enrollNode(NetworkFile.getAdHoc(), Role.PHONE, code))
         .hasMessageContaining("another network");
-    assertThatThrownBy(() -> loadKeyring(rotated, null, Role.PHONE).checkCode(code))
-        .hasMessageContaining("revoked");
+    assertThatThrownBy(() -> enrollNode(rotated, Role.PHONE, code)).hasMessageContaining("revoked");
   }
 
   private NetworkBuilder startUpdate() {
@@ -170,13 +168,9 @@ class KeyringTest {
     return new KeyHolder(number, kind, List.of(getPosition(site)));
   }
 
-  private static Keyring loadKeyring(NetworkFile file, @Nullable EnrollmentCode code, Role role) {
-    RecordStore records = RecordStore.create(new MemoryStorage(), 1_000_000, NodeListener.NONE);
-    if (code != null) {
-      new Keyring(records, file, role).stageEnrollment(code);
-    }
-    records.commit();
-    return new Keyring(records, file, role);
+  private static void enrollNode(NetworkFile file, Role role, EnrollmentCode code) {
+    new TestDevice(file, role, 1_000_000, new SettableClock(), 1, NodeListener.NONE)
+        .node.enroll(code);
   }
 
   private static List<Integer> listZones(Keyring keyring, long nowSeconds) {

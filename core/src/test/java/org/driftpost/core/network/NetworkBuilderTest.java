@@ -2,6 +2,7 @@ package org.driftpost.core.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
 import static org.driftpost.core.network.NetworkFixtures.createKey;
@@ -51,8 +52,8 @@ class NetworkBuilderTest {
     for (RelaySite probe : createRandomSites(1000, 250_000, 2)) {
       Position point = probe.position();
       Position nearest =
-          sites.stream()
-              .map(RelaySite::position)
+          map.getVillages().stream()
+              .map(Village::position)
               .min(
                   Comparator.comparingDouble(
                       site ->
@@ -61,6 +62,34 @@ class NetworkBuilderTest {
               .orElseThrow();
       assertThat(map.getSites(map.findZone(point))).contains(nearest);
     }
+  }
+
+  @Test
+  void fileShowsRoundedPositionsToWhichEachRelayStaysNearest() {
+    List<RelaySite> sites = createRandomSites(300, 100_000, 1);
+    ZoneMap map = createBuilder(sites).build().getZoneMap();
+    for (RelaySite site : sites) {
+      assertThat(map.findVillage(site.position()).name()).isEqualTo(site.name());
+    }
+    ZoneMap sparse = createBuilder(List.of(createSite(1400, -2600, 1))).build().getZoneMap();
+    assertThat(sparse.getSites(0)).containsExactly(new Position(1000, -3000));
+  }
+
+  @Test
+  void gatewayZonesDoNotAdjoin() {
+    NetworkBuilder builder = createBuilder(LINE).set(Setting.MIN_ZONE_POPULATION, 1);
+    ZoneMap map = builder.addGateway(0).addGateway(2).build().getZoneMap();
+    assertThat(map.getGatewayZones()).containsExactly(0, 2);
+    assertThat(map.getNeighbors(0)).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-3.3,36.7,-2.1,38.2", "28,179.5,27,-179", "89,0,88,120"})
+  void projectionIsInvertible(double north, double east, double latitude, double longitude) {
+    Projection projection = Projection.centerOn(north, east);
+    Position position = projection.toPosition(latitude, longitude);
+    assertThat(projection.toLatitude(position)).isCloseTo(latitude, within(1e-4));
+    assertThat(projection.toLongitude(position)).isCloseTo(longitude, within(1e-3));
   }
 
   @Test

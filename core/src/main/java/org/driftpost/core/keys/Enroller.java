@@ -1,0 +1,245 @@
+package org.driftpost.core.keys;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.FieldReader;
+import org.driftpost.core.network.FieldWriter;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and stages a node's enrollment, and issues and redeems one-time codes. It never commits. A
+ * {@code reserveSpace} argument frees the given bytes of the store, or returns false.
+ */
+public final class Enroller {
+  private static final int TICKET_LIFETIME_SECONDS = 3600;
+
+  /** Bounds the work per claim. A further ticket replaces the oldest. */
+  private static final int MAX_TICKET_COUNT = 64;
+
+  /** {@code claimantKey} is empty until the first claim, which binds the ticket to that key. */
+  private record IssuedTicket(Ticket ticket, byte[] claimantKey) {}
+
+  private final RecordStore records;
+  private final Keyring keyring;
+  private final LongSupplier nowSeconds;
+  private final RandomSource random;
+  private final List<IssuedTicket> issuedTickets = new ArrayList<>();
+
+  /** The X25519 private key with which this phone claims its held ticket. */
+  private byte[] claimKey = new byte[0];
+
+  public Enroller(
+      RecordStore records, Keyring keyring, LongSupplier nowSeconds, RandomSource random) {
+    this.records = records;
+    this.keyring = keyring;
+    this.nowSeconds = nowSeconds;
+    this.random = random;
+    records.forEach(
+        RecordType.HELD_TICKET,
+        (id, buffer, offset, length) ->
+            claimKey =
+                Arrays.copyOfRange(buffer, offset + length - X25519.KEY_BYTES, offset + length));
+    records.forEach(
+        RecordType.ISSUED_TICKETS,
+        (id, buffer, offset, length) -> {
+          FieldReader reader = new FieldReader("issued tickets", buffer, offset, length);
+          while (reader.getRemainingBytes() > 0) {
+            issuedTickets.add(new IssuedTicket(Ticket.decode(reader), reader.readLengthPrefixed()));
+          }
+        });
+  }
+
+  /**
+   * Stages {@code code}, after which this object and its keyring are out of date. Returns the
+   * network file that the caller must install in the same commit, or null.
+   */
+  public @Nullable NetworkFile stageCode(EnrollmentCode code, IntPredicate reserveSpace) {
+    if (code.getRole() != keyring.getRole()) {
+      throw refuseCode(
+          keyring.getRole() == Role.RELAY
+              ? "is for a phone; a relay must never hold its keys"
+              : "is for a relay, and this node is a phone");
+    }
+    if (code.ticket != null) {
+      stageTicket(code.ticket, reserveSpace);
+      return null;
+    }
+    checkSigner(code.getNetwork().getSignerKey());
+    Enrollment enrollment = Objects.requireNonNull(code.enrollment);
+    NetworkFile network = keyring.getNetwork();
+    boolean newer = network.isPlaceholder() || network.isSupersededBy(code.getNetwork());
+    if (!newer && !enrollment.hasNewestKeys(network)) {
+      throw refuseCode("is revoked; ask the operator for a new one");
+    }
+    byte[] body = enrollment.encode();
+    int networkBytes = newer ? RecordStore.getRecordBytes(code.getNetwork().getEncodedLength()) : 0;
+    // Both records are mirrored.
+    requireSpace(reserveSpace, 2 * (RecordStore.getRecordBytes(body.length) + networkBytes));
+    putRecord(RecordType.ENROLLMENT, body);
+    removeRecord(RecordType.HELD_TICKET);
+    removeRecord(RecordType.ISSUED_TICKETS);
+    return newer ? code.getNetwork() : null;
+  }
+
+  private void stageTicket(Ticket ticket, IntPredicate reserveSpace) {
+    checkSigner(ticket.signerKey());
+    long now = nowSeconds.getAsLong();
+    if (now >= ticket.expirySeconds()) {
+      throw refuseCode("has expired; ask for a new one, and check the clocks of both phones");
+    }
+    if (issuedTickets.stream()
+        .anyMatch(own -> Arrays.equals(own.ticket.secret(), ticket.secret()))) {
+      throw refuseCode("was created by this phone");
+    }
+    Ticket pending = keyring.getPendingTicket(now);
+    if (pending != null && Arrays.equals(pending.secret(), ticket.secret())) {
+      // A second scan must keep the key to which the issuer may have bound the ticket.
+      return;
+    }
+    byte[] body =
+        ticket
+            .encode(new FieldWriter())
+            .writeBytes(random.nextBytes(X25519.KEY_BYTES))
+            .toByteArray();
+    requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length));
+    putRecord(RecordType.HELD_TICKET, body);
+  }
+
+  private void checkSigner(byte[] signerKey) {
+    NetworkFile network = keyring.getNetwork();
+    if (!network.isPlaceholder() && !Arrays.equals(signerKey, network.getSignerKey())) {
+      throw refuseCode("is for another network than this node's");
+    }
+  }
+
+  /** Stages a ticket for this phone's own enrollment, and returns its code. */
+  public EnrollmentCode issueOneTimeCode(IntPredicate reserveSpace) {
+    long now = nowSeconds.getAsLong();
+    if (!keyring.getStatus(now).canEnrollOthers()) {
+      throw new RefusedException(
+          "only a phone with a village's valid enrollment code can enroll another phone");
+    }
+    Ticket ticket =
+        new Ticket(
+            keyring.getNetwork().getSignerKey(),
+            keyring.getNetworkKeys(now).get(0),
+            random.nextBytes(Ticket.SECRET_BYTES),
+            now + TICKET_LIFETIME_SECONDS);
+    List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
+    tickets.removeIf(issued -> now >= issued.ticket.expirySeconds());
+    if (tickets.size() == MAX_TICKET_COUNT) {
+      tickets.remove(0);
+    }
+    tickets.add(new IssuedTicket(ticket, new byte[0]));
+    byte[] body = encodeTickets(tickets);
+    requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length));
+    putRecord(RecordType.ISSUED_TICKETS, body);
+    issuedTickets.clear();
+    issuedTickets.addAll(tickets);
+    return new EnrollmentCode(ticket);
+  }
+
+  /** Returns the claim of the pending ticket for one link, or null without one. */
+  byte @Nullable [] createClaim(byte[] handshakeHash) {
+    Ticket ticket = keyring.getPendingTicket(nowSeconds.getAsLong());
+    return ticket == null
+        ? null
+        : ticket.sealClaim(handshakeHash, X25519.generatePublicKey(claimKey));
+  }
+
+  /** Returns this phone's code, sealed to the claimant, or null unless the claim is valid. */
+  byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
+    for (int index = 0; index < issuedTickets.size(); index++) {
+      IssuedTicket issued = issuedTickets.get(index);
+      byte[] claimantKey =
+          nowSeconds.getAsLong() < issued.ticket.expirySeconds()
+              ? issued.ticket.openClaim(handshakeHash, claim)
+              : null;
+      if (claimantKey != null
+          && (issued.claimantKey.length == 0 || Arrays.equals(issued.claimantKey, claimantKey))) {
+        byte[] reply = sealReply(issued.ticket, claimantKey);
+        issuedTickets.set(index, new IssuedTicket(issued.ticket, claimantKey));
+        RecordType type = RecordType.ISSUED_TICKETS;
+        records.tryPut(findRecordId(type), type, encodeTickets(issuedTickets));
+        return reply;
+      }
+    }
+    return null;
+  }
+
+  private byte[] sealReply(Ticket ticket, byte[] claimantKey) {
+    byte[] ephemeralKey = random.nextBytes(X25519.KEY_BYTES);
+    byte[] replyKey = ticket.deriveReplyKey(X25519.agree(ephemeralKey, claimantKey));
+    return new FieldWriter()
+        .writeBytes(X25519.generatePublicKey(ephemeralKey))
+        .writeBytes(Siv.seal(replyKey, new byte[0], keyring.exportCode().encode()))
+        .toByteArray();
+  }
+
+  /** Returns the code in the issuer's reply, or null if the ticket has expired meanwhile. */
+  @Nullable EnrollmentCode openReply(byte[] reply) {
+    Ticket ticket = keyring.getPendingTicket(nowSeconds.getAsLong());
+    if (ticket == null) {
+      return null;
+    }
+    FieldReader reader = new FieldReader("enrollment reply", reply);
+    byte[] key = ticket.deriveReplyKey(X25519.agree(claimKey, reader.readBytes(X25519.KEY_BYTES)));
+    byte[] body = Siv.open(key, new byte[0], reader.readBytes(reader.getRemainingBytes()));
+    EnrollmentCode code = body == null ? null : EnrollmentCode.decode(body);
+    if (code == null || !Arrays.equals(code.getNetwork().getSignerKey(), ticket.signerKey())) {
+      throw new MalformedDataException("the enrollment reply does not match the one-time code");
+    }
+    return code;
+  }
+
+  private static byte[] encodeTickets(List<IssuedTicket> tickets) {
+    FieldWriter writer = new FieldWriter();
+    tickets.forEach(issued -> issued.ticket.encode(writer).writeLengthPrefixed(issued.claimantKey));
+    return writer.toByteArray();
+  }
+
+  private int findRecordId(RecordType type) {
+    int[] recordId = {-1};
+    records.forEach(type, (id, buffer, offset, length) -> recordId[0] = id);
+    return recordId[0];
+  }
+
+  private void putRecord(RecordType type, byte[] body) {
+    int id = findRecordId(type);
+    if (id < 0) {
+      records.insert(type, body, 0, body.length, 0);
+    } else {
+      records.replace(id, body);
+    }
+  }
+
+  private void removeRecord(RecordType type) {
+    int id = findRecordId(type);
+    if (id >= 0) {
+      records.remove(id);
+    }
+  }
+
+  private static void requireSpace(IntPredicate reserveSpace, int recordBytes) {
+    if (!reserveSpace.test(recordBytes)) {
+      throw new RefusedException("the store lacks " + recordBytes + " free bytes for enrollment");
+    }
+  }
+
+  private static RefusedException refuseCode(String problem) {
+    return new RefusedException("the enrollment code " + problem);
+  }
+}

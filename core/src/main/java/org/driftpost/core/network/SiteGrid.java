@@ -1,0 +1,49 @@
+package org.driftpost.core.network;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.model.Position;
+
+/**
+ * Rounds relay positions, so that the network file on a seized phone shows villages and not houses.
+ * Unlike random noise, a grid gives nothing away when several files are compared.
+ */
+final class SiteGrid {
+  private static final int MAX_CELL_METRES = 1000;
+
+  /** Rounding moves a site by at most 0.71 cells, so each relay stays nearest to its own site. */
+  private static final int MIN_SPACING_CELLS = 3;
+
+  private SiteGrid() {}
+
+  static List<Position> roundPositions(List<Position> positions) {
+    List<Position> rounded = new ArrayList<>();
+    for (Position position : positions) {
+      int cellMetres = chooseCellMetres(position, positions);
+      rounded.add(
+          new Position(
+              roundToMultiple(position.xMetres(), cellMetres),
+              roundToMultiple(position.yMetres(), cellMetres)));
+    }
+    return rounded;
+  }
+
+  private static int chooseCellMetres(Position position, List<Position> positions) {
+    int cellMetres = MAX_CELL_METRES;
+    for (Position other : positions) {
+      long x = (long) other.xMetres() - position.xMetres();
+      long y = (long) other.yMetres() - position.yMetres();
+      double spacingMetres = Math.sqrt((double) (x * x + y * y));
+      while (spacingMetres > 0
+          && cellMetres > 1
+          && spacingMetres < MIN_SPACING_CELLS * cellMetres) {
+        cellMetres /= 2;
+      }
+    }
+    return cellMetres;
+  }
+
+  private static int roundToMultiple(int metres, int cellMetres) {
+    return (int) Math.round((double) metres / cellMetres) * cellMetres;
+  }
+}
