@@ -63,6 +63,14 @@
                     <exclude>**/module-info.class</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <artifact>com.ibm.icu:icu4j</artifact>
+                  <includes>
+                    <include>com/ibm/icu/text/SCSU.class</include>
+                    <include>com/ibm/icu/text/UnicodeCompressor.class</include>
+                    <include>com/ibm/icu/text/UnicodeDecompressor.class</include>
+                  </includes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

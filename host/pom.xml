@@ -22,6 +22,12 @@
       <artifactId>core</artifactId>
       <version>3.5.4</version>
     </dependency>
+    <!-- Only for SCSU. The packages keep its three classes, which are 18 KB. -->
+    <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j</artifactId>
+      <version>79.1</version>
+    </dependency>
   </dependencies>
 
   <profiles>

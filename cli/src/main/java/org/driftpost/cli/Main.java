@@ -7,6 +7,8 @@ import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
 import org.driftpost.cli.node.BackupCommand;
 import org.driftpost.cli.node.ChatCommand;
@@ -23,8 +25,6 @@ import org.driftpost.cli.node.StatusCommand;
 import org.driftpost.cli.node.TripCommand;
 import org.driftpost.cli.operator.NetworkCommand;
 import org.driftpost.cli.operator.RelayCommand;
-import org.driftpost.cli.replay.ReplayCommand;
-import org.driftpost.cli.replay.WorkerCommand;
 import org.driftpost.daemon.Version;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -57,12 +57,15 @@ public final class Main {
     BackupCommand.class,
     NetworkCommand.class,
     RelayCommand.class,
-    ScenarioCommand.class,
-    ReplayCommand.class,
-    WorkerCommand.class,
-    SimulateCommand.class,
-    CommandLine.HelpCommand.class,
   };
+  // The relay's package lacks these classes, so they are loaded by name.
+  private static final Map<String, String> REPLAY_CLASSES_BY_COMMAND =
+      new TreeMap<>(
+          Map.of(
+              "replay", "org.driftpost.cli.replay.ReplayCommand",
+              "scenario", "org.driftpost.cli.ScenarioCommand",
+              "simulate", "org.driftpost.cli.SimulateCommand",
+              "worker", "org.driftpost.cli.replay.WorkerCommand"));
 
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
@@ -84,6 +87,10 @@ public final class Main {
     if (Arrays.stream(args).anyMatch(arg -> arg.indexOf(REPLACEMENT_CHARACTER) >= 0)) {
       err.println("driftpost: an argument is not valid UTF-8; set LC_ALL=C.UTF-8 and use UTF-8");
       return ExitCode.USAGE;
+    }
+    if (args.length > 0 && REPLAY_CLASSES_BY_COMMAND.containsKey(args[0]) && !isReplayInstalled()) {
+      err.println("driftpost: this command needs the driftpost-replay package");
+      return ExitCode.SOFTWARE;
     }
     int status =
         createCommandLine(args)
@@ -109,13 +116,34 @@ public final class Main {
   /** Reflecting on every subcommand would double the start-up time, so a named one is alone. */
   private static CommandLine createCommandLine(String[] args) {
     CommandLine commandLine = new CommandLine(new Main());
+    String name = args.length > 0 ? args[0] : "";
     for (Class<?> subcommand : SUBCOMMANDS) {
-      Command command = subcommand.getAnnotation(Command.class);
-      if (args.length > 0 && command.name().equals(args[0]) && !command.helpCommand()) {
+      if (subcommand.getAnnotation(Command.class).name().equals(name)) {
         return commandLine.addSubcommand(new CommandLine(subcommand));
       }
     }
+    if (REPLAY_CLASSES_BY_COMMAND.containsKey(name)) {
+      return commandLine.addSubcommand(loadCommand(REPLAY_CLASSES_BY_COMMAND.get(name)));
+    }
     Arrays.stream(SUBCOMMANDS).map(CommandLine::new).forEach(commandLine::addSubcommand);
-    return commandLine;
+    if (isReplayInstalled()) {
+      REPLAY_CLASSES_BY_COMMAND.values().stream()
+          .map(Main::loadCommand)
+          .forEach(commandLine::addSubcommand);
+    }
+    return commandLine.addSubcommand(new CommandLine(CommandLine.HelpCommand.class));
+  }
+
+  private static boolean isReplayInstalled() {
+    return REPLAY_CLASSES_BY_COMMAND.values().stream()
+        .allMatch(name -> Main.class.getResource("/" + name.replace('.', '/') + ".class") != null);
+  }
+
+  private static CommandLine loadCommand(String className) {
+    try {
+      return new CommandLine(Class.forName(className));
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException("the jar lists " + className + " but cannot load it", e);
+    }
   }
 }

@@ -79,7 +79,7 @@ public final class Daemon implements Closeable {
       for (Extension extension : extensions) {
         extension.attachTo(loop);
       }
-      DaemonHost apiHost = new DaemonHost(host, new DaemonLinks());
+      DaemonHost apiHost = new DaemonHost(directory.getPath(), host, new DaemonLinks());
       String token = directory.loadApiToken();
       writeMetricsToken(directory, token);
       JsonNode status = new NodeApi(apiHost).execute(Route.GET_STATUS, Json.createObject());

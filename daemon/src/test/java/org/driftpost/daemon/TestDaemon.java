@@ -19,15 +19,19 @@ record TestDaemon(DataDirectory directory, Daemon daemon, StringWriter log)
     implements AutoCloseable {
   static TestDaemon start(Path path, NetworkFile network, Daemon.Extension... extensions)
       throws IOException {
-    DataDirectory directory =
-        HostedNode.create(path, null, Role.PHONE, 1_000_000, network, node -> {});
+    return start(
+        HostedNode.create(path, null, Role.PHONE, 1_000_000, network, node -> {}), extensions);
+  }
+
+  static TestDaemon start(DataDirectory directory, Daemon.Extension... extensions)
+      throws IOException {
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     StringWriter log = new StringWriter();
     Daemon daemon =
         new Daemon(
             directory,
             SecretSource.NONE,
-            new DaemonSettings(loopback, List.of(), 0, loopback),
+            new DaemonSettings(loopback, List.of(), 0, null),
             List.of(extensions),
             new DaemonLog(new PrintWriter(log)));
     return new TestDaemon(directory, daemon, log);

@@ -22,13 +22,21 @@ final class ContactTables {
 
   private ContactTables() {}
 
+  /**
+   * Returns the names of existing contacts, which may hold a question mark that the owner typed.
+   */
+  static List<String> readRecipients(Path file) {
+    return List.copyOf(readRows(file, "??", NAME_COLUMN).keySet());
+  }
+
+  /** Returns names for new contacts. */
   static List<String> readNames(Path file) {
-    return List.copyOf(readRows(file, NAME_COLUMN).keySet());
+    return List.copyOf(readRows(file, "?", NAME_COLUMN).keySet());
   }
 
   /** Returns the URIs by name, in file order. */
   static Map<String, String> readInvitations(Path file) {
-    return readRows(file, NAME_COLUMN, URI_COLUMN);
+    return readRows(file, "?", NAME_COLUMN, URI_COLUMN);
   }
 
   static byte[] formatInvitations(Map<String, String> urisByName) throws IOException {
@@ -44,7 +52,7 @@ final class ContactTables {
   }
 
   /** Reads the whole file, so that a bad row stops a command before it changes anything. */
-  private static Map<String, String> readRows(Path file, String... columns) {
+  private static Map<String, String> readRows(Path file, String lostLetters, String... columns) {
     Map<String, String> rows = new LinkedHashMap<>();
     try (TableReader table = new TableReader(file, columns.length, columns)) {
       while (table.advance()) {
@@ -65,6 +73,13 @@ final class ContactTables {
         }
         if (name.indexOf('\uFFFD') >= 0) {
           throw table.createError("the name is not UTF-8; save the file as CSV UTF-8");
+        }
+        // A spreadsheet saves each letter that its legacy encoding lacks as a question mark.
+        if (name.contains(lostLetters)) {
+          throw table.createError(
+              "the name "
+                  + TableReader.quote(name)
+                  + " has question marks in place of letters; save the original spreadsheet as CSV UTF-8");
         }
         if (rows.put(name, table.getText(columns.length - 1)) != null) {
           throw table.createError("the name " + TableReader.quote(name) + " is repeated");

@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
       "driftpost send [OPTIONS] NAME TEXT",
       "   or: driftpost send [OPTIONS] (--to NAME | --to-file NAMES.csv)... TEXT"
     },
-    description = "Store a message of at most 230 bytes for delivery, and print its ID.")
+    description =
+        "Store a message of at most 230 bytes (about 225 letters of one alphabet), and print its ID.")
 public final class SendCommand extends NodeCommand {
   @Parameters(
       paramLabel = "NAME TEXT",
@@ -84,7 +85,7 @@ public final class SendCommand extends NodeCommand {
       return;
     }
     Set<String> names = new LinkedHashSet<>(recipients);
-    recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
+    recipientFiles.forEach(file -> names.addAll(ContactTables.readRecipients(file)));
     executeItems(
         client,
         Route.SEND_MESSAGE,

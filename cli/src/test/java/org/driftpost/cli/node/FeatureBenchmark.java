@@ -76,7 +76,8 @@ public final class FeatureBenchmark {
         });
     try (HostedNode host = openNode(path)) {
       System.err.println(host.getNode().getStatus());
-      measureOperations("Library", features, new NodeApi(new DaemonHost(host, null))::execute);
+      measureOperations(
+          "Library", features, new NodeApi(new DaemonHost(path, host, null))::execute);
     }
     measureEncounter(path);
     measureCommands("Command alone", features, path);

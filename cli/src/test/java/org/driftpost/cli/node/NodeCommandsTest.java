@@ -42,8 +42,9 @@ class NodeCommandsTest {
     TestNode node = TestNode.create(root, "a", "--storage-bytes", "64000");
     node.connectTo(TestNode.create(root, "b"));
     try (Daemon unused = running ? node.startDaemon() : null) {
-      node.checkFailure(1, "231 bytes", "send", "b", "€".repeat(77));
+      node.checkFailure(1, "231 bytes", "send", "b", "x".repeat(231));
       node.checkFailure(1, "232 bytes", "send", "b", "😀".repeat(58));
+      node.checkFailure(1, "blank", "send", "b", " \u00a0");
       node.checkFailure(1, "no contact named 'c'", "send", "c", "x");
       node.checkFailure(1, "72h", "send", "b", "x", "--ttl", "73h");
       node.checkFailure(2, "not a duration", "send", "b", "x", "--ttl", "soon");
@@ -109,6 +110,30 @@ class NodeCommandsTest {
     Files.writeString(names, "name\nOkello, P.\n");
     other.checkFailure(1, "line 2", "invite", "export", "" + names, "--out=" + root.resolve("x"));
     assertThat(other.runJson("contact", "list")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"???", "??? ????", "Nguy?n"})
+  void nameThatASpreadsheetCouldNotEncodeCreatesNoContact(String name) throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    Path file = Files.writeString(root.resolve("names.csv"), "name,uri\nRam,x\n" + name + ",y\n");
+
+    node.checkFailure(1, "CSV UTF-8", "invite", "export", "" + file, "--out=" + root.resolve("x"));
+    node.checkFailure(1, "line 3", "invite", "import", "" + file);
+    assertThat(node.runJson("contact", "list")).isEmpty();
+  }
+
+  @Test
+  void textOfTwoHundredDevanagariLettersArrivesIntact() throws IOException {
+    TestNode a = TestNode.create(root, "a");
+    TestNode b = TestNode.create(root, "b");
+    a.connectTo(b);
+    String text = "स्वास्थ्यचौकीमाखोपआउँछ".repeat(10);
+    a.run("send", "b", text);
+    try (Daemon daemon = a.startDaemon();
+        Daemon unused = b.startDaemon(daemon)) {
+      assertThat(b.run("receive", "--wait", "2m")).isEqualTo("a: " + text);
+    }
   }
 
   @Test

@@ -10,7 +10,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.driftpost.host.api.ApiError;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Scope;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ public final class ApiCredentials {
 
   ObjectNode answerChallenge(String clientNonce) {
     if (!clientNonce.matches("[0-9a-f]{32,64}")) {
-      throw ApiError.createMalformed("parameter 'nonce' must be 32 to 64 hexadecimal digits");
+      throw new MalformedDataException("parameter 'nonce' must be 32 to 64 hexadecimal digits");
     }
     return Json.createObject()
         .put("run_nonce", runNonce)

@@ -1,14 +1,19 @@
 package org.driftpost.daemon.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.text.Normalizer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.Node;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.ApiHost;
@@ -31,11 +36,13 @@ public final class DaemonHost implements ApiHost {
     void setStaticPeers(List<InetSocketAddress> peers) throws IOException;
   }
 
+  private final Path directory;
   private final HostedNode host;
   private final @Nullable Links links;
 
   /** {@code links} is null if no daemon runs. */
-  public DaemonHost(HostedNode host, @Nullable Links links) {
+  public DaemonHost(Path directory, HostedNode host, @Nullable Links links) {
+    this.directory = directory.toAbsolutePath().normalize();
     this.host = host;
     this.links = links;
   }
@@ -87,6 +94,7 @@ public final class DaemonHost implements ApiHost {
   public JsonNode executeHostRoute(Route route, Parameters parameters) throws IOException {
     return switch (route) {
       case SET_PEERS -> setPeers(parameters);
+      case SAVE_BACKUP -> saveBackup(parameters.getText("passphrase"));
       case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(host.getStore()));
       case GET_METRICS ->
           new BinaryNode(Metrics.format(getNode(), links == null ? Map.of() : links.getGauges()));
@@ -97,6 +105,18 @@ public final class DaemonHost implements ApiHost {
   /** Starts {@link Route#EXPORT_BACKUP} for a caller that streams the archive on its own thread. */
   StoreSnapshot openSnapshot() throws IOException {
     return host.getStore().openSnapshot();
+  }
+
+  /** Saves the file beside the data directory, where a wipe or a lost store leaves it. */
+  private JsonNode saveBackup(String passphrase) throws IOException {
+    if (passphrase.isEmpty()) {
+      throw new MalformedDataException("parameter 'passphrase' must not be empty");
+    }
+    String time = Instant.ofEpochSecond(getWallMillis() / 1000).toString().replace(":", "");
+    Path file = Path.of(directory + "-" + time + ".backup");
+    byte[] secret = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+    new Backup(Backup.createArchive(host.getStore())).writeFile(file, secret);
+    return Json.createObject().put("file", file.toString());
   }
 
   private JsonNode setPeers(Parameters parameters) throws IOException {

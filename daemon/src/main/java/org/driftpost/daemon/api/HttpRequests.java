@@ -14,7 +14,7 @@ import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.api.Scope;
 
-/** Checks and decodes HTTP requests. Each refusal is an {@link ApiError}. */
+/** Checks and decodes HTTP requests. */
 final class HttpRequests {
   // The largest body is a network file of 256 KiB in Base64.
   private static final int MAX_BODY_BYTES = 512 * 1024;

@@ -53,7 +53,8 @@ public final class NodeClient implements Closeable {
       }
       if (localNode != null) {
         restored |= localNode.wasRestored();
-        return new NodeApi(new DaemonHost(localNode, null)).execute(route, parameters);
+        return new NodeApi(new DaemonHost(directory.getPath(), localNode, null))
+            .execute(route, parameters);
       }
       JsonNode result = tryExecuteRemotely(route, parameters);
       if (result != null) {

@@ -18,24 +18,15 @@ public final class ApiError extends RuntimeException {
     this.code = code;
   }
 
-  /** Returns the error for a well-formed request that changed nothing. */
-  public static ApiError createRefusal(String code, String message) {
-    return new ApiError(409, code, message);
-  }
-
-  public static ApiError createMalformed(String message) {
-    return new ApiError(400, "malformed", message);
-  }
-
   /** Classifies what a handler threw. The message of a bug could hold private values. */
   public static ApiError convertException(Exception exception) {
     String message = String.valueOf(exception.getMessage());
     if (exception instanceof ApiError error) {
       return error;
-    } else if (exception instanceof MalformedDataException) {
-      return createMalformed(message);
-    } else if (exception instanceof RefusedException) {
-      return createRefusal("refused", message);
+    } else if (exception instanceof MalformedDataException malformed) {
+      return new ApiError(400, malformed.getCode(), message);
+    } else if (exception instanceof RefusedException refusal) {
+      return new ApiError(409, refusal.getCode(), message);
     } else if (exception instanceof StorageException) {
       Throwable cause = exception.getCause();
       String reason = cause == null ? "" : String.valueOf(cause.getMessage());

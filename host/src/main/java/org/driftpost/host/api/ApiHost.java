@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import org.driftpost.core.Node;
+import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
 /** What the handlers need from the program that runs a node. All calls are on the node's thread. */
@@ -24,7 +25,7 @@ public interface ApiHost {
   /** Makes the node's wall clock read {@code time} now, or follow the system's if it is null. */
   default void setClockOverride(@Nullable Instant time) throws IOException {
     if (time != null) {
-      throw ApiError.createRefusal("unsupported", "set the time in the device's own settings");
+      throw new RefusedException("unsupported", "set the time in the device's own settings");
     }
   }
 
@@ -33,6 +34,6 @@ public interface ApiHost {
 
   /** Executes a route that only some hosts have, such as {@link Route#SET_PEERS}. */
   default JsonNode executeHostRoute(Route route, Parameters parameters) throws IOException {
-    throw ApiError.createRefusal("unsupported", route.getPath() + " is not available here");
+    throw new RefusedException("unsupported", route.getPath() + " is not available here");
   }
 }

@@ -13,9 +13,10 @@ import java.io.IOException;
 import java.io.Reader;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
+import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** A decoded request, whichever way it arrived. Each refusal is an {@link ApiError}. */
+/** A decoded request, whichever way it arrived. */
 public record ApiRequest(Route route, ObjectNode parameters) {
   // A tree takes about 50 bytes per token, so the size of a body alone does not bound its memory.
   private static final int MAX_TOKEN_COUNT = 4096;
@@ -47,7 +48,7 @@ public record ApiRequest(Route route, ObjectNode parameters) {
   }
 
   /** Parses a JSON object. An empty body counts as an empty object. */
-  public static ObjectNode parseBody(Reader body) throws IOException {
+  static ObjectNode parseBody(Reader body) throws IOException {
     try (JsonParser parser = BODY_PARSERS.createParser(body)) {
       JsonNode tree = Json.getMapper().readTree(parser);
       if (tree == null) {
@@ -55,17 +56,17 @@ public record ApiRequest(Route route, ObjectNode parameters) {
       } else if (tree instanceof ObjectNode object) {
         return object;
       }
-      throw ApiError.createMalformed("the body must be a JSON object");
+      throw new MalformedDataException("the body must be a JSON object");
     } catch (CharacterCodingException e) {
-      throw ApiError.createMalformed("the body is not valid UTF-8");
+      throw new MalformedDataException("the body is not valid UTF-8");
     } catch (JsonProcessingException e) {
-      throw ApiError.createMalformed("the body is not valid JSON: " + e.getOriginalMessage());
+      throw new MalformedDataException("the body is not valid JSON: " + e.getOriginalMessage());
     }
   }
 
   public void addParameter(String name, String value) {
     if (parameters.has(name)) {
-      throw ApiError.createMalformed("parameter '" + name + "' is given twice");
+      throw new MalformedDataException("parameter '" + name + "' is given twice");
     }
     parameters.put(name, value);
   }
@@ -74,7 +75,7 @@ public record ApiRequest(Route route, ObjectNode parameters) {
     try {
       return URLDecoder.decode(text, UTF_8.name());
     } catch (IllegalArgumentException e) {
-      throw ApiError.createMalformed("the query string has an invalid percent escape");
+      throw new MalformedDataException("the query string has an invalid percent escape");
     }
   }
 }

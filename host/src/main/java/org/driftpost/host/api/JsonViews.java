@@ -1,7 +1,5 @@
 package org.driftpost.host.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -74,7 +72,7 @@ public final class JsonViews {
     return Json.createObject()
         .put("id", formatId(message.id()))
         .put("from", message.from())
-        .put("text", new String(message.text(), UTF_8))
+        .put("text", MessageText.decode(message.text()))
         .put("created", formatTime(message.createdSeconds()))
         .put("delivered", formatTime(message.deliveredSeconds()))
         .put("expires", formatTime(message.expirySeconds()))
@@ -85,7 +83,7 @@ public final class JsonViews {
     return Json.createObject()
         .put("id", formatId(message.id()))
         .put("to", message.to())
-        .put("text", new String(message.text(), UTF_8))
+        .put("text", MessageText.decode(message.text()))
         .put("state", formatName(message.state()))
         .put("created", formatTime(message.createdSeconds()))
         .put("expires", formatTime(message.expirySeconds()))

@@ -1,6 +1,5 @@
 package org.driftpost.host.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.driftpost.host.api.JsonViews.formatId;
 import static org.driftpost.host.api.JsonViews.formatTime;
 import static org.driftpost.host.api.JsonViews.toArray;
@@ -47,6 +46,10 @@ public final class NodeApi {
       case CREATE_INVITATION, REPLACE_CONTACT -> createInvitation(route, parameters);
       case INTRODUCE_CONTACTS -> introduceContacts(parameters);
       case SEND_MESSAGE -> sendMessage(parameters);
+      case MEASURE_TEXT ->
+          Json.createObject()
+              .put("size_bytes", MessageText.encode(parameters.getText("text")).length)
+              .put("max_bytes", Messenger.MAX_MESSAGE_BYTES);
       case EXECUTE_BATCH -> executeBatch(Batch.parse(parameters));
       case RECEIVE_MESSAGES ->
           toArray(
@@ -60,7 +63,13 @@ public final class NodeApi {
       case GET_NETWORK -> Json.createObject().put("file", node.getNetwork().encode());
       case UPDATE_NETWORK -> updateNetwork(parameters);
       case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));
-      case START_SESSION, WATCH_EVENTS, SET_PEERS, EXPORT_BACKUP, GET_METRICS ->
+      case START_SESSION,
+          WATCH_EVENTS,
+          SET_PEERS,
+          SAVE_BACKUP,
+          WIPE_NODE,
+          EXPORT_BACKUP,
+          GET_METRICS ->
           host.executeHostRoute(route, parameters);
     };
   }
@@ -99,6 +108,7 @@ public final class NodeApi {
         parameters.has("ttl_seconds")
             ? parameters.getInt("ttl_seconds", 1, Envelope.MAX_TTL_SECONDS)
             : Envelope.MAX_TTL_SECONDS;
+    byte[] bytes = MessageText.encodeForSending(text);
     String key = parameters.getOptionalText("idempotency_key");
     if ("".equals(key)) {
       // An unset shell variable would make each repeat of a text vanish.
@@ -106,7 +116,7 @@ public final class NodeApi {
     }
     // A key that is reused for another message must not make that message vanish.
     String scopedKey = key == null ? null : String.join("\0", name, key, text);
-    long id = node.getMessenger().send(name, text.getBytes(UTF_8), ttlSeconds, scopedKey);
+    long id = node.getMessenger().send(name, bytes, ttlSeconds, scopedKey);
     return Json.createObject().put("id", formatId(id)).put("to", name);
   }
 
@@ -125,7 +135,7 @@ public final class NodeApi {
   private JsonNode tryExecute(Route route, ObjectNode request) {
     try {
       return execute(route, request);
-    } catch (RefusedException | MalformedDataException | ApiError e) {
+    } catch (RefusedException | MalformedDataException e) {
       return ApiError.convertException(e).toJson();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

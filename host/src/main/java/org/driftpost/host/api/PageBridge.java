@@ -1,5 +1,6 @@
 package org.driftpost.host.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.function.Consumer;
@@ -21,16 +22,13 @@ public final class PageBridge {
     this.failureListener = failureListener;
   }
 
-  /** Executes a request. {@code target} is a path with an optional query string. Never throws. */
-  public Response handleRequest(String method, String target, String body) {
+  /** Executes a request whose parameters are one JSON object, for any method. Never throws. */
+  public Response handleRequest(String method, String path, String parametersJson) {
     try {
-      String[] parts = target.split("\\?", 2);
-      Route route = Route.find(method, parts[0]);
+      Route route = Route.find(method, path);
       Scope.PAGE.checkAccess(route);
-      ApiRequest request =
-          ApiRequest.parse(route, parts.length == 2 ? parts[1] : null, new StringReader(body));
-      return new Response(
-          200, Json.getMapper().writeValueAsString(api.execute(route, request.parameters())));
+      ObjectNode parameters = ApiRequest.parseBody(new StringReader(parametersJson));
+      return new Response(200, Json.getMapper().writeValueAsString(api.execute(route, parameters)));
     } catch (IOException | RuntimeException e) {
       ApiError error = ApiError.convertException(e);
       if (!error.isRefusal()) {

@@ -21,6 +21,7 @@ public enum Route {
   REPLACE_CONTACT(PAGE, "POST", "/v1/replacements", "name"),
   INTRODUCE_CONTACTS(PAGE, "POST", "/v1/introductions", "first", "second"),
   SEND_MESSAGE(PAGE, "POST", "/v1/messages", "to", "text", "ttl_seconds", "idempotency_key"),
+  MEASURE_TEXT(PAGE, "POST", "/v1/text-sizes", "text"),
   EXECUTE_BATCH(OWNER, "POST", "/v1/batch", "path", "requests"),
   RECEIVE_MESSAGES(OWNER, "POST", "/v1/receive", "limit"),
   LIST_INBOX(PAGE, "GET", "/v1/inbox", "contact", "limit", "before", "after"),
@@ -33,6 +34,8 @@ public enum Route {
   GET_NETWORK(OWNER, "GET", "/v1/network"),
   UPDATE_NETWORK(OWNER, "PUT", "/v1/network", "file"),
   CREATE_QR_CODE(PAGE, "POST", "/v1/qr-codes", "text"),
+  SAVE_BACKUP(PAGE, "POST", "/v1/backups", "passphrase"),
+  WIPE_NODE(PAGE, "POST", "/v1/wipe", "confirm"),
   EXPORT_BACKUP(OWNER, "GET", "/v1/backup"),
   GET_METRICS(METRICS, "GET", "/metrics");
 

@@ -33,6 +33,7 @@ public final class StatedPosition {
             .orElse(0);
     if (metres > MAX_FIRST_DISTANCE_METRES) {
       throw new RefusedException(
+          "position_out_of_range",
           String.format(
               Locale.ROOT,
               "the position is %.0f km from the nearest relay, and would become the home zone; check the order (latitude first) and the signs",

@@ -1,0 +1,60 @@
+package org.driftpost.host.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ibm.icu.text.UnicodeCompressor;
+import com.ibm.icu.text.UnicodeDecompressor;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.model.RefusedException;
+
+/**
+ * The bytes of a message's text: UTF-8, or if that is shorter, 0xFF and then SCSU (Unicode
+ * Technical Standard 6), which takes about one byte per letter of one alphabet. UTF-8 never holds
+ * 0xFF, so the first byte tells the two apart.
+ */
+public final class MessageText {
+  private static final Pattern BLANK = Pattern.compile("[\\s\\p{Z}\\u200b\\ufeff]*");
+  private static final byte SCSU_MARKER = (byte) 0xff;
+
+  private MessageText() {}
+
+  /** Encodes a text to send, or refuses it if it is blank or does not fit. */
+  static byte[] encodeForSending(String text) {
+    if (BLANK.matcher(text).matches()) {
+      throw new RefusedException("text_blank", "the text is blank");
+    }
+    byte[] bytes = encode(text);
+    if (bytes.length > Messenger.MAX_MESSAGE_BYTES) {
+      throw new RefusedException(
+          "text_too_long",
+          "the message has "
+              + bytes.length
+              + " bytes; the limit is "
+              + Messenger.MAX_MESSAGE_BYTES);
+    }
+    return bytes;
+  }
+
+  public static byte[] encode(String text) {
+    byte[] plain = text.getBytes(UTF_8);
+    if (plain.length == text.length()) {
+      return plain;
+    }
+    byte[] compact =
+        org.bouncycastle.util.Arrays.prepend(UnicodeCompressor.compress(text), SCSU_MARKER);
+    // The library corrupts some runs of private-use characters.
+    return compact.length < plain.length && decode(compact).equals(text) ? compact : plain;
+  }
+
+  /** Decodes any bytes. What is invalid becomes U+FFFD or a question mark. */
+  public static String decode(byte[] bytes) {
+    if (bytes.length == 0 || bytes[0] != SCSU_MARKER) {
+      return new String(bytes, UTF_8);
+    }
+    String text = UnicodeDecompressor.decompress(Arrays.copyOfRange(bytes, 1, bytes.length));
+    // SCSU can hold an unpaired surrogate, which JSON readers refuse.
+    return new String(text.getBytes(UTF_8), UTF_8);
+  }
+}
