@@ -3,6 +3,7 @@ package org.driftpost.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.generate.Profile;
 import org.driftpost.replay.scenario.generate.TraceFormat;
@@ -48,7 +49,7 @@ final class ScenarioCommand {
     @Option(
         names = "--scale",
         paramLabel = "F",
-        description = "1 is 40,000 phones and 1 GB of CSV; 0.05, the least, is 2,000 phones.")
+        description = "1 is 40,000 phones and 1 GB of CSV; 0.05 is one area of 2,000 phones.")
     double scale = 1;
 
     @Option(names = "--seed", paramLabel = "N", description = "Equal arguments give equal files.")
@@ -56,10 +57,10 @@ final class ScenarioCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (!(scale > 0 && scale <= Profile.MAX_SCALE)) {
-        throw new ParameterException(
-            spec.commandLine(),
-            "--scale must be above 0 and at most " + Profile.MAX_SCALE + ", but is " + scale);
+      try {
+        profile.checkScale(scale);
+      } catch (RefusedException e) {
+        throw new ParameterException(spec.commandLine(), "--scale: " + e.getMessage(), e);
       }
       profile.generate(outputDirectory, scale, seed);
       spec.commandLine().getOut().println("Wrote " + profile + " to " + outputDirectory);

@@ -146,7 +146,13 @@ public final class Scenario {
   public RowReader<MessageRow> openMessages() {
     TableReader table =
         new TableReader(
-            directory.resolve("messages.csv"), 4, "time_s", "sender", "recipient", "size_bytes");
+            directory.resolve("messages.csv"),
+            4,
+            "time_s",
+            "sender",
+            "recipient",
+            "size_bytes",
+            "broadcast");
     return new TimedRowReader<>(
         table,
         (index, timeSeconds) -> {
@@ -159,7 +165,15 @@ public final class Scenario {
                     + " and recipient "
                     + recipient);
           }
-          return new MessageRow(index, timeSeconds, sender, recipient, table.getInt(3, 0, 65_535));
+          return new MessageRow(
+              index,
+              timeSeconds,
+              sender,
+              recipient,
+              table.getInt(3, 0, 65_535),
+              table.getText(4).isEmpty()
+                  ? MessageRow.NO_BROADCAST
+                  : table.getInt(4, 0, Integer.MAX_VALUE));
         });
   }
 

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkBuilder;
@@ -30,9 +31,7 @@ public final class ScenarioNetwork {
    */
   public static NetworkFile create(
       Scenario scenario, Design design, Map<Setting, Double> overrides) {
-    // Simulated nodes have no secrets to keep, and fixed keys make a replay reproducible.
-    SplittableRandom random = new SplittableRandom(0);
-    RandomSource keys = random::nextLong;
+    RandomSource keys = createKeySource();
     NetworkBuilder builder =
         new NetworkBuilder(keys.nextBytes(KEY_BYTES), keys.nextBytes(KEY_BYTES)).setDesign(design);
     if (design == Design.BASELINE) {
@@ -57,6 +56,16 @@ public final class ScenarioNetwork {
                     relayIndexes[pair.intValue()],
                     (int) Math.ceil(tripCount / dayCount)));
     return builder.build();
+  }
+
+  /** Returns the issuer of enrollment codes for a result of {@link #create}. */
+  public static KeyAuthority createKeyAuthority(NetworkFile network) {
+    return new KeyAuthority(createKeySource().nextBytes(KEY_BYTES), network);
+  }
+
+  /** Simulated nodes have no secrets to keep, and fixed keys make a replay reproducible. */
+  private static RandomSource createKeySource() {
+    return new SplittableRandom(0)::nextLong;
   }
 
   private static boolean hasPositions(Scenario scenario) {

@@ -7,6 +7,7 @@ import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
 /**

@@ -14,6 +14,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
  * Turns itineraries into nodes and encounters. Workers differ widely in how many phones and relays

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.scenario.ScenarioSettings;
+import org.driftpost.replay.scenario.ScenarioWriter;
+import org.driftpost.replay.scenario.highlands.HighlandsGenerator;
 
 /**
  * The synthetic scenarios. Equal arguments give equal files, and per-device rates do not depend on
@@ -18,9 +21,13 @@ public enum Profile {
   SURGE,
   EXPLORERS,
   HERDERS,
-  CAMPS;
+  CAMPS,
+  HIGHLANDS,
+  MONSOON,
+  HARVEST,
+  CAMPAIGN;
 
-  public static final double MAX_SCALE = 30;
+  private static final double MAX_SCALE = 30;
 
   static final int HOUR_SECONDS = 3_600;
   static final int DAY_SECONDS = 86_400;
@@ -34,8 +41,34 @@ public enum Profile {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  /** Throws {@link RefusedException} unless this profile supports {@code scale}. */
+  public void checkScale(double scale) {
+    boolean valid =
+        isHighlands()
+            ? scale >= HighlandsGenerator.MIN_SCALE && scale <= HighlandsGenerator.MAX_SCALE
+            : scale > 0 && scale <= MAX_SCALE;
+    if (!valid) {
+      String range =
+          isHighlands()
+              ? "from " + HighlandsGenerator.MIN_SCALE + " to " + HighlandsGenerator.MAX_SCALE
+              : "above 0 and at most " + MAX_SCALE;
+      throw new RefusedException(
+          "the scale of " + this + " must be " + range + ", but is " + scale);
+    }
+  }
+
+  private boolean isHighlands() {
+    return compareTo(HIGHLANDS) >= 0;
+  }
+
   /** Writes a week. Scale 1 is 20 areas of 2,000 phones, and the smallest scenario is one area. */
   public void generate(Path outputDirectory, double scale, long seed) throws IOException {
+    checkScale(scale);
+    if (isHighlands()) {
+      HighlandsGenerator.generate(
+          HighlandsGenerator.Variant.valueOf(name()), scale, seed, outputDirectory);
+      return;
+    }
     int areaCount = Math.max(1, (int) Math.round(20 * scale));
     Sampler random = new Sampler(seed);
     try (ScenarioWriter out = new ScenarioWriter(outputDirectory)) {
@@ -52,8 +85,9 @@ public enum Profile {
               Envelope.MAX_TTL_SECONDS,
               2 * DAY_SECONDS,
               4 * DAY_SECONDS,
-              ScenarioWriter.createLinks(
-                  this == SLOW_RADIO ? 680 : ScenarioWriter.RADIO_BYTES_PER_SECOND)));
+              this == SLOW_RADIO
+                  ? ScenarioWriter.createLinks(680, 0.05)
+                  : ScenarioWriter.createLinks()));
     }
   }
 }

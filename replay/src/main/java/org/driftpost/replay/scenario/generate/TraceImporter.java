@@ -16,6 +16,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.ScenarioSettings;
+import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
  * Converts a recorded contact trace to a scenario of phones without positions, and adds seeded
@@ -65,7 +66,7 @@ public record TraceImporter(
               Envelope.MAX_TTL_SECONDS,
               0,
               measureToSeconds,
-              ScenarioWriter.createLinks(ScenarioWriter.RADIO_BYTES_PER_SECOND)));
+              ScenarioWriter.createLinks()));
     }
     return String.format(
         Locale.ROOT,

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
  * Uneven traffic: channel activity is log-normal, days differ in load, and messages come in bursts.

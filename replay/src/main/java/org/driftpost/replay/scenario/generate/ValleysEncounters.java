@@ -13,6 +13,7 @@ import java.util.List;
 import org.driftpost.core.model.Position;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.generate.ValleysMap.ValleysVillage;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.Mobility;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.ValleysPhone;

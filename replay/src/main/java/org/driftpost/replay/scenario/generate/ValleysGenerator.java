@@ -11,6 +11,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.scenario.FaultRow;
 import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
  * Writes the five reference profiles. Published figures depend on their exact bytes, so the order

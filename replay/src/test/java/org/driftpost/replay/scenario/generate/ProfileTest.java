@@ -18,17 +18,27 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ProfileTest {
   @TempDir Path directory;
 
-  /** The checksum is of the reference generator's files, in the order of their names. */
   @Test
   void surgeKeepsItsPublishedBytes() throws IOException {
     Profile.SURGE.generate(directory, 0.05, 1);
+    assertThat(computeChecksum()).isEqualTo(3748023218L);
+  }
+
+  @Test
+  void harvestKeepsItsPublishedBytes() throws IOException {
+    Profile.HARVEST.generate(directory, 0.1, 1);
+    assertThat(computeChecksum()).isEqualTo(2426917062L);
+  }
+
+  /** Returns the checksum of the files, in the order of their names. */
+  private long computeChecksum() throws IOException {
     CRC32 checksum = new CRC32();
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
         checksum.update(Files.readAllBytes(file));
       }
     }
-    assertThat(checksum.getValue()).isEqualTo(3748023218L);
+    return checksum.getValue();
   }
 
   @ParameterizedTest

@@ -1,4 +1,4 @@
-package org.driftpost.replay.scenario.generate;
+package org.driftpost.replay.scenario;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.Closeable;
@@ -12,25 +12,26 @@ import java.util.Locale;
 import java.util.Map;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
-import org.driftpost.replay.scenario.EncounterRow;
-import org.driftpost.replay.scenario.FaultRow;
-import org.driftpost.replay.scenario.LinkSettings;
-import org.driftpost.replay.scenario.LinkType;
-import org.driftpost.replay.scenario.MessageRow;
-import org.driftpost.replay.scenario.ScenarioSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a scenario directory. scenario.toml comes last, so an interrupted run leaves nothing that
  * loads.
  */
-final class ScenarioWriter implements Closeable {
+public final class ScenarioWriter implements Closeable {
   /** LoRa SF7 at 500 kHz. */
-  static final int RADIO_BYTES_PER_SECOND = 2_700;
+  private static final int RADIO_BYTES_PER_SECOND = 2_700;
 
   private static final int PHONE_STORAGE_BYTES = 32_000_000;
   private static final int RELAY_STORAGE_BYTES = 8_000_000;
 
+  /** The columns that only some scenarios have. */
+  public enum OptionalColumn {
+    BROADCAST,
+    NAME
+  }
+
+  private final List<OptionalColumn> optionalColumns;
   private final Path directory;
   private final Writer nodes;
   private final Writer channels;
@@ -38,47 +39,62 @@ final class ScenarioWriter implements Closeable {
   private final Writer messages;
   private int nodeCount;
 
-  ScenarioWriter(Path directory) throws IOException {
+  public ScenarioWriter(Path directory, OptionalColumn... columns) throws IOException {
+    optionalColumns = List.of(columns);
     this.directory = Files.createDirectories(directory);
     Files.deleteIfExists(directory.resolve(ScenarioSettings.FILE_NAME));
     Files.deleteIfExists(directory.resolve("faults.csv"));
-    nodes = openCsv(directory, "nodes.csv", "node,role,storage_bytes,area,x_m,y_m");
+    nodes =
+        openCsv(
+            directory,
+            "nodes.csv",
+            "node,role,storage_bytes,area,x_m,y_m" + formatOptional(OptionalColumn.NAME, "name"));
     channels = openCsv(directory, "channels.csv", "node_a,node_b");
     encounters = openCsv(directory, "encounters.csv", "start_s,end_s,node_a,node_b,link,x_m,y_m");
-    messages = openCsv(directory, "messages.csv", "time_s,sender,recipient,size_bytes");
+    messages =
+        openCsv(
+            directory,
+            "messages.csv",
+            "time_s,sender,recipient,size_bytes"
+                + formatOptional(OptionalColumn.BROADCAST, "broadcast"));
   }
 
-  static Map<LinkType, LinkSettings> createLinks(int radioBytesPerSecond) {
+  public static Map<LinkType, LinkSettings> createLinks() {
+    return createLinks(RADIO_BYTES_PER_SECOND, 0.05);
+  }
+
+  public static Map<LinkType, LinkSettings> createLinks(int radioBytesPerSecond, double radioLoss) {
     return Map.of(
         LinkType.RADIO,
-        new LinkSettings(radioBytesPerSecond, 255, 16, 0.05),
+        new LinkSettings(radioBytesPerSecond, 255, 16, radioLoss),
         LinkType.WIFI,
         new LinkSettings(250_000, 1_200, 60, 0.01));
   }
 
-  /** Writes the next node, and returns its number. */
-  int writeNode(Role role, int area, @Nullable Position position) throws IOException {
-    int storageBytes = role == Role.PHONE ? PHONE_STORAGE_BYTES : RELAY_STORAGE_BYTES;
-    nodes.write(
-        nodeCount
-            + ","
-            + toText(role)
-            + ","
-            + storageBytes
-            + ","
-            + area
-            + ","
-            + toText(position)
-            + "\n");
+  /** Writes the next node, with the default storage, and returns its number. */
+  public int writeNode(Role role, int area, @Nullable Position position) throws IOException {
+    return writeNode(
+        new NodeRow(
+            role,
+            role == Role.PHONE ? PHONE_STORAGE_BYTES : RELAY_STORAGE_BYTES,
+            area,
+            position,
+            ""));
+  }
+
+  public int writeNode(NodeRow row) throws IOException {
+    nodes.write(nodeCount + "," + toText(row.role()) + "," + row.storageBytes() + "," + row.area());
+    String name = '"' + row.name().replace("\"", "\"\"") + '"';
+    nodes.write("," + toText(row.position()) + formatOptional(OptionalColumn.NAME, name) + "\n");
     return nodeCount++;
   }
 
-  void writeChannel(int nodeA, int nodeB) throws IOException {
+  public void writeChannel(int nodeA, int nodeB) throws IOException {
     channels.write(nodeA + "," + nodeB + "\n");
   }
 
   /** Sorts and appends {@code rows}, none of which precedes a row of an earlier call. */
-  void writeEncounters(List<EncounterRow> rows) throws IOException {
+  public void writeEncounters(List<EncounterRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(EncounterRow::startSeconds));
     for (EncounterRow row : rows) {
       encounters.write(
@@ -98,22 +114,20 @@ final class ScenarioWriter implements Closeable {
   }
 
   /** Sorts and appends {@code rows}, none of which precedes a row of an earlier call. */
-  void writeMessages(List<MessageRow> rows) throws IOException {
+  public void writeMessages(List<MessageRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(MessageRow::timeSeconds));
     for (MessageRow row : rows) {
-      messages.write(
-          row.timeSeconds()
-              + ","
-              + row.sender()
-              + ","
-              + row.recipient()
-              + ","
-              + row.sizeBytes()
-              + "\n");
+      writeMessage(row);
     }
   }
 
-  void writeFaults(List<FaultRow> rows) throws IOException {
+  public void writeMessage(MessageRow row) throws IOException {
+    Object broadcast = row.broadcast() == MessageRow.NO_BROADCAST ? "" : row.broadcast();
+    messages.write(row.timeSeconds() + "," + row.sender() + "," + row.recipient() + ",");
+    messages.write(row.sizeBytes() + formatOptional(OptionalColumn.BROADCAST, broadcast) + "\n");
+  }
+
+  public void writeFaults(List<FaultRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(FaultRow::timeSeconds));
     try (Writer faults = openCsv(directory, "faults.csv", "time_s,node,fault")) {
       for (FaultRow row : rows) {
@@ -122,7 +136,7 @@ final class ScenarioWriter implements Closeable {
     }
   }
 
-  void finish(ScenarioSettings settings) throws IOException {
+  public void finish(ScenarioSettings settings) throws IOException {
     close();
     // A JSON string is also a TOML basic string.
     StringBuilder toml =
@@ -155,6 +169,10 @@ final class ScenarioWriter implements Closeable {
         encounters) {
       messages.close();
     }
+  }
+
+  private String formatOptional(OptionalColumn column, Object value) {
+    return optionalColumns.contains(column) ? "," + value : "";
   }
 
   private static Writer openCsv(Path directory, String name, String header) throws IOException {

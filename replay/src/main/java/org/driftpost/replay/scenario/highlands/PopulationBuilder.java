@@ -1,0 +1,111 @@
+package org.driftpost.replay.scenario.highlands;
+
+import static java.lang.StrictMath.max;
+import static java.lang.StrictMath.min;
+import static java.lang.StrictMath.round;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds hamlets, work sites, households and occupations to a region's villages. */
+final class PopulationBuilder {
+  private static final int MAX_CAMP_ATTEMPTS = 200;
+
+  private final Region region;
+  private final Distributions random;
+
+  PopulationBuilder(Region region) {
+    this.region = region;
+    random = region.random;
+  }
+
+  /**
+   * Divides {@code phoneCount} by the villages' weights, and numbers the relays after the phones.
+   */
+  void addResidents(double phoneCount) {
+    double totalWeight = region.villages.stream().mapToDouble(village -> village.weight).sum();
+    double cumulativeWeight = 0;
+    for (Settlement village : region.villages) {
+      cumulativeWeight += village.weight;
+      populateVillage(
+          village,
+          (int) round(phoneCount * cumulativeWeight / totalWeight) - region.residents.size());
+    }
+    for (int index = 0; index < region.relayVillages.size(); index++) {
+      region.relayVillages.get(index).relayNode = region.residents.size() + index;
+    }
+  }
+
+  void assignOccupations(District district, int campCount) {
+    for (int count = max(2, district.residents.size() / 500); count > 0; count--) {
+      region.assignOccupation(district.getTown(), Resident.Occupation.DISPATCHER);
+    }
+    for (Settlement village : district.villages) {
+      for (int count = village.marketDay >= 0 ? 3 : 0; count > 0; count--) {
+        region.assignOccupation(village, Resident.Occupation.SUPERVISOR);
+      }
+      for (int count = 2 + village.residents.size() / 45; count > 0; count--) {
+        region.assignOccupation(village, Resident.Occupation.WALKER);
+      }
+    }
+    while (district.camps.size() < campCount) {
+      addCamp(district);
+    }
+  }
+
+  /** The first hamlet is in range of the relay. */
+  private void populateVillage(Settlement village, int population) {
+    Point center = village.center.point();
+    while (village.hamlets.size() < 2 + population / 35) {
+      double metres =
+          village.hamlets.isEmpty() ? 150 : min(4_000, random.sampleLogNormal(1_000, 0.7));
+      village.hamlets.add(
+          region.addVenue(
+              Venue.VenueType.HAMLET, village, random.samplePoint(center, 0.8 * metres, metres)));
+    }
+    while (village.workSites.size() < 2 + population / 12) {
+      village.workSites.add(
+          region.addVenue(
+              Venue.VenueType.WORK_SITE, village, random.samplePoint(center, 400, 3_500)));
+    }
+    while (village.residents.size() < population) {
+      Venue hamlet =
+          random.nextBoolean(0.2) ? village.hamlets.get(0) : random.pickFrom(village.hamlets);
+      addHousehold(hamlet, min(random.nextInt(1, 5), population - village.residents.size()));
+    }
+    village.market =
+        Settlement.findNearest(
+            village.district.villages.stream().filter(other -> other.marketDay >= 0).toList(),
+            center);
+  }
+
+  private void addHousehold(Venue hamlet, int size) {
+    Point home = random.samplePoint(hamlet.point(), 0, 120);
+    Settlement nearestRelay = Settlement.findNearest(region.relayVillages, home);
+    List<Resident> household = new ArrayList<>();
+    while (household.size() < size) {
+      household.add(
+          new Resident(
+              region.residents.size() + household.size(), hamlet, home, nearestRelay, household));
+    }
+    region.residents.addAll(household);
+    hamlet.village().residents.addAll(household);
+    hamlet.village().district.residents.addAll(household);
+    nearestRelay.catchment.addAll(household);
+  }
+
+  /** A camp lies over 6 km from every village if it can, and has one supplier. */
+  private void addCamp(District district) {
+    Settlement base;
+    Point point;
+    int attemptCount = 0;
+    do {
+      base = random.pickFrom(district.villages);
+      point = random.samplePoint(base.center.point(), 7_000, 14_000);
+    } while (attemptCount++ < MAX_CAMP_ATTEMPTS
+        && Settlement.findNearest(region.villages, point).getDistance(point) <= 6_000);
+    Venue camp = region.addVenue(Venue.VenueType.CAMP, base, point);
+    district.camps.add(camp);
+    region.assignOccupation(base, Resident.Occupation.SUPPLIER).suppliedCamp = camp;
+  }
+}

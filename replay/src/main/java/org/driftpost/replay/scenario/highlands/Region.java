@@ -1,0 +1,139 @@
+package org.driftpost.replay.scenario.highlands;
+
+import static org.driftpost.replay.scenario.highlands.Slots.DAY_COUNT;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.RefusedException;
+
+/** The map and the people, as the stages of the generator fill them in. */
+final class Region {
+  /** Added to a trail between districts, so that local paths stay inside theirs. */
+  private static final double BORDER_PENALTY_METRES = 1e5;
+
+  private static final double UNREACHABLE_METRES = 1e12;
+
+  final Distributions random;
+  final List<District> districts = new ArrayList<>();
+  final List<Settlement> villages = new ArrayList<>();
+  final List<Settlement> relayVillages = new ArrayList<>();
+  final List<Resident> residents = new ArrayList<>();
+
+  /** The venue with index i is at i - 1. */
+  final List<Venue> venues = new ArrayList<>();
+
+  private int[][] nextHops = {};
+  private double[][] pathMetres = {};
+
+  Region(long seed) {
+    random = new Distributions(seed);
+  }
+
+  Venue addVenue(Venue.VenueType type, Settlement village, Point point) {
+    if (venues.size() == Character.MAX_VALUE) {
+      throw new RefusedException("the map has over " + venues.size() + " hamlets, sites and paths");
+    }
+    Venue venue = new Venue(venues.size() + 1, type, village, point);
+    venues.add(venue);
+    return venue;
+  }
+
+  /** Every seventh village of a district, starting with its town, has a market. */
+  Settlement addVillage(District district, Point point, double weight) {
+    Settlement village = new Settlement();
+    village.index = villages.size();
+    village.district = district;
+    village.weight = weight;
+    village.center = addVenue(Venue.VenueType.CENTER, village, point);
+    if (district.villages.size() % 7 == 0) {
+      village.marketDay = random.nextInt(DAY_COUNT);
+    }
+    villages.add(village);
+    district.villages.add(village);
+    return village;
+  }
+
+  void addTrail(Settlement first, Settlement second) {
+    Point from = (first.index < second.index ? first : second).center.point();
+    Point to = (first.index < second.index ? second : first).center.point();
+    Settlement.Trail trail = new Settlement.Trail();
+    trail.lengthMetres = from.getDistance(to) * random.nextDouble(1, 1.4);
+    trail.firstVenueIndex = venues.size() + 1;
+    for (int segment = 0; segment < Settlement.Trail.SEGMENT_COUNT; segment++) {
+      double share = (segment + 0.5) / Settlement.Trail.SEGMENT_COUNT;
+      Point point =
+          new Point(from.x() + share * (to.x() - from.x()), from.y() + share * (to.y() - from.y()));
+      addVenue(Venue.VenueType.PATH, Settlement.findNearest(List.of(first, second), point), point);
+    }
+    first.trails.put(second, trail);
+    second.trails.put(first, trail);
+  }
+
+  /** Runs the Floyd-Warshall algorithm, once all trails exist. */
+  void computePaths() {
+    int count = villages.size();
+    nextHops = new int[count][];
+    pathMetres = new double[count][count];
+    for (Settlement from : villages) {
+      nextHops[from.index] = IntStream.range(0, count).toArray();
+      double[] metres = pathMetres[from.index];
+      Arrays.fill(metres, UNREACHABLE_METRES);
+      metres[from.index] = 0;
+      from.trails.forEach(
+          (to, trail) ->
+              metres[to.index] =
+                  trail.lengthMetres + (from.district == to.district ? 0 : BORDER_PENALTY_METRES));
+    }
+    for (int via = 0; via < count; via++) {
+      for (int from = 0; from < count; from++) {
+        for (int to = 0; to < count; to++) {
+          if (pathMetres[from][via] + pathMetres[via][to] < pathMetres[from][to]) {
+            pathMetres[from][to] = pathMetres[from][via] + pathMetres[via][to];
+            nextHops[from][to] = nextHops[from][via];
+          }
+        }
+      }
+    }
+  }
+
+  double getPathMetres(Settlement from, Settlement to) {
+    return pathMetres[from.index][to.index];
+  }
+
+  Settlement getNextHop(Settlement from, Settlement to) {
+    return villages.get(nextHops[from.index][to.index]);
+  }
+
+  List<Settlement.Trail> findPath(Settlement from, Settlement to) {
+    List<Settlement.Trail> path = new ArrayList<>();
+    for (Settlement village = from; village != to; village = getNextHop(village, to)) {
+      path.add(village.getTrail(getNextHop(village, to)));
+    }
+    return path;
+  }
+
+  /**
+   * Returns another village of the district within {@code maxPathMetres}, or else {@code origin}.
+   */
+  Settlement sampleNearbyVillage(Settlement origin, double maxPathMetres) {
+    List<Settlement> candidates =
+        origin.district.villages.stream()
+            .filter(village -> village != origin && getPathMetres(origin, village) <= maxPathMetres)
+            .toList();
+    return candidates.isEmpty() ? origin : random.pickFrom(candidates);
+  }
+
+  /** Gives {@code occupation} to a worker of {@code village}, or else of its district. */
+  Resident assignOccupation(Settlement village, Resident.Occupation occupation) {
+    List<Resident> workers = Resident.filter(village.residents, Resident.Occupation.WORKER);
+    Resident chosen =
+        random.pickFrom(
+            workers.isEmpty()
+                ? Resident.filter(village.district.residents, Resident.Occupation.WORKER)
+                : workers);
+    chosen.occupation = occupation;
+    return chosen;
+  }
+}
