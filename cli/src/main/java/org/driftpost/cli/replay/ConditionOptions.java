@@ -62,6 +62,20 @@ public final class ConditionOptions {
       description = "The share of channels that start from an invitation, and need a handshake.")
   private double invitedShare;
 
+  @Option(
+      names = "--couriers",
+      paramLabel = "SHARE",
+      converter = ShareConverter.class,
+      description =
+          "The share of phones that get the keys of their route: those that travel farthest.")
+  private double courierShare;
+
+  @Option(
+      names = "--no-reenrollment",
+      description =
+          "A worker keeps the keys of the first home, even after two nights in another zone.")
+  private boolean noReenrollment;
+
   /** Accepts a fraction from 0 to 1, or a percentage. */
   static final class ShareConverter implements ITypeConverter<Double> {
     @Override
@@ -91,7 +105,9 @@ public final class ConditionOptions {
         missingFixShare,
         fixErrorMetres,
         clockSkewSeconds,
-        invitedShare);
+        invitedShare,
+        courierShare,
+        !noReenrollment);
   }
 
   /** Returns the options for report.json. */

@@ -73,7 +73,8 @@ class ReplayCommandTest {
             "--missing-fixes=10%",
             "--fix-error=500",
             "--clock-skew=120",
-            "--invited-channels=0.5");
+            "--invited-channels=0.5",
+            "--couriers=0.2");
     assertThat(runReplay(output, notices::add, conditions.toArray(String[]::new))).isZero();
     String expected = Files.readString(output.resolve("deliveries.csv"));
     assertThat(expected).contains(",delivered,").isNotEqualTo(expectedDeliveries);

@@ -20,10 +20,11 @@ final class ChannelSetup {
    * deterministic, so a temporary copy of it issues the same invitations.
    */
   static void distributeInvitations(List<NodeSpec> nodes, RunSettings settings) {
+    CodeIssuer issuer = new CodeIssuer(settings);
     try (ChunkPool pool =
         new ChunkPool(Long.MAX_VALUE, Path.of(System.getProperty("java.io.tmpdir")))) {
       for (NodeSpec inviter : nodes) {
-        ReplayDevice copy = new ReplayDevice(inviter, settings, pool);
+        ReplayDevice copy = new ReplayDevice(inviter, settings, issuer, pool);
         createInvitations(copy.createNode().getMessenger(), inviter, settings)
             .forEach((peer, uri) -> nodes.get(peer).invitations().put(inviter.index(), uri));
         copy.eraseDisk();

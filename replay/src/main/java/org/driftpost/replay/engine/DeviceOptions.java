@@ -9,12 +9,16 @@ package org.driftpost.replay.engine;
  * @param clockSkewSeconds the largest error of a device's wall clock
  * @param invitedShare the share of channels that start from an accepted invitation, and so need a
  *     handshake through the network
+ * @param courierShare the share of phones that are couriers
+ * @param reenrollment whether a worker enrolls again after two nights in another zone
  */
 public record DeviceOptions(
     long phoneStorageBytes,
     double missingFixShare,
     int fixErrorMetres,
     int clockSkewSeconds,
-    double invitedShare) {
-  public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0);
+    double invitedShare,
+    double courierShare,
+    boolean reenrollment) {
+  public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0, 0, true);
 }

@@ -1,6 +1,5 @@
 package org.driftpost.replay.engine;
 
-import java.util.random.RandomGenerator;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
@@ -46,7 +45,7 @@ final class EncounterSide {
   private void begin(Node node, RunSettings settings, EncounterHook hook) {
     Position position = slice.position();
     if (position != null && device.getRole() == Role.PHONE) {
-      takeFix(node, position, settings);
+      device.handlePosition(node, position, slice);
     }
     int peer = initiator ? slice.peer() : slice.node();
     participant =
@@ -63,18 +62,6 @@ final class EncounterSide {
             device.getClock(),
             device.getBudget(slice.link()),
             Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer));
-  }
-
-  private void takeFix(Node node, Position position, RunSettings settings) {
-    RandomGenerator random =
-        Seeds.createGenerator(settings.seed(), Seeds.Purpose.FIX, slice.id(), device.getIndex());
-    if (random.nextDouble() >= settings.devices().missingFixShare()) {
-      int errorMetres = settings.devices().fixErrorMetres();
-      node.setPosition(
-          new Position(
-              position.xMetres() + (int) (errorMetres * random.nextGaussian()),
-              position.yMetres() + (int) (errorMetres * random.nextGaussian())));
-    }
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */

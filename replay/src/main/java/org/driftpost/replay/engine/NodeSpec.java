@@ -1,10 +1,12 @@
 package org.driftpost.replay.engine;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
@@ -17,14 +19,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contactZones the home zones of {@code contacts}
  * @param invitations by contact, the invitations that this node accepts
+ * @param courierZones the zones whose keys a courier gets, its home first; empty for other nodes
  */
 public record NodeSpec(
-    int index, NodeRow row, int[] contacts, int[] contactZones, Map<Integer, String> invitations) {
+    int index,
+    NodeRow row,
+    int[] contacts,
+    int[] contactZones,
+    Map<Integer, String> invitations,
+    int[] courierZones) {
   /** Returns the specification of every node of {@code scenario}, by index. */
   public static List<NodeSpec> listAll(Scenario scenario, RunSettings settings) {
     ZoneMap zoneMap = NetworkFile.decode(settings.network()).getZoneMap();
     int[] zones = new int[scenario.getNodeCount()];
     Arrays.setAll(zones, node -> findZone(zoneMap, scenario.getNode(node).position()));
+    Map<Integer, BitSet> routes =
+        CourierSelection.selectRoutes(scenario, zoneMap, settings.devices().courierShare());
     List<NodeSpec> nodes =
         IntStream.range(0, zones.length)
             .mapToObj(
@@ -32,7 +42,12 @@ public record NodeSpec(
                   int[] contacts = scenario.getContacts(node);
                   int[] contactZones = Arrays.stream(contacts).map(peer -> zones[peer]).toArray();
                   return new NodeSpec(
-                      node, scenario.getNode(node), contacts, contactZones, new TreeMap<>());
+                      node,
+                      scenario.getNode(node),
+                      contacts,
+                      contactZones,
+                      new TreeMap<>(),
+                      listCourierZones(zoneMap, zones[node], routes.get(node)));
                 })
             .toList();
     if (settings.devices().invitedShare() > 0) {
@@ -43,7 +58,20 @@ public record NodeSpec(
 
   /** Returns the specification of a node that starts from a snapshot, which has its channels. */
   public static NodeSpec createForSnapshot(int index, NodeRow row) {
-    return new NodeSpec(index, row, new int[0], new int[0], Map.of());
+    return new NodeSpec(index, row, new int[0], new int[0], Map.of(), new int[0]);
+  }
+
+  /** A courier keeps the keys that it would have as a worker. */
+  private static int[] listCourierZones(ZoneMap zoneMap, int homeZone, @Nullable BitSet route) {
+    return route == null
+        ? new int[0]
+        : Stream.of(
+                IntStream.of(homeZone),
+                Arrays.stream(zoneMap.getNeighbors(homeZone)),
+                route.stream())
+            .flatMapToInt(zones -> zones)
+            .distinct()
+            .toArray();
   }
 
   private static int findZone(ZoneMap zoneMap, @Nullable Position home) {

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.ReceivedMessage;
@@ -15,11 +16,11 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.report.Usage;
 import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ final class ReplayDevice {
 
   private final NodeSpec spec;
   private final RunSettings settings;
+  private final CodeIssuer issuer;
+  private final Residence residence = new Residence();
   private final SimulatedDisk disk;
   private final VirtualClock clock;
   private final Map<LinkType, TransmitBudget> budgets = new EnumMap<>(LinkType.class);
@@ -39,7 +42,8 @@ final class ReplayDevice {
   private int bootCount;
   private boolean destroyed;
 
-  ReplayDevice(NodeSpec spec, RunSettings settings, ChunkPool pool) {
+  ReplayDevice(NodeSpec spec, RunSettings settings, CodeIssuer issuer, ChunkPool pool) {
+    this.issuer = issuer;
     this.spec = spec;
     this.settings = settings;
     disk = new SimulatedDisk(pool);
@@ -89,11 +93,42 @@ final class ReplayDevice {
   }
 
   Node createNode() {
-    Node created =
-        Node.create(
-            createPlatform(), getRole(), getStorageBytes(), NetworkFile.decode(settings.network()));
+    Node created = Node.create(createPlatform(), getRole(), getStorageBytes(), issuer.getNetwork());
+    if (getRole() == Role.PHONE && !issuer.getNetwork().areKeysDerived()) {
+      enrollAtHome(created);
+    }
     setHomePosition(created);
     return created;
+  }
+
+  private void enrollAtHome(Node created) {
+    if (spec.courierZones().length > 0) {
+      created.enroll(issuer.createCourierCode(getIndex(), spec.courierZones()));
+      return;
+    }
+    Position home = Objects.requireNonNullElse(spec.row().position(), new Position(0, 0));
+    created.enroll(issuer.getVillageCode(home));
+    if (settings.devices().reenrollment()) {
+      residence.startAt(issuer.getNetwork().getZoneMap().findZone(home));
+    }
+  }
+
+  /** Gives a phone its position fix for {@code slice}, and enrolls it if its owner has moved. */
+  void handlePosition(Node running, Position position, Event.Meeting slice) {
+    if (residence.handleVisit(
+        issuer.getNetwork().getZoneMap().findZone(position), slice.timeSeconds())) {
+      running.enroll(issuer.getVillageCode(position));
+      log.addUsage(Usage.REENROLLMENTS, 1);
+    }
+    RandomGenerator random =
+        Seeds.createGenerator(settings.seed(), Seeds.Purpose.FIX, slice.id(), getIndex());
+    if (random.nextDouble() >= settings.devices().missingFixShare()) {
+      int errorMetres = settings.devices().fixErrorMetres();
+      running.setPosition(
+          new Position(
+              position.xMetres() + (int) (errorMetres * random.nextGaussian()),
+              position.yMetres() + (int) (errorMetres * random.nextGaussian())));
+    }
   }
 
   private long getStorageBytes() {
@@ -217,12 +252,14 @@ final class ReplayDevice {
             [Long.BYTES
                 + Integer.BYTES
                 + 1
+                + Residence.ENCODED_BYTES
                 + budgets.size() * TransmitBudget.ENCODED_BYTES
                 + encodedLog.length
                 + disk.getImageBytes()];
     ByteBuffer target = ByteBuffer.wrap(snapshot);
     target.putLong(clock.getMonotonicMillis()).putInt(bootCount).put((byte) (destroyed ? 1 : 0));
     budgets.values().forEach(budget -> budget.write(target));
+    residence.write(target);
     disk.writeImage(target.put(encodedLog));
     return snapshot;
   }
@@ -233,6 +270,7 @@ final class ReplayDevice {
     bootCount = source.getInt();
     destroyed = source.get() != 0;
     budgets.values().forEach(budget -> budget.read(source));
+    residence.read(source);
     log = NodeLog.read(source);
     observer = new NodeObserver(log, clock, settings);
     disk.readImage(source);

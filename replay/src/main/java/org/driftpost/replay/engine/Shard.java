@@ -21,6 +21,7 @@ public final class Shard implements AutoCloseable {
   static final int SAMPLE_SECONDS = 3600;
 
   private final RunSettings settings;
+  private final CodeIssuer issuer;
   private final ChunkPool pool;
   private final EncounterHook hook;
   private final @Nullable ShardHost host;
@@ -42,6 +43,7 @@ public final class Shard implements AutoCloseable {
       EncounterHook hook,
       @Nullable ShardHost host) {
     this.settings = settings;
+    issuer = new CodeIssuer(settings);
     this.pool = pool;
     this.hook = hook;
     this.host = host;
@@ -151,7 +153,7 @@ public final class Shard implements AutoCloseable {
   }
 
   private ReplayDevice addDevice(NodeSpec spec) {
-    ReplayDevice device = new ReplayDevice(spec, settings, pool);
+    ReplayDevice device = new ReplayDevice(spec, settings, issuer, pool);
     devices.add(device);
     devicesByNode[spec.index()] = device;
     return device;

@@ -69,6 +69,9 @@ final class ResourceFigures {
         IntStream.range(0, scenario.getNodeCount())
             .filter(node -> !scenario.isRelay(node))
             .toArray();
+    report.put(
+        "reenrollments",
+        Arrays.stream(phones).mapToLong(node -> result.getUsage(node, Usage.REENROLLMENTS)).sum());
     ObjectNode airtime = report.putObject("phone_airtime_s_per_day");
     for (LinkType type : LinkType.values()) {
       LinkSettings link = scenario.getSettings().links().get(type);

@@ -5,6 +5,7 @@ import org.driftpost.replay.scenario.LinkType;
 /** What the replay measures on a device, outside its node. Airtime is sending plus receiving. */
 public enum Usage {
   INITIATED_ENCOUNTERS,
+  REENROLLMENTS,
   RADIO_MICROS,
   WIFI_MICROS,
   /** The frames that were sent, and those that arrived. */

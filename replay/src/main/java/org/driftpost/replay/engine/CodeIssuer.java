@@ -1,0 +1,39 @@
+package org.driftpost.replay.engine;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.replay.scenario.ScenarioNetwork;
+
+/** The network of a run, and its enrollment codes. Thread-safe. */
+final class CodeIssuer {
+  private final NetworkFile network;
+  private final KeyAuthority authority;
+  private final Map<Integer, EnrollmentCode> codesBySite = new ConcurrentHashMap<>();
+
+  CodeIssuer(RunSettings settings) {
+    network = NetworkFile.decode(settings.network());
+    authority = ScenarioNetwork.createKeyAuthority(network);
+  }
+
+  NetworkFile getNetwork() {
+    return network;
+  }
+
+  /** Returns the code of the village nearest to {@code position}. */
+  EnrollmentCode getVillageCode(Position position) {
+    ZoneMap map = network.getZoneMap();
+    return codesBySite.computeIfAbsent(
+        map.findSite(position), site -> authority.issueVillageCode(map.findSitePosition(position)));
+  }
+
+  /** A village's holder number is its site, so a courier's starts above every site. */
+  EnrollmentCode createCourierCode(int node, int[] zones) {
+    return authority.issueCourierCode(NetworkBuilder.MAX_RELAY_COUNT + node, zones);
+  }
+}
