@@ -79,6 +79,12 @@ public abstract class NodeCommand implements Callable<Integer> {
     spec.commandLine().getOut().println(TerminalText.escape(line));
   }
 
+  /** Draws {@code text} as a QR code on standard error. */
+  protected final void drawQrCode(NodeClient client, String text) throws IOException {
+    JsonNode code = client.execute(Route.CREATE_QR_CODE, Json.createObject().put("text", text));
+    TerminalQrCode.drawModules(code.path("rows"), spec.commandLine().getErr());
+  }
+
   protected final void printDiagnostic(String message) {
     PrintWriter err = spec.commandLine().getErr();
     err.println("driftpost: " + TerminalText.escape(message));

@@ -47,7 +47,12 @@ public final class PositionCommand {
               Json.createObject()
                   .put("latitude", position.latitude())
                   .put("longitude", position.longitude()));
-      printRecord(result, "The node is in zone " + result.path("current_zone").asText() + ".");
+      printRecord(
+          result,
+          "The node is in zone "
+              + StatusCommand.formatZone(
+                  result.path("current_zone"), result.path("current_village"))
+              + ".");
     }
   }
 }

@@ -37,6 +37,23 @@ public final class StatusCommand extends NodeCommand {
                 "network_serial_number",
                 "zone_count"));
     printField("zone", formatFields(status, "%s (home %s)", "current_zone", "home_zone"));
+    if (status.hasNonNull("current_village") || status.hasNonNull("home_village")) {
+      printField(
+          "village", formatFields(status, "%s (home %s)", "current_village", "home_village"));
+    }
+    if (status.hasNonNull("trip")) {
+      printField("trip", formatTrip(status.path("trip")));
+    }
+    JsonNode enrollment = status.path("enrollment");
+    if (enrollment.path("state").asText().equals("enrolled")) {
+      printField(
+          "keys",
+          "enrolled"
+              + (enrollment.path("courier").asBoolean() ? " as a courier" : "")
+              + (enrollment.hasNonNull("village")
+                  ? " in " + enrollment.path("village").asText()
+                  : ""));
+    }
     printField(
         "storage",
         formatFields(
@@ -56,6 +73,17 @@ public final class StatusCommand extends NodeCommand {
     for (JsonNode warning : status.path("warnings")) {
       printField("warning", warning.path("message").asText());
     }
+  }
+
+  static String formatZone(JsonNode zone, JsonNode villages) {
+    return zone.asText() + (villages.isTextual() ? " (" + villages.asText() + ")" : "");
+  }
+
+  static String formatTrip(JsonNode trip) {
+    return "zone "
+        + formatZone(trip.path("zone"), trip.path("village"))
+        + " until "
+        + trip.path("until").asText();
   }
 
   private void printField(String label, String value) {

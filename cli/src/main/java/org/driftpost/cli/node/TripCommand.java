@@ -1,6 +1,7 @@
 package org.driftpost.cli.node;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -14,15 +15,17 @@ import picocli.CommandLine.Parameters;
 /** {@code driftpost trip}. */
 @Command(
     name = "trip",
-    description = "State a trip to another zone.",
+    description = "State a trip to another village.",
     subcommands = {TripCommand.SetTrip.class, TripCommand.ClearTrip.class})
 public final class TripCommand {
   private TripCommand() {}
 
   @Command(name = "set", description = "Carry messages toward a zone, and receive yours there.")
   static final class SetTrip extends NodeCommand {
-    @Parameters(paramLabel = "ZONE", description = "The zone's number on the operator's map.")
-    private int zone;
+    @Parameters(
+        paramLabel = "VILLAGE",
+        description = "A village's name, or a zone's number on the operator's map.")
+    private String destination;
 
     @Option(
         names = "--until",
@@ -36,9 +39,12 @@ public final class TripCommand {
     protected void execute(NodeClient client) throws IOException {
       Instant now = Instant.parse(client.execute(Route.GET_STATUS).path("time").asText());
       String time = until.resolveTime(now).truncatedTo(ChronoUnit.SECONDS).toString();
-      JsonNode result =
-          client.execute(Route.SET_TRIP, Json.createObject().put("zone", zone).put("until", time));
-      printRecord(result, "Set a trip to zone " + zone + " until " + time + ".");
+      ObjectNode parameters =
+          Json.createObject()
+              .put(destination.matches("-?\\d+") ? "zone" : "village", destination)
+              .put("until", time);
+      JsonNode trip = client.execute(Route.SET_TRIP, parameters);
+      printRecord(trip, "Set a trip to " + StatusCommand.formatTrip(trip) + ".");
     }
   }
 

@@ -184,6 +184,9 @@ class NodeCommandsTest {
     node.checkFailure(1, "from 0 to 1", "trip", "set", "2", "--until", "2d");
     node.checkFailure(1, "in the past", "trip", "set", "1", "--until", "2020-01-01");
     node.checkFailure(2, "not a time", "trip", "set", "1", "--until", "01/02/2030");
+    node.checkFailure(1, "similar names: east", "trip", "set", "Easton", "--until", "2d");
+    assertThat(node.run("trip", "set", " ÉAST", "--until", "2d")).contains("(east)");
+    assertThat(node.run("status")).contains("east (home west)");
     node.run("trip", "clear");
   }
 

@@ -14,6 +14,9 @@ import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.ReceivedMessage;
 import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.network.NetworkFile;
+import org.jspecify.annotations.Nullable;
 
 /** How the API shows the node's values. */
 public final class JsonViews {
@@ -58,6 +61,26 @@ public final class JsonViews {
       prefix.add(array.get(index));
     }
     return prefix;
+  }
+
+  static @Nullable Integer toZone(int zone) {
+    return zone < 0 ? null : zone;
+  }
+
+  static ObjectNode describeTrip(NetworkFile network, int zone, long untilSeconds) {
+    return Json.createObject()
+        .put("village", Villages.formatZone(network, zone))
+        .put("zone", zone)
+        .put("until", formatTime(untilSeconds));
+  }
+
+  static ObjectNode toJson(EnrollmentStatus enrollment) {
+    return Json.createObject()
+        .put("state", formatName(enrollment.state()))
+        .put("village", enrollment.village())
+        .put("zone", toZone(enrollment.zone()))
+        .put("courier", enrollment.courier())
+        .put("can_enroll_others", enrollment.canEnrollOthers());
   }
 
   static ObjectNode toJson(Contact contact) {

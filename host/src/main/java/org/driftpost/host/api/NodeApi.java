@@ -1,7 +1,6 @@
 package org.driftpost.host.api;
 
 import static org.driftpost.host.api.JsonViews.formatId;
-import static org.driftpost.host.api.JsonViews.formatTime;
 import static org.driftpost.host.api.JsonViews.toArray;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,15 +9,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.MessageQuery;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Executes the API's operations on a node, for the HTTP server, a {@link PageBridge}, or a command
@@ -29,10 +25,12 @@ public final class NodeApi {
 
   private final ApiHost host;
   private final Node node;
+  private final DeviceHandlers device;
 
   public NodeApi(ApiHost host) {
     this.host = host;
     this.node = host.getNode();
+    device = new DeviceHandlers(host, node);
   }
 
   /** Returns the result, which is on disk by then if the operation changes anything. */
@@ -56,12 +54,15 @@ public final class NodeApi {
               node.getMessenger().receive(parameters.getLimit(DEFAULT_RECEIVE_LIMIT)),
               JsonViews::toJson);
       case LIST_INBOX, LIST_OUTBOX -> listMessages(route, parameters);
-      case SET_POSITION -> setPosition(parameters);
-      case SET_TRIP -> setTrip(parameters);
-      case CLEAR_TRIP -> clearTrip();
-      case SET_CLOCK -> setClock(parameters);
+      case SET_POSITION -> device.setPosition(parameters);
+      case SET_TRIP -> device.setTrip(parameters);
+      case CLEAR_TRIP -> device.clearTrip();
+      case SET_CLOCK -> device.setClock(parameters);
       case GET_NETWORK -> Json.createObject().put("file", node.getNetwork().encode());
-      case UPDATE_NETWORK -> updateNetwork(parameters);
+      case UPDATE_NETWORK -> device.updateNetwork(parameters);
+      case LIST_VILLAGES -> device.listVillages();
+      case ENROLL_NODE -> device.enrollNode(parameters);
+      case CREATE_ENROLLMENT_CODE -> device.createEnrollmentCode();
       case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));
       case START_SESSION,
           WATCH_EVENTS,
@@ -147,44 +148,5 @@ public final class NodeApi {
     return route == Route.LIST_INBOX
         ? toArray(node.getMessenger().listInbox(query), JsonViews::toJson)
         : toArray(node.getMessenger().listOutbox(query), JsonViews::toJson);
-  }
-
-  private JsonNode setPosition(Parameters parameters) {
-    StatedPosition.setPosition(
-        node, parameters.getDouble("latitude"), parameters.getDouble("longitude"));
-    return Json.createObject().put("current_zone", node.getStatus().currentZone());
-  }
-
-  private JsonNode setTrip(Parameters parameters) {
-    int zone = parameters.getInt("zone", 0, node.getNetwork().getZoneMap().getZoneCount() - 1);
-    Instant until = parameters.getTime("until");
-    if (until.toEpochMilli() <= host.getWallMillis()) {
-      throw new RefusedException("the end of the trip, " + until + ", is in the past");
-    }
-    node.setTrip(zone, until.getEpochSecond());
-    return Json.createObject();
-  }
-
-  private JsonNode clearTrip() {
-    // A trip that ended long ago replaces the stated one.
-    node.setTrip(0, 0);
-    return Json.createObject();
-  }
-
-  private JsonNode setClock(Parameters parameters) throws IOException {
-    Instant time = parameters.has("time") ? parameters.getTime("time") : Instant.now();
-    // The node would refuse it too, but only after the previous override was gone.
-    if (time.getEpochSecond() < NodeClock.EARLIEST_SECONDS
-        || time.getEpochSecond() >= NodeClock.LATEST_SECONDS) {
-      throw new RefusedException("the time " + time + " is implausible; give the current time");
-    }
-    host.setClockOverride(parameters.has("time") ? time : null);
-    node.confirmWallClock();
-    return Json.createObject().put("time", formatTime(host.getWallMillis() / 1000));
-  }
-
-  private JsonNode updateNetwork(Parameters parameters) {
-    node.updateNetwork(NetworkFile.decode(parameters.getBytes("file")));
-    return Json.createObject().put("network_serial_number", node.getNetwork().getSerialNumber());
   }
 }

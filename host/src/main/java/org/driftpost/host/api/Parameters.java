@@ -41,6 +41,13 @@ public final class Parameters {
     return values.hasNonNull(name);
   }
 
+  void checkExclusive(String first, String second) {
+    if (has(first) && has(second)) {
+      throw new MalformedDataException(
+          "parameters '" + first + "' and '" + second + "' exclude each other");
+    }
+  }
+
   public String getText(String name) {
     JsonNode value = values.path(name);
     // An unpaired surrogate would silently turn into a question mark.
@@ -81,9 +88,7 @@ public final class Parameters {
   public MessageQuery getMessageQuery() {
     String contactName = getOptionalText("contact");
     int limit = getLimit(Integer.MAX_VALUE);
-    if (has("before") && has("after")) {
-      throw new MalformedDataException("parameters 'before' and 'after' exclude each other");
-    }
+    checkExclusive("before", "after");
     if (has("after")) {
       return MessageQuery.selectAfter(contactName, getLong("after", 0, MAX_SEQUENCE_NUMBER), limit);
     }

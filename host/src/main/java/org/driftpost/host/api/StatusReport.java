@@ -1,11 +1,14 @@
 package org.driftpost.host.api;
 
+import static org.driftpost.host.api.JsonViews.toZone;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
+import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Counter;
-import org.jspecify.annotations.Nullable;
+import org.driftpost.core.model.Role;
 
 /** The node's status for its owner, with a warning for each condition that needs attention. */
 final class StatusReport {
@@ -45,12 +48,12 @@ final class StatusReport {
     ArrayNode warnings = report.putArray("warnings");
     addStorageWarnings(warnings, status, host);
     addWarnings(warnings, status, host.wasRestored());
+    addEnrollmentWarning(warnings, status);
+    report.put("current_village", Villages.formatZone(node.getNetwork(), status.currentZone()));
+    report.put("home_village", Villages.formatZone(node.getNetwork(), status.homeZone()));
+    report.set("enrollment", JsonViews.toJson(status.enrollment()));
     host.describeLinks(report);
     return report;
-  }
-
-  private static @Nullable Integer toZone(int zone) {
-    return zone < 0 ? null : zone;
   }
 
   /** The owner's data evicts carried envelopes, so a full store alone needs no warning. */
@@ -90,12 +93,49 @@ final class StatusReport {
           "zone_unknown",
           "The zone is unknown. Pass a relay, or run 'driftpost position set LAT,LON'.");
     }
-    if (status.adHocNetwork()) {
-      addWarning(
-          warnings,
-          "ad_hoc_network",
-          "This is an ad hoc network: messages are encrypted, but it does not hide who writes to"
-              + " whom.");
+  }
+
+  private static void addEnrollmentWarning(ArrayNode warnings, NodeStatus status) {
+    EnrollmentStatus enrollment = status.enrollment();
+    String join = " Run 'driftpost network join FILE' with ";
+    switch (enrollment.state()) {
+      case NOT_REQUIRED ->
+          addWarning(
+              warnings,
+              status.adHocNetwork() ? "ad_hoc_network" : "privacy_off",
+              (status.adHocNetwork()
+                      ? "This is an ad hoc network"
+                      : "This network has no enrollment")
+                  + ": messages are encrypted, but it does not hide who writes to whom.");
+      case MISSING -> {
+        if (status.role() == Role.PHONE) {
+          addWarning(
+              warnings,
+              "not_enrolled",
+              "This phone is not enrolled, so it carries nothing." + join + "your village's code.");
+        }
+      }
+      case PENDING ->
+          addWarning(
+              warnings,
+              "enrollment_pending",
+              "Enrollment is not complete. Stay near the phone that showed the code.");
+      case REVOKED ->
+          addWarning(
+              warnings,
+              "enrollment_revoked",
+              "The operator has revoked this device's keys." + join + "a new code.");
+      case ENROLLED -> {
+        if (!enrollment.courier()
+            && enrollment.zone() >= 0
+            && status.homeZone() >= 0
+            && enrollment.zone() != status.homeZone()) {
+          addWarning(
+              warnings,
+              "enrolled_elsewhere",
+              "You seem to have moved to another zone." + join + "your new village's code.");
+        }
+      }
     }
   }
 
