@@ -12,9 +12,9 @@ class PositionCommandTest {
   @TempDir Path root;
 
   @Test
-  void firstPositionMustBeNearABoxAndSurvivesAKill() throws IOException {
+  void firstPositionMustBeNearARelayAndSurvivesAKill() throws IOException {
     TestNode phone = TestNode.create(root, "phone", "--network", TestNode.writeNetwork(root));
-    phone.checkFailure(1, "km from the nearest relay box", "position", "set", "36.68,-3.37");
+    phone.checkFailure(1, "km from the nearest relay", "position", "set", "36.68,-3.37");
 
     try (DaemonProcess daemon = phone.startProcess()) {
       daemon.getStatus();
