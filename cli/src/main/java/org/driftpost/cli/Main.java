@@ -23,6 +23,7 @@ import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SendCommand;
 import org.driftpost.cli.node.StatusCommand;
 import org.driftpost.cli.node.TripCommand;
+import org.driftpost.cli.node.WipeCommand;
 import org.driftpost.cli.operator.NetworkCommand;
 import org.driftpost.cli.operator.RelayCommand;
 import org.driftpost.daemon.Version;
@@ -55,6 +56,7 @@ public final class Main {
     TripCommand.class,
     ClockCommand.class,
     BackupCommand.class,
+    WipeCommand.class,
     NetworkCommand.class,
     RelayCommand.class,
   };

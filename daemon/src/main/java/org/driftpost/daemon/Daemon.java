@@ -44,6 +44,7 @@ public final class Daemon implements Closeable {
   private static final long OTHER_DAEMON_TIMEOUT_MILLIS = 1000;
   // Expiry and key erasure have a resolution of an hour.
   private static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
+  private static final long RESTORE_RETRY_MILLIS = 30_000;
 
   /** Adds transports or periodic tasks to the loop, before the loop starts. */
   public interface Extension {
@@ -76,6 +77,7 @@ public final class Daemon implements Closeable {
       loop.addTransport(udp);
       udp.setStaticPeers(settings.peers());
       loop.addPeriodicTask(MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
+      loop.addPeriodicTask(RESTORE_RETRY_MILLIS, node -> host.tryFinishRestore());
       for (Extension extension : extensions) {
         extension.attachTo(loop);
       }

@@ -12,6 +12,7 @@ import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
 import org.driftpost.daemon.Version;
 import org.driftpost.daemon.health.HealthReporter;
+import org.driftpost.daemon.host.WipeWatcher;
 import org.driftpost.daemon.serial.RadioSettings;
 import org.driftpost.daemon.serial.SerialTransport;
 import org.driftpost.host.loop.DaemonLog;
@@ -115,7 +116,9 @@ public final class RunCommand implements Callable<Integer> {
         new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
     DataDirectory directory = DataDirectory.find(options.getPath());
     try (Daemon daemon =
-        new Daemon(directory, () -> options.loadSecret(false), settings, createExtensions(), log)) {
+            new Daemon(
+                directory, () -> options.loadSecret(false), settings, createExtensions(), log);
+        WipeWatcher unused = new WipeWatcher(directory.getPath(), daemon::close)) {
       Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
       if (exitWithStdin) {
         Thread watcher = new Thread(() -> closeAtEndOfInput(daemon, log));

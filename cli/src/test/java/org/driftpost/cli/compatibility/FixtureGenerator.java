@@ -108,7 +108,8 @@ public final class FixtureGenerator {
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.toList()) {
         if (String.valueOf(file.getFileName())
-            .matches("reserve|lock|api-.*|zones\\.html|\\.anchor-.*|\\.restore-marker")) {
+            .matches(
+                "reserve|lock|api-.*|zones\\.html|\\.anchor-.*|\\.restore-marker|\\.watermark-.*")) {
           Files.delete(file);
         }
       }

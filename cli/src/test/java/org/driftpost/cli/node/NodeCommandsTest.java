@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.driftpost.daemon.Daemon;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -224,8 +225,13 @@ class NodeCommandsTest {
 
   @Test
   void firstCommandOnACopyWarnsOfTheRestore() throws IOException {
-    TestNode node = TestNode.create(root, "a");
-    Files.delete(node.directory().resolve("store/.restore-marker"));
+    Path original = TestNode.create(root, "a").directory();
+    TestNode node = new TestNode(root.resolve("copy"));
+    try (Stream<Path> paths = Files.walk(original)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, node.directory().resolve(original.relativize(path)));
+      }
+    }
     node.checkFailure(1, "is a copy", "send", "nobody", "x");
     assertThat(node.tryRun("outbox").err()).isEmpty();
   }

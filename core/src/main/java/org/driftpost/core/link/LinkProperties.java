@@ -1,10 +1,19 @@
 package org.driftpost.core.link;
 
 /**
- * What the host knows about a link: its largest frame, its nominal rate, and the share of the time
- * (above 0, at most 1) for which it may transmit.
+ * What the host knows about a link.
+ *
+ * @param mtuBytes the largest frame
+ * @param bytesPerSecond the nominal rate
+ * @param dutyCycle the share of the time (above 0, at most 1) for which the link may transmit
+ * @param remote whether the peer is a gateway that the host has authenticated, and so is in another
+ *     zone by design
  */
-public record LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle) {
+public record LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle, boolean remote) {
+  public LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle) {
+    this(mtuBytes, bytesPerSecond, dutyCycle, false);
+  }
+
   public LinkProperties(int mtuBytes, int bytesPerSecond) {
     this(mtuBytes, bytesPerSecond, 1);
   }

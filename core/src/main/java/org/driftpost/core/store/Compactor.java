@@ -163,7 +163,7 @@ final class Compactor {
 
   private void copyEntries(Segment segment, boolean isOldest) throws IOException {
     byte[] bytes = segments.readSegment(segment, new byte[segment.sizeBytes]);
-    EntryScanner scanner = new EntryScanner(segment, bytes);
+    EntryScanner scanner = new EntryScanner(segment, bytes, segment.sizeBytes);
     BitSet updatedIds = new BitSet();
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();

@@ -38,6 +38,9 @@ final class EntryFormat {
   static final int MAX_ID = (1 << (Byte.SIZE * ID_BYTES)) - 1;
   static final int COUNT_MASK = (1 << (Byte.SIZE * COUNT_BYTES)) - 1;
 
+  /** The reflected polynomial of {@link CRC32}. */
+  private static final int CRC_POLYNOMIAL = 0xedb88320;
+
   private EntryFormat() {}
 
   static long readInteger(byte[] buffer, int offset, int byteCount) {
@@ -65,6 +68,31 @@ final class EntryFormat {
   static boolean hasValidChecksum(CRC32 crc, byte[] buffer, int offset, int length, int mask) {
     int stored = (int) readInteger(buffer, offset + length - CHECKSUM_BYTES, CHECKSUM_BYTES);
     return stored == computeChecksum(crc, buffer, offset, length, mask);
+  }
+
+  /**
+   * Returns the index of the one bit whose flip gives the entry a valid checksum, or -1. A CRC is
+   * linear, so the difference between the two checksums identifies that bit.
+   */
+  static int findFlippedBit(CRC32 crc, byte[] buffer, int offset, int length, int mask) {
+    int stored = (int) readInteger(buffer, offset + length - CHECKSUM_BYTES, CHECKSUM_BYTES);
+    int syndrome = stored ^ computeChecksum(crc, buffer, offset, length, mask);
+    if (Integer.bitCount(syndrome) == 1) {
+      int bit = Integer.numberOfTrailingZeros(syndrome);
+      return (length - 1 - bit / Byte.SIZE) * Byte.SIZE + bit % Byte.SIZE;
+    }
+    int effect = 1;
+    for (int bit = (length - CHECKSUM_BYTES) * Byte.SIZE - 1; bit >= 0; bit--) {
+      effect = (effect >>> 1) ^ (-(effect & 1) & CRC_POLYNOMIAL);
+      if (effect == syndrome) {
+        return bit;
+      }
+    }
+    return -1;
+  }
+
+  static void flipBit(byte[] buffer, int offset, int bit) {
+    buffer[offset + bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
   }
 
   private static int computeChecksum(CRC32 crc, byte[] buffer, int offset, int length, int mask) {

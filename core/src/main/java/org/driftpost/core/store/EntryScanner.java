@@ -7,18 +7,28 @@ import static org.driftpost.core.store.EntryFormat.readInteger;
 
 import java.util.zip.CRC32;
 
-/** A cursor over the valid entries of one segment. It skips bytes that form no valid entry. */
+/**
+ * A cursor over the valid entries of one segment. It corrects a single flipped bit of an entry in
+ * the buffer, and skips other bytes that form no valid entry.
+ */
 final class EntryScanner {
   private final CRC32 crc = new CRC32();
   private final Segment segment;
   private final byte[] bytes;
   private final long maxId;
+  private final long durableBytes;
   private int start;
   private int end;
   private int damageEnd;
   private int damagedRegionCount;
+  private int correctedEntryCount;
 
-  EntryScanner(Segment segment, byte[] bytes) {
+  /**
+   * Corrects only the first {@code durableBytes}: beyond them, an entry that lacks one bit is more
+   * likely a torn write.
+   */
+  EntryScanner(Segment segment, byte[] bytes, long durableBytes) {
+    this.durableBytes = durableBytes;
     this.segment = segment;
     this.bytes = bytes;
     maxId = segment.capacityBytes / EntryFormat.PUT_OVERHEAD_BYTES;
@@ -33,12 +43,40 @@ final class EntryScanner {
         break;
       }
     }
-    if (start > end) {
+    if (start > end && tryCorrectEntry(end, start)) {
+      length = start - end;
+      start = end;
+      correctedEntryCount++;
+    } else if (start > end) {
       damageEnd = start;
       damagedRegionCount++;
     }
     end = start + length;
     return length > 0;
+  }
+
+  private boolean tryCorrectEntry(int entryStart, int entryEnd) {
+    int length = entryEnd - entryStart;
+    if (entryEnd > durableBytes || length < EntryFormat.REMOVE_BYTES) {
+      return false;
+    }
+    int mask = segment.getChecksumMask(entryStart);
+    int bit = EntryFormat.findFlippedBit(crc, bytes, entryStart, length, mask);
+    if (bit < 0) {
+      return false;
+    }
+    EntryFormat.flipBit(bytes, entryStart, bit);
+    start = entryStart;
+    boolean valid = getValidLength() == length;
+    start = entryEnd;
+    if (!valid) {
+      EntryFormat.flipBit(bytes, entryStart, bit);
+    }
+    return valid;
+  }
+
+  int getCorrectedEntryCount() {
+    return correctedEntryCount;
   }
 
   int getStart() {

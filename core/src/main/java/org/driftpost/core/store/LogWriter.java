@@ -30,6 +30,7 @@ final class LogWriter {
   private Segment head;
   private int syncedBytes;
   private boolean headNameSynced;
+  private long protectedEnd;
 
   /** The segment in which the commit in progress starts, and its durable size at that time. */
   private @Nullable Segment rollbackSegment;
@@ -49,6 +50,12 @@ final class LogWriter {
     head = segments.getHead();
     syncedBytes = head.sizeBytes;
     headNameSynced = head.sizeBytes > 0;
+    protectedEnd =
+        Math.min(readWatermark(storage).protectedEnd(), Watermark.toPosition(head, syncedBytes));
+  }
+
+  static Watermark readWatermark(Storage storage) {
+    return storage instanceof ManagedStorage managed ? managed.readWatermark() : Watermark.NONE;
   }
 
   void beginCommit(long expectedBytes) {
@@ -113,8 +120,13 @@ final class LogWriter {
     writeMarker(tag, segmentCount);
     syncHead();
     rollbackSegment = null;
+    long commitEnd = Watermark.toPosition(head, syncedBytes);
     if (needsSeal) {
+      protectedEnd = commitEnd;
       writeSeal(tag, segmentCount);
+    }
+    if (storage instanceof ManagedStorage managed) {
+      managed.writeWatermark(new Watermark(commitEnd, protectedEnd));
     }
     buffer = NO_BYTES;
   }

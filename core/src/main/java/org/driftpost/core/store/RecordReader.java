@@ -5,7 +5,7 @@ import java.util.zip.CRC32;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
-/** Reads committed bodies and verifies their checksums. */
+/** Reads committed bodies and verifies their checksums, which correct one flipped bit. */
 final class RecordReader {
   private final CRC32 crc = new CRC32();
   private final Storage storage;
@@ -63,8 +63,13 @@ final class RecordReader {
     int entryBytes = EntryFormat.PUT_OVERHEAD_BYTES + index.getLength(id);
     int mask = segment.getChecksumMask(index.getOffset(id));
     if (!EntryFormat.hasValidChecksum(crc, buffer, entryOffset, entryBytes, mask)) {
-      throw new IOException(
-          "Store file " + segment.name + " is damaged at offset " + index.getOffset(id));
+      int bit = EntryFormat.findFlippedBit(crc, buffer, entryOffset, entryBytes, mask);
+      if (bit < 0) {
+        throw new IOException(
+            "Store file " + segment.name + " is damaged at offset " + index.getOffset(id));
+      }
+      EntryFormat.flipBit(buffer, entryOffset, bit);
+      segment.damaged = true;
     }
     return entryOffset + EntryFormat.BODY_OFFSET;
   }

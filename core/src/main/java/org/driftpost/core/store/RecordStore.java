@@ -225,7 +225,8 @@ public final class RecordStore {
 
   /**
    * Commits, then erases from disk every replaced or removed body, except those of envelopes, the
-   * clock and the network file. Rewrites only the segments that hold such a body.
+   * clock and the network file. Rewrites the segments that hold such a body, and rotates the key of
+   * an encrypted store, because flash keeps old pages.
    */
   public void eraseDeadRecords() {
     commit();

@@ -11,6 +11,7 @@ public enum RecordType {
   ENROLLMENT(7),
   HELD_TICKET(8),
   ISSUED_TICKETS(9),
+  PREFERENCES(14),
   PEER_HISTORY(15),
 
   IDENTITY(16),

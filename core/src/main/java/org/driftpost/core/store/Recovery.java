@@ -14,6 +14,7 @@ import org.driftpost.core.platform.Storage;
 final class Recovery {
   private final SegmentTable segments;
   private final RecordIndex index;
+  private final Watermark watermark;
   private final List<Segment> retiredSegments = new ArrayList<>();
   private byte[] buffer = new byte[0];
   private int damagedRegionCount;
@@ -21,7 +22,8 @@ final class Recovery {
   private boolean rollbackPending;
   private int expectedSegmentCount;
 
-  Recovery(SegmentTable segments, RecordIndex index) {
+  Recovery(SegmentTable segments, RecordIndex index, Watermark watermark) {
+    this.watermark = watermark;
     this.segments = segments;
     this.index = index;
   }
@@ -68,6 +70,11 @@ final class Recovery {
       damagedRegionCount += expectedSegmentCount - segments.getAll().size();
       protectedEntryLost = true;
     }
+    long logEnd = Watermark.toPosition(segments.getHead(), segments.getHead().sizeBytes);
+    if (logEnd < watermark.commitEnd()) {
+      damagedRegionCount++;
+      protectedEntryLost |= logEnd < watermark.protectedEnd();
+    }
     return true;
   }
 
@@ -94,7 +101,8 @@ final class Recovery {
 
   private int findCommittedBytes(Segment segment) throws IOException {
     int committedBytes = 0;
-    EntryScanner scanner = scanSegment(segment);
+    EntryScanner scanner =
+        scanSegment(segment, watermark.commitEnd() - Watermark.toPosition(segment, 0));
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();
       if (kind == EntryFormat.COMMIT && scanner.getDamageEnd() <= scanner.getSyncedBytes()) {
@@ -107,7 +115,7 @@ final class Recovery {
   }
 
   private void replaySegment(Segment segment) throws IOException {
-    EntryScanner scanner = scanSegment(segment);
+    EntryScanner scanner = scanSegment(segment, segment.sizeBytes);
     int finalKind = segment == segments.getHead() ? EntryFormat.COMMIT : EntryFormat.END;
     boolean complete = false;
     int previousPutId = -1;
@@ -127,7 +135,9 @@ final class Recovery {
         previousPutId = kind == EntryFormat.PUT ? scanner.getId() : -1;
       }
     }
-    int regionCount = Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1);
+    int regionCount =
+        Math.max(scanner.getDamagedRegionCount(), complete ? 0 : 1)
+            + scanner.getCorrectedEntryCount();
     segment.damaged = regionCount > 0;
     damagedRegionCount += regionCount;
     protectedEntryLost |= !complete;
@@ -176,8 +186,8 @@ final class Recovery {
     }
   }
 
-  private EntryScanner scanSegment(Segment segment) throws IOException {
+  private EntryScanner scanSegment(Segment segment, long durableBytes) throws IOException {
     buffer = segments.readSegment(segment, buffer);
-    return new EntryScanner(segment, buffer);
+    return new EntryScanner(segment, buffer, durableBytes);
   }
 }

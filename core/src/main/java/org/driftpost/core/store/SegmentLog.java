@@ -63,7 +63,7 @@ final class SegmentLog {
     SegmentTable segments = new SegmentTable(storage);
     found.forEach(segments::add);
     RecordIndex index = new RecordIndex(budget, segments);
-    Recovery recovery = new Recovery(segments, index);
+    Recovery recovery = new Recovery(segments, index, LogWriter.readWatermark(storage));
     if (!recovery.recoverLog()) {
       return null;
     }
@@ -127,6 +127,9 @@ final class SegmentLog {
     checkNotFailed();
     try {
       compactor.eraseDeadSecrets();
+      if (storage instanceof ManagedStorage managed) {
+        managed.rotateKey();
+      }
     } catch (IOException e) {
       throw recordFailure(e);
     }

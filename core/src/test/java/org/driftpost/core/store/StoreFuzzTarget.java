@@ -44,7 +44,7 @@ public final class StoreFuzzTarget implements FuzzTarget {
     for (Segment segment : Recovery.listSegments(storage)) {
       byte[] bytes = new byte[segment.sizeBytes];
       storage.read(segment.name, 0, bytes, 0, bytes.length);
-      for (EntryScanner scanner = new EntryScanner(segment, bytes); scanner.moveToNext(); ) {
+      for (EntryScanner scanner = new EntryScanner(segment, bytes, 0); scanner.moveToNext(); ) {
         entries.add(Arrays.copyOfRange(bytes, scanner.getStart(), scanner.getEnd()));
       }
       entries.add(new byte[0]);

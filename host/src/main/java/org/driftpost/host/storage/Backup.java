@@ -6,12 +6,13 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.bouncycastle.util.io.Streams;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
@@ -44,7 +45,7 @@ public final class Backup {
 
   /** Reads an archive to its end, unless it is too large for this process. */
   public static byte[] readArchive(InputStream input) throws IOException {
-    byte[] archive = input.readNBytes(getMaxArchiveBytes() + 1);
+    byte[] archive = readAtMost(input, getMaxArchiveBytes() + 1);
     checkArchiveBytes(archive.length);
     return archive;
   }
@@ -52,7 +53,7 @@ public final class Backup {
   private static void checkArchiveBytes(long archiveBytes) {
     if (archiveBytes > getMaxArchiveBytes()) {
       throw new RefusedException(
-          "this process can back up at most "
+          "this process can back up or restore at most "
               + getMaxArchiveBytes()
               + " bytes, a quarter of its heap, but the store is larger; raise -Xmx in JAVA_OPTS");
     }
@@ -65,23 +66,46 @@ public final class Backup {
 
   public static Backup readFile(Path file, SecretSource secretSource) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      if (!Arrays.equals(input.readNBytes(FILE_HEADER.length), FILE_HEADER)) {
-        throw new MalformedDataException(file + " is not a Driftpost backup of version 1");
-      }
-      return new Backup(
-          PassphraseCipher.open(secretSource.getSecret(), input.readAllBytes(), file.toString()));
+      return read(input, file.toString(), secretSource);
     }
+  }
+
+  /** Reads a backup file to its end; {@code description} names it in errors. */
+  public static Backup read(InputStream input, String description, SecretSource secretSource)
+      throws IOException {
+    if (!Arrays.equals(readAtMost(input, FILE_HEADER.length), FILE_HEADER)) {
+      throw new MalformedDataException(description + " is not a Driftpost backup of version 1");
+    }
+    return new Backup(
+        PassphraseCipher.open(secretSource.getSecret(), readArchive(input), description));
   }
 
   /** Writes a new file; an existing one is an error. */
   public void writeFile(Path file, byte[] secret) throws IOException {
-    byte[] sealed = PassphraseCipher.seal(secret, archive);
-    PrivateFiles.createFile(
-        file,
-        ByteBuffer.allocate(FILE_HEADER.length + sealed.length)
-            .put(FILE_HEADER)
-            .put(sealed)
-            .array());
+    ByteArrayOutputStream content = new ByteArrayOutputStream(archive.length + COPY_BYTES);
+    write(content, secret);
+    PrivateFiles.createFile(file, content.toByteArray());
+  }
+
+  /** Writes the content of a backup file, and leaves {@code output} open. */
+  public void write(OutputStream output, byte[] secret) throws IOException {
+    output.write(FILE_HEADER);
+    output.write(PassphraseCipher.seal(secret, archive));
+  }
+
+  /** Android API 26 lacks InputStream.readNBytes. */
+  private static byte[] readAtMost(InputStream input, int maxBytes) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    byte[] buffer = new byte[COPY_BYTES];
+    while (output.size() < maxBytes) {
+      int length =
+          Streams.readFully(input, buffer, 0, Math.min(COPY_BYTES, maxBytes - output.size()));
+      if (length == 0) {
+        break;
+      }
+      output.write(buffer, 0, length);
+    }
+    return output.toByteArray();
   }
 
   public boolean isFromEncryptedStore() throws IOException {
@@ -105,7 +129,7 @@ public final class Backup {
         }
         int length;
         do {
-          length = zip.readNBytes(buffer, 0, buffer.length);
+          length = Streams.readFully(zip, buffer);
           storage.append(name, buffer, 0, length);
         } while (length == buffer.length);
         storage.sync(name);

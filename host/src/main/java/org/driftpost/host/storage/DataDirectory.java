@@ -10,14 +10,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
-import java.util.HexFormat;
+import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one node, as docs/data-directory.md lists them. Thread-safe. */
 public final class DataDirectory {
-  private static final String STORE_NAME = "store";
+  static final String STORE_NAME = "store";
+  static final String STAGING_NAME = "store.new";
   private static final String TOKEN_NAME = "api-token";
   private static final String ADDRESS_NAME = "api-address";
   private static final int TOKEN_BYTES = 32;
@@ -56,22 +57,34 @@ public final class DataDirectory {
     return new DataDirectory(path);
   }
 
-  /**
-   * Creates a directory, encrypted if {@code secret} is given. The store appears by a rename, so an
-   * interruption leaves no half-made node.
-   */
+  /** Like {@link #find}, without the check of the owner, for an app's private directory. */
+  public static @Nullable DataDirectory findPrivate(Path path) {
+    return Files.exists(path.resolve(STORE_NAME)) ? new DataDirectory(path) : null;
+  }
+
+  /** Creates a directory, encrypted under {@code secret} if it is given. */
   public static DataDirectory create(Path path, byte @Nullable [] secret, Initializer initializer)
       throws IOException {
+    return createWithKeyWrapper(
+        path, secret == null ? null : KeyWrapper.fromSecret(() -> secret), initializer);
+  }
+
+  /**
+   * Creates a directory, encrypted if {@code wrapper} is given. The store appears by a rename, so
+   * an interruption leaves no half-made node.
+   */
+  static DataDirectory createWithKeyWrapper(
+      Path path, @Nullable KeyWrapper wrapper, Initializer initializer) throws IOException {
     PrivateFiles.createDirectory(path);
     DataDirectory directory = new DataDirectory(path);
-    Path staging = path.resolve(STORE_NAME + ".new");
+    Path staging = path.resolve(STAGING_NAME);
     try (DirectoryLock lock = DirectoryLock.tryAcquire(path)) {
       if (lock == null || Files.exists(directory.getStorePath())) {
         throw new RefusedException("data directory " + path + " already holds a node");
       }
       try {
         PrivateFiles.deleteTree(staging);
-        try (StoreFiles store = StoreFiles.create(staging, secret)) {
+        try (StoreFiles store = StoreFiles.create(staging, wrapper)) {
           initializer.initializeStorage(store.getStorage());
           store.renewMarker();
         }
@@ -109,7 +122,11 @@ public final class DataDirectory {
 
   /** Opens the store. The caller holds the lock. */
   public StoreFiles openStore(SecretSource secretSource) throws IOException {
-    return StoreFiles.open(getStorePath(), secretSource);
+    return openStoreWithKeyWrapper(KeyWrapper.fromSecret(secretSource));
+  }
+
+  StoreFiles openStoreWithKeyWrapper(KeyWrapper wrapper) throws IOException {
+    return StoreFiles.open(getStorePath(), wrapper);
   }
 
   /** Returns the API token, after creating one if the owner deleted the file to revoke it. */
@@ -117,7 +134,7 @@ public final class DataDirectory {
     if (!Files.exists(path.resolve(TOKEN_NAME))) {
       createApiToken();
     }
-    String token = Files.readString(path.resolve(TOKEN_NAME), ISO_8859_1).strip();
+    String token = new String(Files.readAllBytes(path.resolve(TOKEN_NAME)), ISO_8859_1).strip();
     if (!token.matches("[0-9a-f]{" + 2 * TOKEN_BYTES + "}")) {
       throw new RefusedException(
           path.resolve(TOKEN_NAME) + " is damaged; delete it and restart the daemon");
@@ -128,7 +145,8 @@ public final class DataDirectory {
   /** Returns the running daemon's base URL, or null. */
   public @Nullable String readApiAddress() throws IOException {
     try {
-      String address = Files.readString(path.resolve(ADDRESS_NAME), ISO_8859_1).strip();
+      String address =
+          new String(Files.readAllBytes(path.resolve(ADDRESS_NAME)), ISO_8859_1).strip();
       return address.matches("http://[0-9a-f.:\\[\\]]+:[0-9]+") ? address : null;
     } catch (NoSuchFileException e) {
       return null;
@@ -150,7 +168,7 @@ public final class DataDirectory {
   private void createApiToken() throws IOException {
     byte[] token = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(token);
-    byte[] line = (HexFormat.of().formatHex(token) + "\n").getBytes(ISO_8859_1);
+    byte[] line = (Hex.toHexString(token) + "\n").getBytes(ISO_8859_1);
     PrivateFiles.replaceFile(path.resolve(TOKEN_NAME), line);
   }
 }

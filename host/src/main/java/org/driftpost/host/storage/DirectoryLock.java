@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Exclusive use of a data directory. The operating system releases it when the process dies. */
 public final class DirectoryLock implements Closeable {
+  static final String FILE_NAME = "lock";
+
   // Closing any descriptor of a file drops the process's POSIX locks on it, so a second user in
   // this process must not open the file at all.
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -24,7 +26,7 @@ public final class DirectoryLock implements Closeable {
 
   /** Returns null if the directory is in use. */
   public static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
-    Path file = directory.toRealPath().resolve("lock");
+    Path file = directory.toRealPath().resolve(FILE_NAME);
     if (!LOCKED_FILES.add(file)) {
       return null;
     }

@@ -1,46 +1,52 @@
 package org.driftpost.host.storage;
 
+import static org.driftpost.host.storage.FileCipher.NONCE_BYTES;
+
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
-import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.ManagedStorage;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.Watermark;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts each file with AES-256-CTR under a random nonce, which precedes the ciphertext. It gives
- * confidentiality only: the store's checksums find damage, but are no proof against forgery.
+ * Encrypts each file under a random nonce, which precedes the ciphertext. It gives confidentiality
+ * only: the store's checksums find damage, but are no proof against forgery.
  *
  * <p>A nonce encrypts new bytes only in the instance that drew it, and only until a truncation or a
  * failure. Bytes beyond a file's end may otherwise have reached the disk once, so the file is
  * rewritten under a new nonce before the next append. See journal/store-encryption.md.
  */
-final class EncryptedStorage implements Storage {
-  static final int NONCE_BYTES = 12;
-  private static final int BLOCK_BYTES = 16;
+final class EncryptedStorage implements ManagedStorage {
+  private record Keystream(FileCipher cipher, byte[] nonce) {}
 
   private final FileStorage files;
-  private final SecretKeySpec key;
-  private final Cipher cipher;
-  private final SecureRandom random = new SecureRandom();
-  private final Map<String, byte[]> nonces = new HashMap<>();
+  private final KeyFile keyFile;
+  private final FileCipher cacheCipher;
+  private final Map<String, Keystream> keystreams = new HashMap<>();
   private final Set<String> appendableNames = new HashSet<>();
+  private StoreKeys keys;
+  private FileCipher logCipher;
+  private @Nullable FileCipher previousLogCipher;
 
-  EncryptedStorage(FileStorage files, byte[] key) {
+  EncryptedStorage(FileStorage files, KeyFile keyFile, StoreKeys keys) {
     this.files = files;
-    this.key = new SecretKeySpec(key, "AES");
-    try {
-      cipher = Cipher.getInstance("AES/CTR/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JVM lacks AES/CTR", e);
-    }
+    this.keyFile = keyFile;
+    this.keys = keys;
+    cacheCipher = new FileCipher(keys.cacheKey());
+    logCipher = new FileCipher(keys.logKey());
+    byte[] previousKey = keys.previousLogKey();
+    previousLogCipher = previousKey == null ? null : new FileCipher(previousKey);
+  }
+
+  /** Returns an independent view of {@code otherFiles} under the current keys. */
+  EncryptedStorage createView(FileStorage otherFiles) {
+    return new EncryptedStorage(otherFiles, keyFile, keys);
   }
 
   @Override
@@ -63,9 +69,8 @@ final class EncryptedStorage implements Storage {
     if (!appendableNames.remove(name)) {
       renewNonce(name);
     }
-    byte[] ciphertext = new byte[length];
-    System.arraycopy(source, offset, ciphertext, 0, length);
-    applyKeystream(getNonce(name), getSize(name), ciphertext, 0, length);
+    byte[] ciphertext = Arrays.copyOfRange(source, offset, offset + length);
+    applyKeystream(name, getSize(name), ciphertext, 0, length);
     files.append(name, ciphertext, 0, length);
     appendableNames.add(name);
   }
@@ -75,7 +80,7 @@ final class EncryptedStorage implements Storage {
       throws IOException {
     if (length > 0) {
       files.read(name, NONCE_BYTES + position, target, offset, length);
-      applyKeystream(getNonce(name), position, target, offset, length);
+      applyKeystream(name, position, target, offset, length);
     }
   }
 
@@ -97,7 +102,7 @@ final class EncryptedStorage implements Storage {
   @Override
   public void delete(String name) throws IOException {
     appendableNames.remove(name);
-    nonces.remove(name);
+    keystreams.remove(name);
     files.delete(name);
   }
 
@@ -106,40 +111,82 @@ final class EncryptedStorage implements Storage {
     files.syncDirectory();
   }
 
+  @Override
+  public Watermark readWatermark() {
+    return files.readWatermark();
+  }
+
+  @Override
+  public void writeWatermark(Watermark watermark) {
+    files.writeWatermark(watermark);
+  }
+
+  @Override
+  public void rotateKey() throws IOException {
+    finishRotation();
+    StoreKeys rotating = keys.beginRotation();
+    keyFile.write(rotating);
+    keys = rotating;
+    previousLogCipher = logCipher;
+    logCipher = new FileCipher(keys.logKey());
+    finishRotation();
+  }
+
+  /** Re-encrypts the files that still use the previous key, and then discards it. */
+  void finishRotation() throws IOException {
+    if (previousLogCipher == null) {
+      return;
+    }
+    for (String name : listFiles()) {
+      // Nothing reads the content of the reserve file.
+      if (!FileStorage.isCacheFile(name)
+          && !name.equals(RecordStore.RESERVE_FILE_NAME)
+          && (getSize(name) == 0 || getKeystream(name).cipher() != logCipher)) {
+        appendableNames.remove(name);
+        renewNonce(name);
+        appendableNames.add(name);
+      }
+    }
+    keyFile.write(keys.endRotation());
+    keys = keys.endRotation();
+    previousLogCipher = null;
+  }
+
   private void renewNonce(String name) throws IOException {
     int size = files.hasFile(name) ? Math.toIntExact(getSize(name)) : 0;
     byte[] content = new byte[NONCE_BYTES + size];
     read(name, 0, content, NONCE_BYTES, size);
-    byte[] nonce = new byte[NONCE_BYTES];
-    random.nextBytes(nonce);
+    FileCipher cipher = FileStorage.isCacheFile(name) ? cacheCipher : logCipher;
+    byte[] nonce = cipher.generateNonce();
     System.arraycopy(nonce, 0, content, 0, NONCE_BYTES);
-    applyKeystream(nonce, 0, content, NONCE_BYTES, size);
+    cipher.applyKeystream(nonce, 0, content, NONCE_BYTES, size);
     // After a failure the file has either nonce, so the next use reads it from disk.
-    nonces.remove(name);
+    keystreams.remove(name);
     files.replaceFile(name, content);
+    keystreams.put(name, new Keystream(cipher, nonce));
   }
 
-  private byte[] getNonce(String name) throws IOException {
-    byte[] nonce = nonces.get(name);
-    if (nonce == null) {
-      nonce = new byte[NONCE_BYTES];
-      files.read(name, 0, nonce, 0, NONCE_BYTES);
-      nonces.put(name, nonce);
-    }
-    return nonce;
+  private void applyKeystream(String name, long position, byte[] data, int offset, int length)
+      throws IOException {
+    Keystream keystream = getKeystream(name);
+    keystream.cipher().applyKeystream(keystream.nonce(), position, data, offset, length);
   }
 
-  private void applyKeystream(byte[] nonce, long position, byte[] data, int offset, int length) {
-    int blockIndex = Math.toIntExact(position / BLOCK_BYTES);
-    byte[] counter = ByteBuffer.allocate(BLOCK_BYTES).put(nonce).putInt(blockIndex).array();
-    int skippedBytes = (int) (position % BLOCK_BYTES);
-    byte[] aligned = new byte[skippedBytes + length];
-    System.arraycopy(data, offset, aligned, skippedBytes, length);
-    try {
-      cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(counter));
-      System.arraycopy(cipher.doFinal(aligned), skippedBytes, data, offset, length);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES/CTR rejected a valid key or counter", e);
+  private Keystream getKeystream(String name) throws IOException {
+    Keystream keystream = keystreams.get(name);
+    if (keystream == null) {
+      byte[] stored = new byte[NONCE_BYTES];
+      files.read(name, 0, stored, 0, NONCE_BYTES);
+      FileCipher cipher = FileStorage.isCacheFile(name) ? cacheCipher : logCipher;
+      byte[] nonce = cipher.findNonce(stored);
+      if (nonce == null && cipher == logCipher && previousLogCipher != null) {
+        cipher = previousLogCipher;
+        nonce = cipher.findNonce(stored);
+      }
+      // The nonces of release 0.1.0 have no check value.
+      keystream = new Keystream(cipher, nonce == null ? stored : nonce);
+      keystreams.put(name, keystream);
     }
+    return keystream;
   }
 }

@@ -11,25 +11,57 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.ManagedStorage;
+import org.driftpost.core.store.Watermark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's files in one directory. Names that start with a dot belong to the host, and are not
  * listed. Not thread-safe; interrupting the calling thread closes the file in use.
  */
-public final class FileStorage implements Storage, Closeable {
+public final class FileStorage implements ManagedStorage, Closeable {
   private static final String REPLACEMENT_NAME = ".replacement";
 
+  private static final String CACHE_PREFIX = "cache-";
+
+  /** A quarter of the usual limit on a process's descriptors. */
+  private static final int MAX_OPEN_CACHE_FILES = 256;
+
   private final Path directory;
-  private final Map<String, FileChannel> channels = new HashMap<>();
+  private final @Nullable WatermarkFile watermarkFile;
+
+  /** A log file stays open, so that a snapshot can read it after its deletion. */
+  private final Map<String, FileChannel> logChannels = new HashMap<>();
+
+  /** Least recently used first. */
+  private final Map<String, FileChannel> cacheChannels = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The files that are known to have no other hard link. */
+  private final Set<String> unsharedNames = new HashSet<>();
+
+  private boolean readOnly;
 
   /** Opens an existing directory, which no other process may be using. */
   public FileStorage(Path directory) throws IOException {
+    this(directory, null);
+  }
+
+  FileStorage(Path directory, @Nullable WatermarkFile watermarkFile) throws IOException {
     this.directory = directory;
+    this.watermarkFile = watermarkFile;
     Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
+  }
+
+  /** Returns whether the file holds only disposable cache copies. */
+  static boolean isCacheFile(String name) {
+    return name.startsWith(CACHE_PREFIX);
   }
 
   @Override
@@ -44,7 +76,7 @@ public final class FileStorage implements Storage, Closeable {
           .map(file -> String.valueOf(file.getFileName()))
           .filter(name -> !name.startsWith("."))
           .sorted()
-          .toList();
+          .collect(Collectors.toList());
     }
   }
 
@@ -55,6 +87,10 @@ public final class FileStorage implements Storage, Closeable {
 
   @Override
   public void append(String name, byte[] source, int offset, int length) throws IOException {
+    if (readOnly) {
+      throw new IOException("the store is a copy, and is read-only until the disk has free space");
+    }
+    unshareFile(name);
     FileChannel channel = getChannel(name, true);
     PrivateFiles.writeFully(channel, ByteBuffer.wrap(source, offset, length), channel.size());
   }
@@ -73,6 +109,7 @@ public final class FileStorage implements Storage, Closeable {
 
   @Override
   public void truncate(String name, long size) throws IOException {
+    unshareFile(name);
     getChannel(name, false).truncate(size);
   }
 
@@ -85,6 +122,7 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public void delete(String name) throws IOException {
     closeChannel(name);
+    unsharedNames.remove(name);
     Files.delete(directory.resolve(name));
   }
 
@@ -94,34 +132,80 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    for (String name : List.copyOf(channels.keySet())) {
-      closeChannel(name);
+  public Watermark readWatermark() {
+    return watermarkFile == null ? Watermark.NONE : watermarkFile.getWatermark();
+  }
+
+  @Override
+  public void writeWatermark(Watermark watermark) {
+    if (watermarkFile != null) {
+      watermarkFile.setWatermark(watermark);
     }
+  }
+
+  @Override
+  public void rotateKey() {}
+
+  @Override
+  public void close() throws IOException {
+    for (Map<String, FileChannel> channels : List.of(logChannels, cacheChannels)) {
+      for (String name : List.copyOf(channels.keySet())) {
+        closeChannel(name);
+      }
+    }
+  }
+
+  void setReadOnly(boolean readOnly) {
+    this.readOnly = readOnly;
   }
 
   boolean hasFile(String name) {
     return Files.exists(directory.resolve(name));
   }
 
-  /** Replaces a file's content atomically and durably. */
+  /** Replaces a file's content: atomically and durably, unless it is a cache file. */
   void replaceFile(String name, byte[] content) throws IOException {
     closeChannel(name);
-    PrivateFiles.replaceFile(directory.resolve(name), REPLACEMENT_NAME, content);
+    if (isCacheFile(name)) {
+      Files.deleteIfExists(directory.resolve(name));
+      PrivateFiles.writeFully(getChannel(name, true), ByteBuffer.wrap(content), 0);
+    } else {
+      PrivateFiles.replaceFile(directory.resolve(name), REPLACEMENT_NAME, content);
+    }
+    unsharedNames.add(name);
+  }
+
+  /** Copies a file before its first change if a snapshot by {@code cp -al} shares its inode. */
+  private void unshareFile(String name) throws IOException {
+    if (!unsharedNames.contains(name)) {
+      Path file = directory.resolve(name);
+      if (hasFile(name) && (Integer) Files.getAttribute(file, "unix:nlink") > 1) {
+        replaceFile(name, Files.readAllBytes(file));
+      }
+      unsharedNames.add(name);
+    }
   }
 
   private FileChannel getChannel(String name, boolean create) throws IOException {
+    Map<String, FileChannel> channels = getChannels(name);
     FileChannel channel = channels.get(name);
     if (channel == null) {
       Path file = directory.resolve(name);
       channel = create ? PrivateFiles.openOrCreate(file) : FileChannel.open(file, READ, WRITE);
       channels.put(name, channel);
+      if (cacheChannels.size() > MAX_OPEN_CACHE_FILES) {
+        closeChannel(cacheChannels.keySet().iterator().next());
+      }
     }
     return channel;
   }
 
+  private Map<String, FileChannel> getChannels(String name) {
+    return isCacheFile(name) ? cacheChannels : logChannels;
+  }
+
   private void closeChannel(String name) throws IOException {
-    FileChannel channel = channels.remove(name);
+    FileChannel channel = getChannels(name).remove(name);
     if (channel != null) {
       channel.close();
     }

@@ -1,6 +1,5 @@
 package org.driftpost.host.storage;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -17,9 +16,8 @@ import org.driftpost.core.model.RefusedException;
  * Seals bytes under a passphrase: version (1 byte), salt (16), nonce (12), then AES-256-GCM with
  * those 29 bytes as associated data. Version 1 fixes the Argon2id parameters below.
  */
-final class PassphraseCipher {
-  static final int KEY_BYTES = 32;
-
+public final class PassphraseCipher {
+  private static final int KEY_BYTES = 32;
   private static final int VERSION = 1;
   private static final int SALT_BYTES = 16;
   private static final int NONCE_BYTES = 12;
@@ -29,30 +27,73 @@ final class PassphraseCipher {
   private static final int MEMORY_KIBIBYTES = 32 * 1024;
   private static final int ITERATION_COUNT = 3;
 
-  private PassphraseCipher() {}
+  private final byte[] salt;
+  private final SecretKeySpec key;
 
-  static byte[] seal(byte[] secret, byte[] plaintext) {
+  private PassphraseCipher(byte[] secret, byte[] salt) {
+    this.salt = salt;
+    Argon2BytesGenerator generator = new Argon2BytesGenerator();
+    generator.init(
+        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
+            .withVersion(Argon2Parameters.ARGON2_VERSION_13)
+            .withMemoryAsKB(MEMORY_KIBIBYTES)
+            .withIterations(ITERATION_COUNT)
+            .withParallelism(1)
+            .withSalt(salt)
+            .build());
+    byte[] keyBytes = new byte[KEY_BYTES];
+    generator.generateBytes(secret, keyBytes);
+    key = new SecretKeySpec(keyBytes, "AES");
+  }
+
+  public static byte[] seal(byte[] secret, byte[] plaintext) {
+    return create(secret).encrypt(plaintext);
+  }
+
+  /** Decrypts {@code sealed}; {@code description} names it in errors. */
+  public static byte[] open(byte[] secret, byte[] sealed, String description) {
+    return createForSealed(secret, sealed, description).decrypt(sealed, description);
+  }
+
+  /** Derives a key under a new salt. */
+  static PassphraseCipher create(byte[] secret) {
+    byte[] salt = new byte[SALT_BYTES];
+    new SecureRandom().nextBytes(salt);
+    return new PassphraseCipher(secret, salt);
+  }
+
+  /** Derives the key under the salt of {@code sealed}. */
+  static PassphraseCipher createForSealed(byte[] secret, byte[] sealed, String description) {
+    if (sealed.length < HEADER_BYTES + TAG_BYTES || sealed[0] != VERSION) {
+      throw new MalformedDataException(description + " is damaged, or from a newer version");
+    }
+    return new PassphraseCipher(secret, Arrays.copyOfRange(sealed, 1, 1 + SALT_BYTES));
+  }
+
+  /** Returns whether {@link #createForSealed} would derive this instance's key. */
+  boolean hasSaltOf(byte[] sealed) {
+    return sealed.length >= HEADER_BYTES + TAG_BYTES
+        && Arrays.equals(salt, Arrays.copyOfRange(sealed, 1, 1 + SALT_BYTES));
+  }
+
+  byte[] encrypt(byte[] plaintext) {
     byte[] header = new byte[HEADER_BYTES];
     new SecureRandom().nextBytes(header);
     header[0] = VERSION;
+    System.arraycopy(salt, 0, header, 1, SALT_BYTES);
+    byte[] sealed = Arrays.copyOf(header, HEADER_BYTES + plaintext.length + TAG_BYTES);
     try {
-      byte[] ciphertext = createCipher(Cipher.ENCRYPT_MODE, secret, header).doFinal(plaintext);
-      return ByteBuffer.allocate(HEADER_BYTES + ciphertext.length)
-          .put(header)
-          .put(ciphertext)
-          .array();
+      createCipher(Cipher.ENCRYPT_MODE, header)
+          .doFinal(plaintext, 0, plaintext.length, sealed, HEADER_BYTES);
+      return sealed;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES/GCM failed", e);
     }
   }
 
-  /** Decrypts {@code sealed}; {@code description} names it in errors. */
-  static byte[] open(byte[] secret, byte[] sealed, String description) {
-    if (sealed.length < HEADER_BYTES + TAG_BYTES || sealed[0] != VERSION) {
-      throw new MalformedDataException(description + " is damaged, or from a newer version");
-    }
+  byte[] decrypt(byte[] sealed, String description) {
     try {
-      return createCipher(Cipher.DECRYPT_MODE, secret, Arrays.copyOf(sealed, HEADER_BYTES))
+      return createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(sealed, HEADER_BYTES))
           .doFinal(sealed, HEADER_BYTES, sealed.length - HEADER_BYTES);
     } catch (AEADBadTagException e) {
       throw new RefusedException("wrong passphrase or key, or " + description + " is damaged");
@@ -61,23 +102,11 @@ final class PassphraseCipher {
     }
   }
 
-  private static Cipher createCipher(int mode, byte[] secret, byte[] header)
-      throws GeneralSecurityException {
-    Argon2BytesGenerator generator = new Argon2BytesGenerator();
-    generator.init(
-        new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
-            .withVersion(Argon2Parameters.ARGON2_VERSION_13)
-            .withMemoryAsKB(MEMORY_KIBIBYTES)
-            .withIterations(ITERATION_COUNT)
-            .withParallelism(1)
-            .withSalt(Arrays.copyOfRange(header, 1, 1 + SALT_BYTES))
-            .build());
-    byte[] key = new byte[KEY_BYTES];
-    generator.generateBytes(secret, key);
+  private Cipher createCipher(int mode, byte[] header) throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
         mode,
-        new SecretKeySpec(key, "AES"),
+        key,
         new GCMParameterSpec(TAG_BYTES * Byte.SIZE, header, 1 + SALT_BYTES, NONCE_BYTES));
     cipher.updateAAD(header);
     return cipher;

@@ -8,13 +8,16 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -79,18 +82,29 @@ public final class PrivateFiles {
   public static void deleteTree(Path directory) throws IOException {
     if (Files.exists(directory)) {
       try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toArray(Path[]::new)) {
           Files.delete(path);
         }
       }
     }
   }
 
-  static FileChannel openOrCreate(Path file) throws IOException {
+  /** Returns the entries of {@code directory} whose names match {@code glob}. */
+  static List<Path> listFiles(Path directory, String glob) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
+      entries.forEach(files::add);
+    }
+    return files;
+  }
+
+  /** Opens a file for reading and writing, and creates it if it is absent. */
+  public static FileChannel openOrCreate(Path file) throws IOException {
     return openChannel(file, CREATE, READ, WRITE);
   }
 
-  static void writeFully(FileChannel channel, ByteBuffer source, long position) throws IOException {
+  public static void writeFully(FileChannel channel, ByteBuffer source, long position)
+      throws IOException {
     for (long next = position; source.hasRemaining(); ) {
       next += channel.write(source, next);
     }

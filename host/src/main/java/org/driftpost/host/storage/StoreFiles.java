@@ -2,58 +2,55 @@ package org.driftpost.host.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
-/** An open {@code store} directory: the node's storage, its encryption and its restore marker. */
+/** An open {@code store} directory: the node's storage, its encryption and its watermark. */
 public final class StoreFiles implements Closeable {
-  private static final String KEY_NAME = ".encryption-key";
-
   private final Path directory;
-  private final byte @Nullable [] key;
+  private final WatermarkFile watermarkFile;
   private final FileStorage files;
-  private final Storage storage;
-  private final RestoreMarker marker;
+  private final @Nullable EncryptedStorage encrypted;
 
-  private StoreFiles(Path directory, byte @Nullable [] key) throws IOException {
+  private StoreFiles(Path directory, @Nullable KeyFile keyFile) throws IOException {
     this.directory = directory;
-    this.key = key;
-    files = new FileStorage(directory);
-    storage = key == null ? files : new EncryptedStorage(files, key);
-    marker = new RestoreMarker(directory);
+    StoreKeys keys = keyFile == null ? null : keyFile.read();
+    watermarkFile = new WatermarkFile(directory);
+    files = new FileStorage(directory, watermarkFile);
+    encrypted = keyFile == null || keys == null ? null : new EncryptedStorage(files, keyFile, keys);
+    try {
+      if (encrypted != null) {
+        encrypted.finishRotation();
+      }
+    } catch (IOException ignored) {
+      // Both keys stay valid on a full disk, and the next opening or deletion tries again.
+    }
   }
 
-  static StoreFiles create(Path directory, byte @Nullable [] secret) throws IOException {
+  static StoreFiles create(Path directory, @Nullable KeyWrapper wrapper) throws IOException {
     PrivateFiles.createDirectory(directory);
-    if (secret == null) {
+    if (wrapper == null) {
       return new StoreFiles(directory, null);
     }
-    byte[] key = new byte[PassphraseCipher.KEY_BYTES];
-    new SecureRandom().nextBytes(key);
-    PrivateFiles.createFile(directory.resolve(KEY_NAME), PassphraseCipher.seal(secret, key));
-    return new StoreFiles(directory, key);
+    KeyFile keyFile = new KeyFile(directory, wrapper);
+    keyFile.write(StoreKeys.generate());
+    return new StoreFiles(directory, keyFile);
   }
 
-  static StoreFiles open(Path directory, SecretSource secretSource) throws IOException {
-    Path keyFile = directory.resolve(KEY_NAME);
-    if (!Files.exists(keyFile)) {
-      return new StoreFiles(directory, null);
-    }
-    byte[] sealedKey = Files.readAllBytes(keyFile);
+  static StoreFiles open(Path directory, KeyWrapper wrapper) throws IOException {
     return new StoreFiles(
-        directory, PassphraseCipher.open(secretSource.getSecret(), sealedKey, keyFile.toString()));
+        directory, KeyFile.exists(directory) ? new KeyFile(directory, wrapper) : null);
   }
 
   public Storage getStorage() {
-    return storage;
+    return encrypted == null ? files : encrypted;
   }
 
   /** Captures the files. Call it between two calls on the node, and close the result. */
   public StoreSnapshot openSnapshot() throws IOException {
-    return new StoreSnapshot(new StoreFiles(directory, key));
+    FileStorage view = new FileStorage(directory);
+    return new StoreSnapshot(view, encrypted == null ? view : encrypted.createView(view));
   }
 
   public long getUsableDiskBytes() {
@@ -61,21 +58,28 @@ public final class StoreFiles implements Closeable {
   }
 
   public boolean isEncrypted() {
-    return storage instanceof EncryptedStorage;
+    return encrypted != null;
   }
 
   /** Returns whether the directory is a copy of the one that the node last used. */
-  public boolean isRestored() throws IOException {
-    return !marker.isIntact();
+  public boolean isRestored() {
+    return watermarkFile.isRestored();
   }
 
   /** Marks the directory as the original, and so every earlier copy of it as old. */
   public void renewMarker() throws IOException {
-    marker.renew();
+    watermarkFile.markOriginal();
+  }
+
+  /** Makes every append fail, or succeed again. */
+  void setReadOnly(boolean readOnly) {
+    files.setReadOnly(readOnly);
   }
 
   @Override
   public void close() throws IOException {
-    files.close();
+    try (watermarkFile) {
+      files.close();
+    }
   }
 }

@@ -23,21 +23,23 @@ public final class StoreSnapshot implements Closeable {
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
   private static final int COPY_BYTES = 16 * 1024;
 
-  private final StoreFiles store;
+  private final FileStorage files;
+  private final Storage storage;
   private final Map<String, Long> sizesByName = new LinkedHashMap<>();
 
-  /** Takes ownership of {@code store}, a second opening of a store that no call is changing. */
-  StoreSnapshot(StoreFiles store) throws IOException {
-    this.store = store;
+  /** Takes ownership of {@code files}, which {@code storage} reads and no call is changing. */
+  StoreSnapshot(FileStorage files, Storage storage) throws IOException {
+    this.files = files;
+    this.storage = storage;
     try {
-      for (String name : store.getStorage().listFiles()) {
-        if (!name.equals(RecordStore.RESERVE_FILE_NAME)) {
+      for (String name : storage.listFiles()) {
+        if (!name.equals(RecordStore.RESERVE_FILE_NAME) && !FileStorage.isCacheFile(name)) {
           // This also opens the file.
-          sizesByName.put(name, store.getStorage().getSize(name));
+          sizesByName.put(name, storage.getSize(name));
         }
       }
     } catch (IOException e) {
-      store.close();
+      files.close();
       throw e;
     }
   }
@@ -49,11 +51,10 @@ public final class StoreSnapshot implements Closeable {
 
   /** Writes a ZIP archive of the plaintext files. Only success closes {@code output}. */
   public void writeArchive(OutputStream output) throws IOException {
-    Storage storage = store.getStorage();
     ZipOutputStream zip = new ZipOutputStream(output);
     // Most of a store is ciphertext.
     zip.setLevel(Deflater.NO_COMPRESSION);
-    if (store.isEncrypted()) {
+    if (storage instanceof EncryptedStorage) {
       zip.putNextEntry(new ZipEntry(ENCRYPTED_ENTRY));
     }
     byte[] buffer = new byte[COPY_BYTES];
@@ -70,6 +71,6 @@ public final class StoreSnapshot implements Closeable {
 
   @Override
   public void close() throws IOException {
-    store.close();
+    files.close();
   }
 }

@@ -65,21 +65,6 @@ class DataDirectoryTest {
     assertThat(isRestored("copy")).isTrue();
   }
 
-  @Test
-  void copyOverTheOriginalIsDetectedEvenIfUnchangedFilesAreSkipped() throws Exception {
-    DataDirectory directory = createDirectory();
-    runShell("cp -a node copy");
-    try (StoreFiles store = directory.openStore(SecretSource.NONE)) {
-      store.renewMarker();
-    }
-    assertThat(isRestored("node")).isFalse();
-
-    runShell(
-        "cd copy; find . -type f | while read -r f; do"
-            + " cmp -s \"$f\" \"../node/$f\" || cp -p \"$f\" \"../node/$f\"; done");
-    assertThat(isRestored("node")).isTrue();
-  }
-
   private DataDirectory createDirectory() throws IOException {
     return DataDirectory.create(
         root.resolve("node"), null, storage -> storage.append("segment", new byte[8], 0, 8));

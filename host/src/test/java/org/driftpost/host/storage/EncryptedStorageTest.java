@@ -24,7 +24,11 @@ class EncryptedStorageTest {
   @BeforeEach
   void openStorage() throws IOException {
     files = new FileStorage(directory);
-    storage = new EncryptedStorage(files, new byte[32]);
+    storage =
+        new EncryptedStorage(
+            files,
+            new KeyFile(directory, KeyWrapper.fromSecret(SecretSource.NONE)),
+            StoreKeys.decode(new byte[32]));
   }
 
   @AfterEach
@@ -75,7 +79,7 @@ class EncryptedStorageTest {
 
   @Test
   void appendAfterTornWriteKeepsPrefixAndUsesNewKeystream() throws IOException {
-    for (int keptBytes : new int[] {0, 5, EncryptedStorage.NONCE_BYTES, 40}) {
+    for (int keptBytes : new int[] {0, 5, FileCipher.NONCE_BYTES, 40}) {
       byte[] before = appendZeros();
       // A power loss shortens the file without the storage knowing.
       Files.write(directory.resolve(NAME), Arrays.copyOf(before, keptBytes));
@@ -85,7 +89,7 @@ class EncryptedStorageTest {
       byte[] content = new byte[(int) storage.getSize(NAME)];
       storage.read(NAME, 0, content, 0, content.length);
       assertThat(content)
-          .hasSize(Math.max(0, keptBytes - EncryptedStorage.NONCE_BYTES) + ZEROS.length)
+          .hasSize(Math.max(0, keptBytes - FileCipher.NONCE_BYTES) + ZEROS.length)
           .containsOnly(0);
       storage.delete(NAME);
     }

@@ -26,7 +26,9 @@ class StoreSnapshotTest {
   void archiveIgnoresLaterAppendsDeletionsAndNewFiles(boolean encrypted) throws IOException {
     new Random(1).nextBytes(content);
     byte[] secret = encrypted ? "passphrase".getBytes(US_ASCII) : null;
-    try (StoreFiles store = StoreFiles.create(root.resolve("store"), secret)) {
+    try (StoreFiles store =
+        StoreFiles.create(
+            root.resolve("store"), secret == null ? null : KeyWrapper.fromSecret(() -> secret))) {
       Storage storage = store.getStorage();
       storage.append("appended", content, 0, content.length);
       storage.append("deleted", content, 0, content.length);

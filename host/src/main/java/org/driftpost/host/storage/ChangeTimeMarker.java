@@ -3,12 +3,10 @@ package org.driftpost.host.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,18 +14,18 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells a store from a copy of it. The marker records the inode number and status-change time of an
- * empty anchor file, which no copying tool can set. The anchor is replaced at each use of the
- * store, so that a tool that skips unchanged files still has to recreate it.
+ * Tells a store from a copy of it where files have no birth time, and in a store of release 0.1.0.
+ * The marker records the inode number and status-change time of an empty anchor file, which no
+ * copying tool can set, but which chmod and link change too.
  */
-final class RestoreMarker {
+final class ChangeTimeMarker {
   private static final String MARKER_NAME = ".restore-marker";
   private static final String ANCHOR_PREFIX = ".anchor-";
   private static final int VERSION = 1;
 
   private final Path directory;
 
-  RestoreMarker(Path directory) {
+  ChangeTimeMarker(Path directory) {
     this.directory = directory;
   }
 
@@ -58,12 +56,15 @@ final class RestoreMarker {
     }
   }
 
-  private List<Path> listAnchors() throws IOException {
-    List<Path> anchors = new ArrayList<>();
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, ANCHOR_PREFIX + "*")) {
-      entries.forEach(anchors::add);
+  void delete() throws IOException {
+    for (Path anchor : listAnchors()) {
+      Files.delete(anchor);
     }
-    return anchors;
+    Files.deleteIfExists(directory.resolve(MARKER_NAME));
+  }
+
+  private List<Path> listAnchors() throws IOException {
+    return PrivateFiles.listFiles(directory, ANCHOR_PREFIX + "*");
   }
 
   private static byte[] describeAnchor(Path anchor) throws IOException {

@@ -1,0 +1,79 @@
+package org.driftpost.core.store;
+
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.core.platform.Storage;
+
+/** The base of a storage decorator. It keeps the watermark and key rotation of its delegate. */
+public abstract class ForwardingStorage implements ManagedStorage {
+  protected final Storage delegate;
+
+  protected ForwardingStorage(Storage delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    return delegate.listFiles();
+  }
+
+  @Override
+  public long getSize(String name) throws IOException {
+    return delegate.getSize(name);
+  }
+
+  @Override
+  public void append(String name, byte[] source, int offset, int length) throws IOException {
+    delegate.append(name, source, offset, length);
+  }
+
+  @Override
+  public void read(String name, long position, byte[] target, int offset, int length)
+      throws IOException {
+    delegate.read(name, position, target, offset, length);
+  }
+
+  @Override
+  public void truncate(String name, long size) throws IOException {
+    delegate.truncate(name, size);
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    delegate.sync(name);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    delegate.delete(name);
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    delegate.syncDirectory();
+  }
+
+  @Override
+  public boolean canRunOutOfSpace() {
+    return delegate.canRunOutOfSpace();
+  }
+
+  @Override
+  public Watermark readWatermark() {
+    return LogWriter.readWatermark(delegate);
+  }
+
+  @Override
+  public void writeWatermark(Watermark watermark) {
+    if (delegate instanceof ManagedStorage managed) {
+      managed.writeWatermark(watermark);
+    }
+  }
+
+  @Override
+  public void rotateKey() throws IOException {
+    if (delegate instanceof ManagedStorage managed) {
+      managed.rotateKey();
+    }
+  }
+}

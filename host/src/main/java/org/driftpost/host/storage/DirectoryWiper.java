@@ -1,0 +1,98 @@
+package org.driftpost.host.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Erases a node's data directory. Each step may be interrupted, and the wipe repeated. */
+public final class DirectoryWiper {
+  static final String DETACHED_STORE_NAME = "store.wiped";
+
+  /** The files that a node creates beside its store. Any other file belongs to the user. */
+  private static final String OWN_FILES =
+      "{api-token,api-address,metrics-token,clock-override,radio-airtime,gateway-usage}{,.new}";
+
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private DirectoryWiper() {}
+
+  /** Returns whether {@code path} holds a store, or the remains of one. */
+  public static boolean hasNodeFiles(Path path) {
+    return listStorePaths(path).stream().anyMatch(Files::exists);
+  }
+
+  /**
+   * Takes the store out of use and destroys its keys, which ends an encrypted node at once. It
+   * needs neither the lock nor the passphrase.
+   */
+  public static void detachStore(Path path) throws IOException {
+    Path store = path.resolve(DataDirectory.STORE_NAME);
+    Path detached = path.resolve(DETACHED_STORE_NAME);
+    if (Files.exists(store)) {
+      eraseStore(detached);
+      Files.move(store, detached, StandardCopyOption.ATOMIC_MOVE);
+      PrivateFiles.syncDirectory(path);
+    }
+    eraseKeys(detached);
+  }
+
+  /**
+   * Overwrites and deletes the node's files. Close the node first: a running one stays in memory.
+   */
+  public static void wipe(Path path) throws IOException {
+    detachStore(path);
+    for (Path store : listStorePaths(path)) {
+      eraseStore(store);
+    }
+    for (Path file : PrivateFiles.listFiles(path, OWN_FILES)) {
+      eraseFile(file);
+    }
+    Files.deleteIfExists(path.resolve(DirectoryLock.FILE_NAME));
+    PrivateFiles.syncDirectory(path);
+  }
+
+  private static List<Path> listStorePaths(Path path) {
+    return List.of(
+        path.resolve(DataDirectory.STORE_NAME),
+        path.resolve(DataDirectory.STAGING_NAME),
+        path.resolve(DETACHED_STORE_NAME));
+  }
+
+  private static void eraseKeys(Path store) throws IOException {
+    for (Path keyFile : KeyFile.getPaths(store)) {
+      eraseFile(keyFile);
+    }
+  }
+
+  private static void eraseStore(Path store) throws IOException {
+    if (Files.isDirectory(store)) {
+      eraseKeys(store);
+      for (Path file : PrivateFiles.listFiles(store, "*")) {
+        eraseFile(file);
+      }
+      PrivateFiles.deleteTree(store);
+    }
+  }
+
+  private static void eraseFile(Path file) throws IOException {
+    if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        long sizeBytes = channel.size();
+        for (long position = 0; position < sizeBytes; position += CHUNK_BYTES) {
+          int length = (int) Math.min(CHUNK_BYTES, sizeBytes - position);
+          PrivateFiles.writeFully(channel, ByteBuffer.allocate(length), position);
+        }
+        channel.force(false);
+      } catch (IOException ignored) {
+        // A full copy-on-write file system refuses the overwrite, and the file must still go.
+      }
+      Files.delete(file);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package org.driftpost.host.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.driftpost.core.Node;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.Storage;
+import org.jspecify.annotations.Nullable;
+
+/** A node that is open on its locked data directory. Not thread-safe. */
+public final class StoredNode implements Closeable {
+  private final DirectoryLock lock;
+  private final StoreFiles store;
+  private final Node node;
+  private final boolean restored;
+  private boolean restorePending;
+
+  private StoredNode(DirectoryLock lock, StoreFiles store, Clock clock, NodeListener listener) {
+    this.lock = lock;
+    this.store = store;
+    restored = store.isRestored();
+    restorePending = restored;
+    node = openNode(createPlatform(store.getStorage(), clock, listener));
+    // A failed first attempt deletes the reserve file, which frees space for the second.
+    if (!tryFinishRestore()) {
+      tryFinishRestore();
+    }
+    if (!restored) {
+      tryRenewMarker();
+    }
+  }
+
+  /**
+   * Creates a data directory with a new identity, encrypted if {@code wrapper} is given. If {@code
+   * setUp} throws, no node is left behind.
+   */
+  public static DataDirectory create(
+      Path path,
+      @Nullable KeyWrapper wrapper,
+      Clock clock,
+      Role role,
+      long storageBytes,
+      NetworkFile network,
+      Consumer<Node> setUp)
+      throws IOException {
+    return DataDirectory.createWithKeyWrapper(
+        path,
+        wrapper,
+        storage -> {
+          Platform platform = createPlatform(storage, clock, NodeListener.NONE);
+          try (Node node = Node.create(platform, role, storageBytes, network)) {
+            setUp.accept(node);
+          }
+        });
+  }
+
+  /** Creates a data directory from a backup, and tells the node that its state is old. */
+  public static DataDirectory restore(
+      Path path, @Nullable KeyWrapper wrapper, Clock clock, Backup backup) throws IOException {
+    return DataDirectory.createWithKeyWrapper(
+        path,
+        wrapper,
+        storage -> {
+          backup.extractFiles(storage);
+          try (Node node = Node.open(createPlatform(storage, clock, NodeListener.NONE))) {
+            node.handleRestore();
+          }
+        });
+  }
+
+  /** Opens the node, or returns null if another process or instance has it open. */
+  public static @Nullable StoredNode tryOpen(
+      DataDirectory directory, KeyWrapper wrapper, Clock clock, NodeListener listener)
+      throws IOException {
+    DirectoryLock lock = directory.tryLock();
+    if (lock == null) {
+      return null;
+    }
+    StoreFiles store = null;
+    try {
+      store = directory.openStoreWithKeyWrapper(wrapper);
+      return new StoredNode(lock, store, clock, listener);
+    } catch (IOException | RuntimeException e) {
+      try (lock) {
+        if (store != null) {
+          store.close();
+        }
+      }
+      throw e;
+    }
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  public StoreFiles getStore() {
+    return store;
+  }
+
+  /** Returns whether opening found the store to be a copy. */
+  public boolean wasRestored() {
+    return restored;
+  }
+
+  /**
+   * Commits the response to a restore that a full disk has delayed, and returns whether none is
+   * pending. Until then the store is read-only, so that the old state delivers nothing twice. A
+   * host calls this periodically.
+   */
+  public boolean tryFinishRestore() {
+    if (restorePending) {
+      store.setReadOnly(false);
+      try {
+        node.handleRestore();
+        restorePending = false;
+        tryRenewMarker();
+      } catch (StorageException e) {
+        store.setReadOnly(true);
+      }
+    }
+    return !restorePending;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock;
+        store) {
+      if (!restorePending) {
+        node.close();
+        tryRenewMarker();
+      }
+    }
+  }
+
+  private void tryRenewMarker() {
+    try {
+      store.renewMarker();
+    } catch (IOException ignored) {
+      // A full disk must not block the inbox. At worst the next opening repeats the restore.
+    }
+  }
+
+  private static Node openNode(Platform platform) {
+    try {
+      return Node.open(platform);
+    } catch (StorageException e) {
+      // If the response to damage found the disk full, the failure has deleted the reserve file.
+      return Node.open(platform);
+    }
+  }
+
+  private static Platform createPlatform(Storage storage, Clock clock, NodeListener listener) {
+    return new Platform(storage, clock, new SecureRandomSource(), listener);
+  }
+}

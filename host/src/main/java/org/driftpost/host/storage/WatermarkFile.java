@@ -1,0 +1,196 @@
+package org.driftpost.host.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import org.driftpost.core.store.Watermark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a store from a copy of it, and keeps the log's watermark.
+ *
+ * <p>The file's name holds its own inode number and birth time, which survive chmod and link but no
+ * copy. The name also holds the watermark, so it changes with every commit, and a tool that puts
+ * back an older state has to create a file. The content repeats the watermark, which exposes an old
+ * hard link to the same inode. See journal/restore-detection.md.
+ */
+final class WatermarkFile implements Closeable {
+  private static final String PREFIX = ".watermark-";
+  private static final Pattern WATERMARK =
+      Pattern.compile("([0-7][0-9a-f]{15})-([0-7][0-9a-f]{15})");
+
+  /** The groups are the identity, its part up to the inode number, and the watermark. */
+  private static final Pattern NAME = Pattern.compile("((\\.watermark--?\\d+-)\\d+-\\d+-)(.*)");
+
+  private static final int RADIX = 16;
+
+  private final Path directory;
+  private final ChangeTimeMarker changeTimeMarker;
+  private Watermark watermark = Watermark.NONE;
+  private boolean restored;
+
+  /** Null until the directory is marked as the original. */
+  private @Nullable Path file;
+
+  /** The part of the name before the watermark. */
+  private String identity = "";
+
+  private @Nullable FileChannel channel;
+
+  WatermarkFile(Path directory) throws IOException {
+    this.directory = directory;
+    changeTimeMarker = new ChangeTimeMarker(directory);
+    List<Path> candidates = PrivateFiles.listFiles(directory, PREFIX + "*");
+    boolean birthTimeRecorded = !candidates.isEmpty();
+    for (Path candidate : candidates) {
+      identity = describeIdentity(candidate);
+      Matcher name = NAME.matcher(String.valueOf(candidate.getFileName()));
+      if (!name.matches()) {
+        restored = true;
+        continue;
+      }
+      String recorded = name.group(1);
+      birthTimeRecorded &= hasBirthTime(recorded);
+      // An update of Java may add or remove birth times, which leaves only the inode number.
+      boolean comparable = hasBirthTime(recorded) == hasBirthTime(identity);
+      restored |= !identity.startsWith(comparable ? recorded : name.group(2));
+      mergeWatermark(name.group(3));
+      String content = new String(Files.readAllBytes(candidate), ISO_8859_1);
+      String text = content.split(" ", -1)[0];
+      if (content.equals(appendChecksum(text))) {
+        mergeWatermark(text);
+      }
+      file = candidates.size() == 1 && comparable ? candidate : null;
+    }
+    restored |= !birthTimeRecorded && !changeTimeMarker.isIntact();
+    if (restored) {
+      watermark = Watermark.NONE;
+      file = null;
+    }
+  }
+
+  /** Returns true if the directory is a copy, or was never marked. */
+  boolean isRestored() {
+    return restored;
+  }
+
+  Watermark getWatermark() {
+    return watermark;
+  }
+
+  /** Records a commit. It syncs nothing, unless the log has become shorter. */
+  void setWatermark(Watermark update) {
+    boolean lowered = update.commitEnd() < watermark.commitEnd();
+    watermark = update;
+    if (file == null) {
+      return;
+    }
+    try {
+      if (channel == null) {
+        channel = FileChannel.open(file, StandardOpenOption.WRITE);
+      }
+      String text = formatWatermark();
+      file = Files.move(file, directory.resolve(identity + text), StandardCopyOption.ATOMIC_MOVE);
+      PrivateFiles.writeFully(
+          channel, ByteBuffer.wrap(appendChecksum(text).getBytes(ISO_8859_1)), 0);
+      if (lowered) {
+        channel.force(false);
+        PrivateFiles.syncDirectory(directory);
+      }
+    } catch (IOException ignored) {
+      // The commit is durable, and a full disk must not undo it. The next commit tries again.
+    }
+  }
+
+  /** Marks the directory as the original. It needs no data block where files have a birth time. */
+  void markOriginal() throws IOException {
+    if (file == null) {
+      List<Path> oldFiles = PrivateFiles.listFiles(directory, PREFIX + "*");
+      Path temporary = directory.resolve(".watermark.new");
+      Files.deleteIfExists(temporary);
+      PrivateFiles.createFile(temporary, new byte[0]);
+      identity = describeIdentity(temporary);
+      Path created = directory.resolve(identity + formatWatermark());
+      Files.move(temporary, created, StandardCopyOption.ATOMIC_MOVE);
+      for (Path oldFile : oldFiles) {
+        if (!oldFile.equals(created)) {
+          Files.delete(oldFile);
+        }
+      }
+      PrivateFiles.syncDirectory(directory);
+      file = created;
+    }
+    if (hasBirthTime(identity)) {
+      changeTimeMarker.delete();
+    } else {
+      changeTimeMarker.renew();
+    }
+    restored = false;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private static boolean hasBirthTime(String identity) {
+    return !identity.endsWith("-0-0-");
+  }
+
+  private String describeIdentity(Path candidate) throws IOException {
+    // Without birth times Java reports the modification time, which this turns into 0.
+    Files.setLastModifiedTime(candidate, FileTime.fromMillis(0));
+    long birthMicros = readBirthMicros(candidate);
+    return PREFIX
+        + Files.getAttribute(candidate, "unix:ino")
+        + "-"
+        + birthMicros
+        + "-"
+        + (birthMicros == 0 ? 0 : readBirthMicros(directory))
+        + "-";
+  }
+
+  private static long readBirthMicros(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class)
+        .creationTime()
+        .to(TimeUnit.MICROSECONDS);
+  }
+
+  /** Raises the watermark to the one in {@code text}, if it holds one. */
+  private void mergeWatermark(String text) {
+    Matcher matcher = WATERMARK.matcher(text);
+    if (!matcher.matches()) {
+      return;
+    }
+    watermark =
+        new Watermark(
+            Math.max(watermark.commitEnd(), Long.parseLong(matcher.group(1), RADIX)),
+            Math.max(watermark.protectedEnd(), Long.parseLong(matcher.group(2), RADIX)));
+  }
+
+  private static String appendChecksum(String text) {
+    CRC32 crc = new CRC32();
+    crc.update(text.getBytes(ISO_8859_1));
+    return String.format("%s %08x", text, crc.getValue());
+  }
+
+  private String formatWatermark() {
+    return String.format("%016x-%016x", watermark.commitEnd(), watermark.protectedEnd());
+  }
+}
