@@ -89,7 +89,13 @@ public final class Daemon implements Closeable {
           addResource(new HttpApiServer(settings.apiAddress(), token, loop, apiHost, events));
       loop.start();
       directory.writeApiAddress(server.getBaseUrl());
-      resources.push(() -> directory.writeApiAddress(""));
+      resources.push(
+          () -> {
+            // After a wipe there is no file to clear.
+            if (directory.readApiAddress() != null) {
+              directory.writeApiAddress("");
+            }
+          });
       logStart(status, server.getBaseUrl());
     } catch (IOException | RuntimeException e) {
       close();

@@ -1,6 +1,7 @@
 package org.driftpost.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -9,7 +10,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.daemon.Daemon;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +139,19 @@ class NodeCommandsTest {
         Daemon unused = b.startDaemon(daemon)) {
       assertThat(b.run("receive", "--wait", "2m")).isEqualTo("a: " + text);
     }
+  }
+
+  @Test
+  void wipeThroughTheApiNeedsConfirmationAndLeavesNoFile() throws Exception {
+    TestNode node = TestNode.create(root, "a");
+    try (DaemonProcess daemon = node.startProcess()) {
+      assertThatThrownBy(() -> daemon.execute(Route.WIPE_NODE, Json.createObject()))
+          .hasMessageContaining("'confirm'");
+      ProcessHandle process = ProcessHandle.of(daemon.getProcessId()).orElseThrow();
+      daemon.execute(Route.WIPE_NODE, Json.createObject().put("confirm", true));
+      TestNode.waitUntil("the daemon's exit", () -> !process.isAlive());
+    }
+    assertThat(node.directory()).isEmptyDirectory();
   }
 
   @Test

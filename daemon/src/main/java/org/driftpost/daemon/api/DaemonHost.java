@@ -21,6 +21,7 @@ import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Parameters;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.Backup;
+import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.StoreSnapshot;
 import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,7 @@ public final class DaemonHost implements ApiHost {
     return switch (route) {
       case SET_PEERS -> setPeers(parameters);
       case SAVE_BACKUP -> saveBackup(parameters.getText("passphrase"));
+      case WIPE_NODE -> wipeNode();
       case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(host.getStore()));
       case GET_METRICS ->
           new BinaryNode(Metrics.format(getNode(), links == null ? Map.of() : links.getGauges()));
@@ -117,6 +119,12 @@ public final class DaemonHost implements ApiHost {
     byte[] secret = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
     new Backup(Backup.createArchive(host.getStore())).writeFile(file, secret);
     return Json.createObject().put("file", file.toString());
+  }
+
+  /** The daemon sees its store disappear, and exits. */
+  private JsonNode wipeNode() throws IOException {
+    DirectoryWiper.wipe(directory);
+    return Json.createObject();
   }
 
   private JsonNode setPeers(Parameters parameters) throws IOException {

@@ -76,7 +76,7 @@ public final class HttpApiServer implements Closeable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     server.stop(0);
     executor.shutDown();
   }
@@ -151,6 +151,7 @@ public final class HttpApiServer implements Closeable {
       case START_SESSION ->
           response.sendJson(200, credentials.answerChallenge(parameters.getText("nonce")));
       case WATCH_EVENTS -> events.serveClient(response);
+      case WIPE_NODE -> wipeNode(request, response);
       case EXPORT_BACKUP -> sendBackup(response);
       case LIST_INBOX, LIST_OUTBOX -> sendMessages(route, parameters, response);
       case GET_METRICS ->
@@ -196,6 +197,12 @@ public final class HttpApiServer implements Closeable {
     try (StoreSnapshot snapshot = callNode(host::openSnapshot)) {
       snapshot.writeArchive(response.startChunked("application/zip"));
     }
+  }
+
+  /** A wipe stops the daemon, so the lock holds off {@link #close} until the response is out. */
+  private synchronized void wipeNode(ApiRequest request, HttpResponse response) throws IOException {
+    response.sendJson(200, executeOnNode(request));
+    response.exchange().close();
   }
 
   private JsonNode executeOnNode(ApiRequest request) {

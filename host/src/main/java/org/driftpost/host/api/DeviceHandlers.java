@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Instant;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.time.NodeClock;
@@ -71,6 +72,13 @@ record DeviceHandlers(ApiHost host, Node node) {
   JsonNode enrollNode(Parameters parameters) {
     node.enroll(EnrollmentCode.parse(parameters.getText("code")));
     return JsonViews.toJson(node.getStatus().enrollment());
+  }
+
+  JsonNode wipeNode(Parameters parameters) throws IOException {
+    if (!parameters.getFlag("confirm")) {
+      throw new MalformedDataException("parameter 'confirm' must be true");
+    }
+    return host.executeHostRoute(Route.WIPE_NODE, parameters);
   }
 
   JsonNode createEnrollmentCode() {

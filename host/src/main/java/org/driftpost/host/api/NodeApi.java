@@ -64,13 +64,8 @@ public final class NodeApi {
       case ENROLL_NODE -> device.enrollNode(parameters);
       case CREATE_ENROLLMENT_CODE -> device.createEnrollmentCode();
       case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));
-      case START_SESSION,
-          WATCH_EVENTS,
-          SET_PEERS,
-          SAVE_BACKUP,
-          WIPE_NODE,
-          EXPORT_BACKUP,
-          GET_METRICS ->
+      case WIPE_NODE -> device.wipeNode(parameters);
+      case START_SESSION, WATCH_EVENTS, SET_PEERS, SAVE_BACKUP, EXPORT_BACKUP, GET_METRICS ->
           host.executeHostRoute(route, parameters);
     };
   }

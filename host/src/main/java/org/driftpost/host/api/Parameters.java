@@ -115,6 +115,16 @@ public final class Parameters {
     return value;
   }
 
+  /** Returns false if the parameter is absent. */
+  boolean getFlag(String name) {
+    // A query string carries booleans as text.
+    String text = has(name) ? values.path(name).asText() : "false";
+    if (!text.equals("true") && !text.equals("false")) {
+      throw createError(name, "true or false");
+    }
+    return text.equals("true");
+  }
+
   double getDouble(String name) {
     if (!values.path(name).isNumber()) {
       throw createError(name, "a number");
