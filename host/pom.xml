@@ -51,7 +51,6 @@
                 <artifactId>gummy-bears-api-26</artifactId>
                 <version>0.15.0</version>
               </signature>
-              <outputDirectory>${project.build.outputDirectory}/org/driftpost/host/api</outputDirectory>
               <ignores>
                 <!-- The Android toolchain desugars records. -->
                 <ignore>java.lang.Record</ignore>

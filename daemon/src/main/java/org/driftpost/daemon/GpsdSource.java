@@ -12,7 +12,10 @@ import java.nio.channels.SocketChannel;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Json;
+import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.loop.Transport;
 import org.jspecify.annotations.Nullable;
@@ -112,13 +115,22 @@ public final class GpsdSource implements Transport {
           && report.path("status").asInt() != STATUS_SIMULATED
           && report.path("lat").isNumber()
           && report.path("lon").isNumber()) {
-        node.setPosition(
-            node.getNetwork()
-                .getProjection()
-                .toPosition(report.path("lat").asDouble(), report.path("lon").asDouble()));
+        handleFix(node, report.path("lat").asDouble(), report.path("lon").asDouble());
       }
     } catch (IOException | MalformedDataException e) {
       loop.getLog().logWarning("ignored a malformed report from gpsd");
+    }
+  }
+
+  private void handleFix(Node node, double latitude, double longitude) {
+    NetworkFile network = node.getNetwork();
+    Position position = network.getProjection().toPosition(latitude, longitude);
+    // A receiver without a solution may report exactly 0, 0 as a fix.
+    if ((latitude == 0 && longitude == 0)
+        || !StatedPosition.isNearRelay(network.getZoneMap(), position)) {
+      loop.getLog().logWarning("ignored a fix from gpsd that is zero or far from every relay");
+    } else {
+      node.setPosition(position);
     }
   }
 }

@@ -53,13 +53,18 @@ class GpsdSourceTest {
           "\"mode\":2,\"lat\":0.0,\"lon\":0.987654}\r\n",
           "{\"class\":\"TPV\",\"mode\":1,\"lat\":0,\"lon\":0}\r\n{\"class\":\"TPV\",\"mode\":3}\r\n");
       waitForZone(phone, east);
-      serveReports(gpsd, "{\"class\":\"TPV\",\"status\":8,\"mode\":3,\"lat\":0,\"lon\":0}\r\n");
+      serveReports(gpsd, "{\"class\":\"TPV\",\"status\":8,\"mode\":3,\"lat\":0.01,\"lon\":0}\r\n");
+      waitForZone(phone, east);
+      serveReports(
+          gpsd,
+          "{\"class\":\"TPV\",\"mode\":3,\"lat\":0,\"lon\":0}\r\n",
+          "{\"class\":\"TPV\",\"mode\":3,\"lat\":1,\"lon\":-36}\r\n");
       waitForZone(phone, east);
       serveReports(gpsd, "{\"class\":\"TPV\",\"mode\":3,\"lat\":0.01,\"lon\":-0.01}\r\n");
       waitForZone(phone, 1 - east);
 
       assertThat(phone.log().toString())
-          .contains("malformed report")
+          .contains("malformed report", "far from every relay")
           .doesNotContain("987.6", "0.98");
     }
   }

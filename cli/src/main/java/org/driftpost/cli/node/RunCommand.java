@@ -2,6 +2,7 @@ package org.driftpost.cli.node;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,8 +52,16 @@ public final class RunCommand implements Callable<Integer> {
       converter = Converters.AddressConverter.class,
       description =
           "The UDP address for encounters. Beacons go out only on the interface of HOST, and not"
-              + " on loopback or 0.0.0.0. Default: a free loopback port.")
+              + " on loopback or 0.0.0.0. If that interface gets another address, the daemon"
+              + " follows it. Default: a free loopback port.")
   private InetSocketAddress listenAddress;
+
+  @Option(
+      names = "--interface",
+      paramLabel = "NAME",
+      description =
+          "Discover peers on this interface, such as wlan0, whatever its address. Repeatable.")
+  private final List<String> interfaceNames = new ArrayList<>();
 
   @Option(
       names = "--peer",
@@ -112,6 +121,14 @@ public final class RunCommand implements Callable<Integer> {
           spec.commandLine(),
           "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
     }
+    InetAddress listenHost = listenAddress.getAddress();
+    if (!interfaceNames.isEmpty()
+        && (discoveryPort == 0
+            || !(listenHost.isLoopbackAddress() || listenHost.isAnyLocalAddress()))) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--interface needs a --discovery-port above 0, and --listen on loopback or 0.0.0.0");
+    }
     DaemonSettings settings =
         new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
     DataDirectory directory = DataDirectory.find(options.getPath());
@@ -132,6 +149,12 @@ public final class RunCommand implements Callable<Integer> {
   private List<Daemon.Extension> createExtensions() {
     List<Daemon.Extension> extensions = new ArrayList<>();
     extensions.add(loop -> HealthReporter.attachTo(loop, Version.NUMBER));
+    if (!interfaceNames.isEmpty()) {
+      extensions.add(
+          loop ->
+              loop.addTransport(
+                  UdpTransport.followInterfaces(loop, interfaceNames, discoveryPort)));
+    }
     InetSocketAddress gpsd = gpsdAddress;
     if (gpsd != null) {
       extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));

@@ -23,6 +23,8 @@ final class RnodeSession implements ModemSession {
   private static final int LEAVE = 0x0a;
   private static final int HOURLY_AIRTIME_LIMIT = 0x0c;
   private static final int READY = 0x0f;
+  private static final int CHANNEL_REPORT = 0x25;
+  private static final int BLUETOOTH = 0x46;
   private static final int RESET = 0x55;
   private static final int ERROR = 0x90;
   private static final byte DETECT_REQUEST = 0x73;
@@ -61,6 +63,9 @@ final class RnodeSession implements ModemSession {
   private final Queue<Request> setupRequests = new ArrayDeque<>();
   private final long replyTimeoutMillis;
   private final byte[] airtimeLimit;
+  private final boolean attachedByBluetooth;
+  private final RnodeQueue queue = new RnodeQueue();
+  private boolean throttled;
   private @Nullable Request openRequest;
   private boolean queueHasSpace;
   private long statePollMillis;
@@ -88,6 +93,7 @@ final class RnodeSession implements ModemSession {
     radioRequests.forEach(request -> setupRequests.add(request.toQuery()));
     double limitUnits = Math.ceil(settings.getAirtimeLimitMillis() / AIRTIME_UNIT_MILLIS);
     airtimeLimit = ByteBuffer.allocate(Short.BYTES).putShort((short) limitUnits).array();
+    attachedByBluetooth = String.valueOf(settings.device().getFileName()).startsWith("rfcomm");
     replyTimeoutMillis = settings.getReplyTimeoutMillis();
     dueMillis = nowMillis + BOOT_MILLIS;
   }
@@ -110,6 +116,9 @@ final class RnodeSession implements ModemSession {
     }
     if (isConfigured() && command == RESET) {
       throw new IOException("the RNode restarted");
+    }
+    if (command == CHANNEL_REPORT && payload.length >= Short.BYTES) {
+      queue.handleAirtimeReport(ByteBuffer.wrap(payload).getChar());
     }
     Request request = openRequest;
     if (request == null || request.command() != command) {
@@ -148,7 +157,8 @@ final class RnodeSession implements ModemSession {
       Request periodic = nowMillis >= statePollMillis ? STATE_REQUEST : READY_REQUEST;
       sendRequest(output, isConfigured() ? periodic : setupRequests.element(), nowMillis);
     }
-    return dueMillis;
+    throttled = queue.getReadyMillis() > nowMillis;
+    return throttled ? Math.min(dueMillis, queue.getReadyMillis()) : dueMillis;
   }
 
   private void sendRequest(Output output, Request request, long nowMillis) throws IOException {
@@ -159,6 +169,10 @@ final class RnodeSession implements ModemSession {
       // A busy channel can hold frames in the queue for longer than the ledger allows for. Older
       // firmware lacks this command, so its reply is not awaited.
       output.write(KissCodec.encodeFrame(HOURLY_AIRTIME_LIMIT, airtimeLimit));
+      // Its Bluetooth advertises a fixed name, by which anyone could follow the owner.
+      if (!attachedByBluetooth) {
+        output.write(KissCodec.encodeFrame(BLUETOOTH, (byte) 0));
+      }
     }
   }
 
@@ -169,13 +183,14 @@ final class RnodeSession implements ModemSession {
 
   @Override
   public boolean isReady() {
-    return isConfigured() && queueHasSpace && openRequest == null;
+    return isConfigured() && queueHasSpace && !throttled && openRequest == null;
   }
 
   /** The firmware drops what overflows its queue without a report, so each frame asks for space. */
   @Override
   public void transmitFrame(Output output, byte[] frame, long nowMillis) throws IOException {
     output.write(KissCodec.encodeFrame(KissCodec.DATA, frame));
+    queue.addFrame(frame.length, nowMillis);
     sendRequest(output, READY_REQUEST, nowMillis);
   }
 

@@ -33,6 +33,7 @@ final class MockRnode implements Closeable {
   volatile int airtimeLimit;
   volatile boolean radioOn;
   volatile boolean hostLeft;
+  volatile boolean bluetoothOn = true;
 
   /** While set, the first frame fills the queue, as under the firmware's airtime lock. */
   volatile boolean queueSuspended;
@@ -41,6 +42,7 @@ final class MockRnode implements Closeable {
   volatile boolean unplugMidFrame;
 
   private boolean queueFull;
+  private short airtime;
 
   MockRnode(Path device) throws IOException {
     terminal = Programs.startTerminal(device, "STDIO");
@@ -93,6 +95,7 @@ final class MockRnode implements Closeable {
         reply(command, (byte) (radioOn ? 1 : 0));
       }
       case 0x0c -> airtimeLimit = ByteBuffer.wrap(argument).getShort();
+      case 0x46 -> bluetoothOn = argument[0] != 0;
       case 0x08 -> reply(command, (byte) (argument[0] == 0x73 ? 0x46 : 0));
       case 0x0a -> hostLeft = argument[0] == (byte) 0xff;
       case 0x0f -> {
@@ -127,7 +130,7 @@ final class MockRnode implements Closeable {
     } else if (queueSuspended) {
       queueFull = true;
     } else {
-      reply(0x25, new byte[11]);
+      reply(0x25, ByteBuffer.allocate(11).putShort(++airtime).array());
       if (peer != null && peer.radioOn) {
         peer.receiveFrame(frame);
       }

@@ -84,7 +84,7 @@ class RnodeTest {
   }
 
   @Test
-  void retunesARadioThatIsAlreadyOnAndSetsItsAirtimeLimit() throws Exception {
+  void retunesARadioThatIsAlreadyOnSetsItsAirtimeLimitAndDisablesBluetooth() throws Exception {
     try (MockRnode modem = plugModem("a", null)) {
       modem.appliedSettings.put(MockRnode.FREQUENCY, 433_000_000);
       modem.radioOn = true;
@@ -92,6 +92,7 @@ class RnodeTest {
         waitUntil(() -> node.getGauge("radio_frames_sent") > 0);
         assertThat(modem.appliedSettings).containsEntry(MockRnode.FREQUENCY, 915_000_000 - 37);
         assertThat(modem.airtimeLimit).isEqualTo(10_000);
+        assertThat(modem.bluetoothOn).isFalse();
       }
     }
   }

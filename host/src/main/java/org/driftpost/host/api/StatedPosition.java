@@ -22,15 +22,23 @@ public final class StatedPosition {
     node.runDueTasks();
   }
 
+  /** Returns whether a device of this network can plausibly be at {@code position}. */
+  public static boolean isNearRelay(ZoneMap zones, Position position) {
+    return getRelayDistanceMetres(zones, position) <= MAX_FIRST_DISTANCE_METRES;
+  }
+
+  private static double getRelayDistanceMetres(ZoneMap zones, Position position) {
+    return zones.getSites(zones.findZone(position)).stream()
+        .mapToDouble(
+            site ->
+                Math.hypot(
+                    site.xMetres() - position.xMetres(), site.yMetres() - position.yMetres()))
+        .min()
+        .orElse(0);
+  }
+
   private static void checkDistance(ZoneMap zones, Position position) {
-    double metres =
-        zones.getSites(zones.findZone(position)).stream()
-            .mapToDouble(
-                site ->
-                    Math.hypot(
-                        site.xMetres() - position.xMetres(), site.yMetres() - position.yMetres()))
-            .min()
-            .orElse(0);
+    double metres = getRelayDistanceMetres(zones, position);
     if (metres > MAX_FIRST_DISTANCE_METRES) {
       throw new RefusedException(
           "position_out_of_range",

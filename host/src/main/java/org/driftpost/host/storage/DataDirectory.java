@@ -134,7 +134,7 @@ public final class DataDirectory {
     if (!Files.exists(path.resolve(TOKEN_NAME))) {
       createApiToken();
     }
-    String token = new String(Files.readAllBytes(path.resolve(TOKEN_NAME)), ISO_8859_1).strip();
+    String token = new String(Files.readAllBytes(path.resolve(TOKEN_NAME)), ISO_8859_1).trim();
     if (!token.matches("[0-9a-f]{" + 2 * TOKEN_BYTES + "}")) {
       throw new RefusedException(
           path.resolve(TOKEN_NAME) + " is damaged; delete it and restart the daemon");
@@ -146,7 +146,7 @@ public final class DataDirectory {
   public @Nullable String readApiAddress() throws IOException {
     try {
       String address =
-          new String(Files.readAllBytes(path.resolve(ADDRESS_NAME)), ISO_8859_1).strip();
+          new String(Files.readAllBytes(path.resolve(ADDRESS_NAME)), ISO_8859_1).trim();
       return address.matches("http://[0-9a-f.:\\[\\]]+:[0-9]+") ? address : null;
     } catch (NoSuchFileException e) {
       return null;
@@ -155,7 +155,7 @@ public final class DataDirectory {
 
   /** Overwrites the file in place at a fixed length, which works on a full disk too. */
   public void writeApiAddress(String address) throws IOException {
-    String line = address + " ".repeat(ADDRESS_FILE_BYTES - 1 - address.length()) + "\n";
+    String line = String.format("%-" + (ADDRESS_FILE_BYTES - 1) + "s", address) + "\n";
     try (FileChannel channel = PrivateFiles.openOrCreate(path.resolve(ADDRESS_NAME))) {
       PrivateFiles.writeFully(channel, ByteBuffer.wrap(line.getBytes(ISO_8859_1)), 0);
     }

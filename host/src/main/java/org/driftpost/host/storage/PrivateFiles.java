@@ -35,7 +35,7 @@ public final class PrivateFiles {
     Path parent = directory.toAbsolutePath().getParent();
     if (Files.isDirectory(directory)) {
       try (Stream<Path> entries = Files.list(directory)) {
-        if (entries.findAny().isEmpty()) {
+        if (!entries.iterator().hasNext()) {
           Files.setPosixFilePermissions(directory, DIRECTORY_MODE);
         }
       }

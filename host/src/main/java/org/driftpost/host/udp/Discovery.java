@@ -2,12 +2,12 @@ package org.driftpost.host.udp;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -102,7 +102,7 @@ final class Discovery implements Closeable {
       beaconSockets.add(socket);
       socket.broadcast(node.createBeacon(), broadcastAddress);
     } catch (IOException e) {
-      loop.getLog().logWarning("cannot send a beacon on the --listen interface: " + e.getMessage());
+      loop.getLog().logWarning("cannot send a beacon on the interface: " + e.getMessage());
     }
   }
 
@@ -125,7 +125,9 @@ final class Discovery implements Closeable {
     dialed.keySet().removeIf(dialer::isStaticPeer);
     // If both nodes answered each other's beacons, the lower address keeps its encounter.
     boolean lower =
-        Arrays.compareUnsigned(localAddress.getAddress(), source.getAddress().getAddress()) < 0;
+        new BigInteger(1, localAddress.getAddress())
+                .compareTo(new BigInteger(1, source.getAddress().getAddress()))
+            < 0;
     if (lower && !dialed.isEmpty()) {
       return;
     }

@@ -4,13 +4,18 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.util.Arrays;
 import org.driftpost.core.encounter.Encounter;
+import org.jspecify.annotations.Nullable;
 
 /** One encounter with the peer at one socket address. */
 final class UdpSession {
+  /** The wait before a frame that found the socket's buffer full is sent again. */
+  private static final long RETRY_MILLIS = 2;
+
   private final Encounter encounter;
   private final InetSocketAddress peer;
-  private final Pacer pacer = new Pacer(UdpTransport.LINK.bytesPerSecond());
+  private @Nullable ByteBuffer blockedFrame;
   private boolean answered;
 
   UdpSession(Encounter encounter, InetSocketAddress peer) {
@@ -37,15 +42,19 @@ final class UdpSession {
     if (encounter.getDeadlineMillis() <= nowMillis) {
       encounter.handleTimeout();
     }
-    while (pacer.getReadyMillis() <= nowMillis) {
+    if (blockedFrame != null && channel.send(blockedFrame, peer) > 0) {
+      blockedFrame = null;
+    }
+    // The link's window ends this loop, and its acknowledgments pace the sender.
+    while (blockedFrame == null) {
       int length = encounter.pollTransmit(frame);
       if (length == 0) {
         return encounter.getDeadlineMillis();
       }
-      // A full socket buffer drops the frame, which the link repairs like any other loss.
-      channel.send(ByteBuffer.wrap(frame, 0, length), peer);
-      pacer.recordFrame(length, nowMillis);
+      if (channel.send(ByteBuffer.wrap(frame, 0, length), peer) == 0) {
+        blockedFrame = ByteBuffer.wrap(Arrays.copyOf(frame, length));
+      }
     }
-    return Math.min(pacer.getReadyMillis(), encounter.getDeadlineMillis());
+    return Math.min(nowMillis + RETRY_MILLIS, encounter.getDeadlineMillis());
   }
 }

@@ -6,10 +6,13 @@ import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,9 @@ import org.driftpost.host.loop.EventLoop;
 final class UdpSocket implements Closeable {
   // Bounds the time for which one socket can hold up the others.
   private static final int MAX_DATAGRAMS_PER_POLL = 64;
+
+  // A full window from each of several dozen peers. The kernel may grant less.
+  private static final int RECEIVE_BUFFER_BYTES = 2 << 20;
 
   /** Receives a datagram whose source has no encounter on the socket. */
   interface UnknownSourceHandler {
@@ -33,6 +39,8 @@ final class UdpSocket implements Closeable {
   // One spare byte reveals an oversized datagram, which the kernel truncates silently.
   private final ByteBuffer buffer = ByteBuffer.allocate(UdpTransport.LINK.mtuBytes() + 1);
 
+  private int transmitCount;
+
   /** Binds to {@code address}; if {@code shared}, other processes may bind to it too. */
   UdpSocket(EventLoop loop, InetSocketAddress address, boolean shared) throws IOException {
     this.loop = loop;
@@ -40,6 +48,7 @@ final class UdpSocket implements Closeable {
     channel =
         DatagramChannel.open(ipv4 ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6);
     try {
+      channel.setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_REUSEADDR, shared).bind(address);
       channel.configureBlocking(false).register(loop.getSelector(), SelectionKey.OP_READ);
     } catch (IOException e) {
@@ -74,7 +83,9 @@ final class UdpSocket implements Closeable {
     for (int i = 0; i < MAX_DATAGRAMS_PER_POLL && channel.isOpen(); i++) {
       InetSocketAddress source;
       try {
-        source = (InetSocketAddress) channel.receive(buffer.clear());
+        // Android API 26 lacks the override in ByteBuffer.
+        ((Buffer) buffer).clear();
+        source = (InetSocketAddress) channel.receive(buffer);
       } catch (IOException e) {
         closeSessions(List.copyOf(sessions.keySet()));
         return;
@@ -92,7 +103,10 @@ final class UdpSocket implements Closeable {
   /** Sends what the encounters have, drops the closed ones, and returns the next deadline. */
   long transmitFrames() {
     long deadlineMillis = Long.MAX_VALUE;
-    for (var entry : List.copyOf(sessions.entrySet())) {
+    var entries = new ArrayList<>(sessions.entrySet());
+    // With a fixed order, the first sessions would keep a full socket buffer to themselves.
+    Collections.rotate(entries, transmitCount++);
+    for (var entry : entries) {
       UdpSession session = entry.getValue();
       boolean failed = false;
       try {

@@ -3,8 +3,12 @@ package org.driftpost.host.udp;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
@@ -14,46 +18,77 @@ import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.loop.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** Encounters over UDP, one frame per datagram, as docs/protocol/udp.md describes. */
+/**
+ * Encounters over UDP, one frame per datagram, as docs/protocol/udp.md describes. It follows the
+ * machine's addresses as they come and go.
+ */
 public final class UdpTransport implements Transport {
   public static final int DEFAULT_DISCOVERY_PORT = 47480;
 
-  /** The MTU fits any IPv6 path. The rate, per encounter, is within reach of weak Wi-Fi. */
+  /** The MTU fits any IPv6 path. The rate is that of weak Wi-Fi, and limits nothing. */
   static final LinkProperties LINK = new LinkProperties(1200, 1_000_000);
 
   private static final int MAX_STATIC_PEERS = 256;
 
-  private final UdpSocket listener;
-  private final InetSocketAddress localAddress;
-  private final Dialer dialer;
-  private final @Nullable Discovery discovery;
+  /** Java has no notification of address changes. An encounter may last only 10 s. */
+  private static final long SCAN_INTERVAL_MILLIS = 1000;
 
-  /** Binds to {@code listenAddress}. A {@code discoveryPort} of 0 turns beacons off. */
+  private final EventLoop loop;
+  private final int listenPort;
+  private final int discoveryPort;
+
+  /** Null for a loopback or wildcard address, which never changes. */
+  private final @Nullable AddressSelector selector;
+
+  private final Map<LocalAddress, UdpEndpoint> endpoints = new LinkedHashMap<>();
+  private volatile InetSocketAddress localAddress;
+  private List<InetSocketAddress> staticPeers = List.of();
+  private long nextScanMillis = Long.MIN_VALUE;
+
+  /**
+   * Listens on {@code listenAddress}, or waits for it, and then follows its interface. A {@code
+   * discoveryPort} of 0 turns beacons off.
+   */
   public UdpTransport(EventLoop loop, InetSocketAddress listenAddress, int discoveryPort)
       throws IOException {
-    try {
-      listener = new UdpSocket(loop, listenAddress, false);
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot listen on " + SocketAddresses.format(listenAddress) + ": " + e.getMessage(), e);
+    this(loop, listenAddress, discoveryPort, createSelector(listenAddress));
+  }
+
+  private UdpTransport(
+      EventLoop loop,
+      InetSocketAddress listenAddress,
+      int discoveryPort,
+      @Nullable AddressSelector selector)
+      throws IOException {
+    this.loop = loop;
+    this.discoveryPort = discoveryPort;
+    this.selector = selector;
+    listenPort = listenAddress.getPort();
+    localAddress = listenAddress;
+    if (selector == null) {
+      openEndpoint(new LocalAddress("", listenAddress.getAddress(), 0));
+    } else {
+      updateEndpoints(selector);
     }
-    localAddress = listener.getLocalAddress();
-    dialer = new Dialer(loop, listenAddress.getAddress());
-    try {
-      discovery = Discovery.tryStart(loop, dialer, listenAddress.getAddress(), discoveryPort);
-    } catch (IOException e) {
-      listener.close();
-      throw new IOException(
-          "cannot listen for beacons on port " + discoveryPort + ": " + e.getMessage(), e);
+    if (endpoints.isEmpty()) {
+      loop.getLog().logWarning("the interface or address to listen on is absent; waiting for it");
     }
   }
 
+  /** Returns a transport that discovers peers on the named interfaces, whenever they are up. */
+  public static UdpTransport followInterfaces(
+      EventLoop loop, Collection<String> names, int discoveryPort) throws IOException {
+    return new UdpTransport(
+        loop, new InetSocketAddress(0), discoveryPort, AddressSelector.forInterfaces(names));
+  }
+
+  /** Returns the address that was bound last, or else the configured one. */
   public InetSocketAddress getLocalAddress() {
     return localAddress;
   }
 
   public boolean isDiscovering() {
-    return discovery != null;
+    return endpoints.values().stream().anyMatch(UdpEndpoint::isDiscovering);
   }
 
   /** Replaces the peers with which the node keeps trying to hold an encounter. */
@@ -74,26 +109,26 @@ public final class UdpTransport implements Transport {
                 + "; give its port, and set --listen to an address on its network");
       }
     }
-    // Nodes may share one list of peers, which then includes each of them.
-    dialer.setStaticPeers(peers.stream().filter(peer -> !isOwnAddress(peer)).toList());
+    staticPeers = List.copyOf(peers);
+    for (UdpEndpoint endpoint : endpoints.values()) {
+      applyStaticPeers(endpoint);
+    }
   }
 
   @Override
   public long poll(Node node, long nowMillis) throws IOException {
-    listener.receiveDatagrams(
-        (socket, source, frame, length) -> {
-          Encounter encounter = node.acceptEncounter(LINK, frame, length);
-          if (encounter != null) {
-            socket.addSession(encounter, source);
-          }
-        });
-    for (UdpSocket socket : dialer.getSockets()) {
-      socket.receiveDatagrams((unusedSocket, source, frame, length) -> {});
+    if (selector != null && nextScanMillis <= nowMillis) {
+      nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+      try {
+        updateEndpoints(selector);
+      } catch (IOException e) {
+        // The message would name the address, and so the village.
+        loop.getLog().logWarning("cannot listen on the interface's new address; retrying");
+      }
     }
-    long deadlineMillis = discovery == null ? Long.MAX_VALUE : discovery.poll(node, nowMillis);
-    deadlineMillis = Math.min(deadlineMillis, dialer.poll(node, nowMillis));
-    for (UdpSocket socket : getSockets()) {
-      deadlineMillis = Math.min(deadlineMillis, socket.transmitFrames());
+    long deadlineMillis = selector == null ? Long.MAX_VALUE : nextScanMillis;
+    for (UdpEndpoint endpoint : List.copyOf(endpoints.values())) {
+      deadlineMillis = Math.min(deadlineMillis, endpoint.poll(node, nowMillis));
     }
     return deadlineMillis;
   }
@@ -101,42 +136,75 @@ public final class UdpTransport implements Transport {
   @Override
   public Map<String, Long> getGauges() {
     return Map.of(
+        "udp_addresses",
+        (long) endpoints.size(),
         "udp_encounters",
-        findEncounters(getSockets()).count(),
+        findEncounters(UdpEndpoint::getSockets).count(),
         "udp_idle_dialed_encounters",
-        findEncounters(dialer.getSockets()).filter(Encounter::isIdle).count());
+        findEncounters(endpoint -> endpoint.getDialer().getSockets())
+            .filter(Encounter::isIdle)
+            .count());
   }
 
   @Override
   public void close() throws IOException {
-    try (listener;
-        dialer) {
-      if (discovery != null) {
-        discovery.close();
+    closeEndpointsExcept(List.of());
+  }
+
+  private static @Nullable AddressSelector createSelector(InetSocketAddress listenAddress) {
+    InetAddress address = listenAddress.getAddress();
+    return address.isLoopbackAddress() || address.isAnyLocalAddress()
+        ? null
+        : new AddressSelector.Following(address);
+  }
+
+  private void updateEndpoints(AddressSelector addressSelector) throws IOException {
+    List<LocalAddress> selected = addressSelector.selectAddresses(LocalAddress.listAll());
+    closeEndpointsExcept(selected);
+    for (LocalAddress address : selected) {
+      if (!endpoints.containsKey(address)) {
+        openEndpoint(address);
       }
     }
   }
 
-  private static Stream<Encounter> findEncounters(List<UdpSocket> sockets) {
-    return sockets.stream()
+  private void openEndpoint(LocalAddress address) throws IOException {
+    InetSocketAddress socketAddress = new InetSocketAddress(address.address(), listenPort);
+    UdpEndpoint endpoint = new UdpEndpoint(loop, socketAddress, discoveryPort);
+    endpoints.put(address, endpoint);
+    localAddress = endpoint.getLocalAddress();
+    applyStaticPeers(endpoint);
+  }
+
+  private void closeEndpointsExcept(List<LocalAddress> keptAddresses) throws IOException {
+    for (var entry : List.copyOf(endpoints.entrySet())) {
+      if (!keptAddresses.contains(entry.getKey())) {
+        UdpEndpoint endpoint = entry.getValue();
+        endpoints.remove(entry.getKey());
+        endpoint.close();
+      }
+    }
+  }
+
+  private void applyStaticPeers(UdpEndpoint endpoint) throws IOException {
+    // Nodes may share one list of peers, which then includes each of them.
+    List<InetSocketAddress> peers = new ArrayList<>(staticPeers);
+    peers.removeIf(peer -> isOwnAddress(peer, endpoint.getLocalAddress()));
+    endpoint.getDialer().setStaticPeers(peers);
+  }
+
+  private Stream<Encounter> findEncounters(Function<UdpEndpoint, List<UdpSocket>> getSockets) {
+    return endpoints.values().stream()
+        .flatMap(endpoint -> getSockets.apply(endpoint).stream())
         .flatMap(socket -> socket.getSessions().values().stream())
         .filter(UdpSession::isAnswered)
         .map(UdpSession::getEncounter);
   }
 
-  private boolean isOwnAddress(InetSocketAddress peer) {
-    return peer.equals(localAddress)
-        || (localAddress.getAddress().isAnyLocalAddress()
+  private static boolean isOwnAddress(InetSocketAddress peer, InetSocketAddress local) {
+    return peer.equals(local)
+        || (local.getAddress().isAnyLocalAddress()
             && peer.getAddress().isLoopbackAddress()
-            && peer.getPort() == localAddress.getPort());
-  }
-
-  private List<UdpSocket> getSockets() {
-    List<UdpSocket> sockets = dialer.getSockets();
-    sockets.add(listener);
-    if (discovery != null) {
-      sockets.addAll(discovery.getSockets());
-    }
-    return sockets;
+            && peer.getPort() == local.getPort());
   }
 }
