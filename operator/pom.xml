@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>org.driftpost</groupId>
-      <artifactId>driftpost-core</artifactId>
+      <artifactId>driftpost-host</artifactId>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>

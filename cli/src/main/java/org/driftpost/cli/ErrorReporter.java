@@ -43,6 +43,11 @@ final class ErrorReporter {
         || exception instanceof UncheckedIOException)) {
       throw exception;
     }
+    for (Throwable rowError : exception.getSuppressed()) {
+      if (rowError instanceof MalformedDataException) {
+        command.getErr().println("driftpost: " + TerminalText.escape(describe(rowError)));
+      }
+    }
     command.getErr().println("driftpost: " + TerminalText.escape(describe(exception)));
     return ExitCode.SOFTWARE;
   }

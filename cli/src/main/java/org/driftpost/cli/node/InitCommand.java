@@ -1,24 +1,32 @@
 package org.driftpost.cli.node;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.TerminalText;
+import org.driftpost.cli.node.EncryptionOptions.Default;
+import org.driftpost.cli.operator.DirectoryOptions;
+import org.driftpost.cli.operator.JoinFiles;
 import org.driftpost.core.Node;
-import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.StatedPosition;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code driftpost init}. */
@@ -31,11 +39,15 @@ public final class InitCommand implements Callable<Integer> {
 
   @Mixin private final NodeOptions options = new NodeOptions();
 
+  @Option(names = "--enrollment", paramLabel = "FILE", description = JoinFiles.CODE_DESCRIPTION)
+  private @Nullable String codeSource;
+
   @Option(
       names = "--network",
       paramLabel = "FILE",
       description =
-          "The operator's network file. Without it the node joins the ad hoc network, which"
+          "The network.dpn in the operator's directory, from which the nearest village's code is"
+              + " taken. Without this and --enrollment the node joins the ad hoc network, which"
               + " encrypts messages but does not hide who writes to whom.")
   private @Nullable Path networkFile;
 
@@ -56,50 +68,115 @@ public final class InitCommand implements Callable<Integer> {
       names = "--position",
       paramLabel = "LAT,LON",
       converter = Converters.CoordinatesConverter.class,
-      description = "Where the owner lives or the box stands, which gives the first home zone.")
+      description = "Where the device is, and stays until a later position.")
   private Converters.@Nullable Coordinates position;
 
-  @Option(
-      names = "--encrypt",
-      description = "Encrypt the store. Implied when a passphrase or key is given.")
-  private boolean encrypt;
+  @Mixin private final EncryptionOptions encryption = new EncryptionOptions();
+
+  private @Nullable String village;
 
   @Override
   public Integer call() throws IOException {
-    NetworkFile network = networkFile == null ? NetworkFile.getAdHoc() : readNetwork(networkFile);
+    if (codeSource != null && networkFile != null) {
+      throw new ParameterException(spec.commandLine(), "give --enrollment or --network, not both");
+    }
+    if (codeSource != null) {
+      EnrollmentCode code = JoinFiles.readCode(codeSource);
+      if (code.isOneTime() && position != null) {
+        throw new ParameterException(
+            spec.commandLine(), "with a one-time code, use 'position set' once enrolled");
+      }
+      if (role == Role.RELAY || code.getRole() == Role.RELAY) {
+        throw new RefusedException("a relay is created by 'relay install', from its bundle");
+      }
+      createNode(code.getNetwork(), code, Default.ALWAYS);
+    } else if (networkFile != null) {
+      NetworkFile network = JoinFiles.readNetwork(networkFile);
+      EnrollmentCode code = needsCode(network) ? takeCode(networkFile, network) : null;
+      createNode(network, code, role == Role.PHONE ? Default.AT_TERMINAL : Default.NEVER);
+    } else {
+      createNode(NetworkFile.getAdHoc(), null, Default.NEVER);
+    }
+    return ExitCode.OK;
+  }
+
+  private boolean needsCode(NetworkFile network) {
+    return network.getKeySchedule().getNewestNumber() > 0
+        || (role == Role.PHONE && !network.areKeysDerived());
+  }
+
+  /** Returns the code of the village nearest to the position, or of the office without one. */
+  private EnrollmentCode takeCode(Path file, NetworkFile network) throws IOException {
+    if (role == Role.RELAY) {
+      throw new RefusedException("after a key rotation, a relay needs 'relay install BUNDLE'");
+    }
+    Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+    OperatorState state = OperatorState.existsIn(directory) ? readOperatorState(directory) : null;
+    if (state == null || !Arrays.equals(state.network().getSignerKey(), network.getSignerKey())) {
+      throw new RefusedException(
+          "a phone of this network needs an enrollment code: get one from the operator or from an"
+              + " enrolled phone, and give it with --enrollment");
+    }
+    return state.issueVillageCode(
+        position == null
+            ? state.getRelay(state.office())
+            : state.findNearestRelay(
+                network.getProjection().toPosition(position.latitude(), position.longitude())));
+  }
+
+  /**
+   * Takes the directory's lock only for an upgrade, so that several nodes can be created at once.
+   */
+  private OperatorState readOperatorState(Path directory) throws IOException {
+    SecretOptions secrets = options.getSecrets();
+    SecretSource secretSource =
+        () ->
+            secrets.isSecretGiven()
+                ? secrets.loadSecret(false)
+                : SecretOptions.encodePassphrase(
+                    SecretOptions.promptForPassphrase("Passphrase of " + directory + ": "));
+    OperatorState state = OperatorState.read(directory, secretSource);
+    if (!state.needsUpgrade()) {
+      return state;
+    }
+    DirectoryOptions.runLocked(directory, secretSource, NetworkDirectory::upgradeIfNeeded);
+    return OperatorState.read(directory, secretSource);
+  }
+
+  private void createNode(NetworkFile network, @Nullable EnrollmentCode code, Default fallback)
+      throws IOException {
     long defaultBytes = role == Role.RELAY ? RELAY_STORAGE_BYTES : PHONE_STORAGE_BYTES;
-    byte[] secret = encrypt || options.isSecretGiven() ? options.loadSecret(true) : null;
+    byte[] secret = encryption.chooseSecret(options.getSecrets(), fallback);
     HostedNode.create(
         options.getPath(),
         secret,
         role,
         storageBytes == null ? defaultBytes : storageBytes,
         network,
-        this::setPosition);
-    String summary =
+        node -> setUpNode(node, code));
+    printLine(
         (secret == null ? "Created a " : "Created an encrypted ")
             + role.name().toLowerCase(Locale.ROOT)
             + " in "
             + options.getPath()
-            + (network.isAdHoc() ? ", on the ad hoc network." : ".");
-    spec.commandLine().getOut().println(TerminalText.escape(summary));
-    return ExitCode.OK;
+            + (network.isAdHoc() ? ", on the ad hoc network." : "."));
+    if (code != null) {
+      printLine(JoinFiles.describeEnrollment(code, Objects.requireNonNullElse(village, "")));
+    }
   }
 
-  private void setPosition(Node node) {
+  private void setUpNode(Node node, @Nullable EnrollmentCode code) {
+    // Only a node without a home checks that the position is near a relay.
     if (position != null) {
       StatedPosition.setPosition(node, position.latitude(), position.longitude());
     }
+    if (code != null) {
+      node.enroll(code);
+      village = node.getStatus().enrollment().village();
+    }
   }
 
-  public static NetworkFile readNetwork(Path file) throws IOException {
-    if (Files.isDirectory(file)) {
-      throw new MalformedDataException(file + " is a directory; name the network.dpn in it");
-    }
-    try (InputStream input = Files.newInputStream(file)) {
-      return NetworkFile.decode(input.readNBytes(NetworkFile.MAX_BYTES + 1));
-    } catch (MalformedDataException e) {
-      throw new MalformedDataException(file + ": " + e.getMessage());
-    }
+  private void printLine(String line) {
+    spec.commandLine().getOut().println(TerminalText.escape(line));
   }
 }

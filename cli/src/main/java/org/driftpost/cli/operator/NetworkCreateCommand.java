@@ -3,13 +3,18 @@ package org.driftpost.cli.operator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import org.driftpost.core.crypto.Ed25519;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Projection;
-import org.driftpost.core.network.Setting;
-import org.driftpost.host.storage.SecureRandomSource;
+import org.driftpost.cli.node.EncryptionOptions;
+import org.driftpost.cli.node.SecretOptions;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.host.api.StatedPosition;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.directory.RelayEntry;
+import org.driftpost.operator.plan.RelayRow;
+import org.driftpost.operator.plan.RelaySpreadsheet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,9 +22,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code driftpost network create}. */
-@Command(name = "create", description = "Create a network from a spreadsheet of relay boxes.")
+@Command(name = "create", description = "Create a network from a spreadsheet of relays.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class NetworkCreateCommand extends OperatorCommand {
+  /** Half of it, the inbox's share, holds 30 days of reports from 10,000 relays. */
+  private static final long NODE_STORAGE_BYTES = 256_000_000;
+
   @Parameters(
       paramLabel = "RELAYS.csv",
       description = "Columns: name, latitude, longitude, workers, and optionally adjoining.")
@@ -34,31 +42,44 @@ final class NetworkCreateCommand extends OperatorCommand {
 
   @Option(
       names = "--office",
-      paramLabel = "BOX",
-      description = "The box nearest to you, where health reports go. Default: the first row.")
+      paramLabel = "RELAY",
+      description = "The relay nearest to you, where health reports go. Default: the first row.")
   private @Nullable String officeName;
 
   @Mixin private final SettingOptions settings = new SettingOptions();
 
+  @Mixin private final SecretOptions secrets = new SecretOptions();
+
+  @Mixin private final EncryptionOptions encryption = new EncryptionOptions();
+
   @Override
   void execute() throws IOException {
-    List<RelayRow> boxes = RelaySpreadsheet.readRows(spreadsheet);
-    RelayRow office = officeName == null ? boxes.get(0) : OperatorState.findBox(boxes, officeName);
-    SecureRandomSource random = new SecureRandomSource();
-    byte[] signingKey = random.nextBytes(Ed25519.KEY_BYTES);
-    Projection projection = RelayLayout.chooseProjection(boxes);
-    NetworkBuilder builder =
-        new NetworkBuilder(signingKey, random.nextBytes(NetworkBuilder.NETWORK_KEY_BYTES))
-            .setProjection(projection)
-            .set(Setting.NIGHT_HOUR_UTC, RelayLayout.getNightHourUtc(projection));
-    settings.applyTo(builder);
-    RelayLayout.addSites(builder, projection, boxes, Map.of());
-    NetworkFile network = builder.build();
-    NetworkDirectory.create(outputDirectory, signingKey, network, boxes, office);
-    printSummary(outputDirectory, network, boxes);
-    printLine(
-        String.format(
-            "Your node:       %s (at %s)",
-            outputDirectory.resolve(NetworkDirectory.NODE_NAME), office.name()));
+    if (OperatorState.existsIn(outputDirectory)) {
+      throw new RefusedException(
+          outputDirectory
+              + " already holds a network; change it with 'network update', or use another --out");
+    }
+    List<RelayRow> rows = RelaySpreadsheet.readRows(spreadsheet);
+    OperatorState state =
+        NetworkDirectory.planNetwork(
+            rows, officeName == null ? rows.get(0).name() : officeName, settings::applyTo);
+    byte[] secret = encryption.chooseSecret(secrets, EncryptionOptions.Default.AT_TERMINAL);
+    RelayEntry office = state.getRelay(state.office());
+    Path nodePath = outputDirectory.resolve(NetworkDirectory.NODE_NAME);
+    PrivateFiles.createDirectory(outputDirectory);
+    HostedNode.create(
+        nodePath,
+        secret,
+        Role.PHONE,
+        NODE_STORAGE_BYTES,
+        state.network(),
+        node -> {
+          node.enroll(state.issueVillageCode(office));
+          StatedPosition.setPosition(node, office.row().latitude(), office.row().longitude());
+        });
+    NetworkDirectory.writeFiles(outputDirectory, state, secret);
+    printSummary(state);
+    printFiles(outputDirectory);
+    printLine("Your node:       " + nodePath + " (enrolled in " + office.name() + ")");
   }
 }

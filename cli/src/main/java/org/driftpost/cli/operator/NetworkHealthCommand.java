@@ -1,132 +1,63 @@
 package org.driftpost.cli.operator;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import org.driftpost.cli.node.Converters;
-import org.driftpost.cli.operator.BoxHealth.DatedReport;
-import org.driftpost.cli.operator.OperatorState.Provision;
-import org.driftpost.daemon.health.HealthReport;
-import org.driftpost.host.api.Route;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.health.HealthCollector;
+import org.driftpost.operator.health.HealthTable;
+import org.driftpost.operator.health.RelayHealth;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code driftpost network health}. */
-@Command(name = "health", description = "Print each box's latest report, the silent boxes first.")
+@Command(
+    name = "health",
+    description =
+        "Print each relay's latest report and write a map. Exit with 1 if a relay needs attention.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class NetworkHealthCommand extends OperatorCommand {
-  private static final List<String> FIGURE_NAMES =
-      List.of(
-          HealthReport.HOURS,
-          HealthReport.STORAGE_PERCENT,
-          HealthReport.EVICTED,
-          HealthReport.DECLINED,
-          HealthReport.SENT_KILOBYTES,
-          HealthReport.AIRTIME_PERCENT,
-          HealthReport.CLOCK,
-          HealthReport.DISK,
-          HealthReport.NETWORK,
-          HealthReport.VERSION);
+  private static final String MAP_NAME = "health.html";
 
-  @Mixin private final DirectoryOption directoryOption = new DirectoryOption();
+  @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
 
   @Option(
       names = "--silent-after",
       paramLabel = "DURATION",
       defaultValue = "4d",
       converter = Converters.DurationConverter.class,
-      description = "The age of a box's last report at which it counts as silent. Default: 4d.")
+      description = "The age of a relay's last report at which it counts as silent. Default: 4d.")
   private Duration silenceThreshold;
 
-  @Option(names = "--json", description = "Print one JSON object per box.")
+  @Option(names = "--json", description = "Print one JSON object per relay.")
   private boolean json;
 
   @Override
   void execute() throws IOException {
-    try (NetworkDirectory directory = directoryOption.openDirectory()) {
-      List<BoxHealth> boxes = assessBoxes(directory);
-      if (json) {
-        boxes.forEach(box -> printLine(box.toJson().toString()));
-      } else {
-        printTable(boxes);
-        printTotals(boxes, directory.getNetwork().getSerialNumber());
-      }
-    }
+    directoryOptions.runLocked(this::reportHealth);
   }
 
-  private List<BoxHealth> assessBoxes(NetworkDirectory directory) throws IOException {
-    Map<String, DatedReport> latestByContact = new HashMap<>();
-    for (JsonNode message : directory.getNode().execute(Route.LIST_INBOX)) {
-      HealthReport report = HealthReport.parse(message.path("text").asText());
-      if (report != null) {
-        // Reports overtake each other on the way.
-        latestByContact.merge(
-            message.path("from").asText(),
-            new DatedReport(Instant.parse(message.path("created").asText()), report),
-            BinaryOperator.maxBy(Comparator.comparing(DatedReport::created)));
-      }
+  private void reportHealth(NetworkDirectory directory) throws IOException {
+    List<RelayHealth> relays = HealthCollector.assessRelays(directory, silenceThreshold);
+    HealthTable table = new HealthTable(relays, directory.getState().network());
+    Path mapFile = directory.getPath().resolve(MAP_NAME);
+    if (json) {
+      relays.forEach(relay -> printLine(relay.toJson().toString()));
+    } else {
+      table.formatLines().forEach(this::printLine);
+      printLine(table.formatTotals());
+      printLine("Map: " + mapFile);
     }
-    Instant now =
-        Instant.parse(directory.getNode().execute(Route.GET_STATUS).path("time").asText());
-    List<BoxHealth> boxes = new ArrayList<>();
-    for (RelayRow row : directory.getBoxes()) {
-      Provision provision = directory.getProvisions().get(row.name());
-      DatedReport latest =
-          provision == null ? null : latestByContact.get(provision.toContactName());
-      boxes.add(BoxHealth.assess(row.name(), provision, latest, now.minus(silenceThreshold)));
+    String html = table.renderHtml(directory.getState().createLayout());
+    PrivateFiles.replaceFile(mapFile, html.getBytes(UTF_8));
+    if (relays.stream().anyMatch(RelayHealth::needsAttention)) {
+      markFailed();
     }
-    boxes.sort(Comparator.comparing(BoxHealth::state));
-    return boxes;
-  }
-
-  private void printTable(List<BoxHealth> boxes) {
-    List<String> header = new ArrayList<>(List.of("box", "state", "reported"));
-    FIGURE_NAMES.forEach(name -> header.add(name.replace("_percent", "%")));
-    List<List<String>> rows = new ArrayList<>(List.of(header));
-    for (BoxHealth box : boxes) {
-      List<String> cells = new ArrayList<>(List.of(box.name(), box.state().getLabel()));
-      DatedReport latest = box.latest();
-      if (latest != null) {
-        cells.add(latest.created().atOffset(ZoneOffset.UTC).toLocalDate().toString());
-        FIGURE_NAMES.forEach(name -> cells.add(latest.report().getFigure(name)));
-      }
-      rows.add(cells);
-    }
-    int[] widths = new int[header.size()];
-    for (List<String> cells : rows) {
-      for (int column = 0; column < cells.size(); column++) {
-        widths[column] = Math.max(widths[column], cells.get(column).length());
-      }
-    }
-    for (List<String> cells : rows) {
-      StringBuilder line = new StringBuilder();
-      for (int column = 0; column < cells.size(); column++) {
-        String cell = cells.get(column);
-        line.append(cell).append(" ".repeat(widths[column] + 2 - cell.length()));
-      }
-      printLine(line.toString().stripTrailing());
-    }
-  }
-
-  private void printTotals(List<BoxHealth> boxes, int serialNumber) {
-    String totals =
-        boxes.stream()
-            .collect(Collectors.groupingBy(BoxHealth::state, TreeMap::new, Collectors.counting()))
-            .entrySet()
-            .stream()
-            .map(total -> total.getValue() + " " + total.getKey().getLabel())
-            .collect(Collectors.joining(", "));
-    printLine(totals + ". The current network file is " + serialNumber + ".");
   }
 }

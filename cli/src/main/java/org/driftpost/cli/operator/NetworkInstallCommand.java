@@ -3,7 +3,6 @@ package org.driftpost.cli.operator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.NodeCommand;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.Json;
@@ -20,7 +19,7 @@ final class NetworkInstallCommand extends NodeCommand {
 
   @Override
   protected void execute(NodeClient client) throws IOException {
-    byte[] bytes = InitCommand.readNetwork(file).encode();
+    byte[] bytes = JoinFiles.readNetwork(file).encode();
     JsonNode result = client.execute(Route.UPDATE_NETWORK, Json.createObject().put("file", bytes));
     printRecord(result, "Installed network file " + result.path("network_serial_number") + ".");
   }

@@ -2,44 +2,33 @@ package org.driftpost.cli.operator;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.driftpost.cli.TerminalText;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
-import org.driftpost.core.network.ZoneMap;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.plan.LayoutChecker;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelayRow;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The output and the options that the operator's commands share. */
+/** The output that the operator's commands share. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class OperatorCommand implements Callable<Integer> {
-  /** Locates the operator's directory. */
-  static final class DirectoryOption {
-    @Option(
-        names = "--network-dir",
-        paramLabel = "DIR",
-        required = true,
-        description = "The directory that 'network create' wrote.")
-    private Path path;
-
-    NetworkDirectory openDirectory() throws IOException {
-      return NetworkDirectory.open(path);
-    }
-  }
-
   @Spec private CommandSpec spec;
+
+  private int exitStatus = ExitCode.OK;
 
   abstract void execute() throws IOException;
 
   @Override
   public final Integer call() throws IOException {
     execute();
-    return ExitCode.OK;
+    return exitStatus;
   }
 
   final void printLine(String line) {
@@ -54,23 +43,36 @@ abstract class OperatorCommand implements Callable<Integer> {
     return new ParameterException(spec.commandLine(), message);
   }
 
+  /** Makes the command exit with 1 after it has printed its result. */
+  final void markFailed() {
+    exitStatus = ExitCode.SOFTWARE;
+  }
+
+  final void upgradeNetwork(NetworkDirectory directory) throws IOException {
+    if (directory.upgradeIfNeeded()) {
+      int serialNumber = directory.getState().network().getSerialNumber();
+      printLine("Signed network file " + serialNumber + ", which adds the zones' keys.");
+    }
+  }
+
   /** Prints what a new file holds, and what in it looks wrong. */
-  final void printSummary(Path directory, NetworkFile network, List<RelayRow> boxes) {
-    ZoneMap map = network.getZoneMap();
-    long zoneCount = IntStream.range(0, map.getZoneCount()).filter(z -> !map.isRetired(z)).count();
-    int workerCount = boxes.stream().mapToInt(RelayRow::workers).sum();
+  final void printSummary(OperatorState state) {
+    NetworkFile network = state.network();
+    RelayLayout layout = state.createLayout();
+    int workerCount = layout.getRows().stream().mapToInt(RelayRow::workers).sum();
     printLine(
         String.format(
-            "Network file %s: %s boxes, %s zones, %s workers, %s bytes.",
+            "Network file %s: %s relays, %s zones, %s workers, %s bytes.",
             network.getSerialNumber(),
-            boxes.size(),
-            zoneCount,
+            layout.getRows().size(),
+            network.getZoneMap().getActiveZoneCount(),
             workerCount,
             network.getEncodedLength()));
-    boolean hasRoutes = boxes.stream().anyMatch(box -> !box.adjoining().isEmpty());
-    printLine("Adjacency from:  " + (hasRoutes ? "the adjoining column" : "positions"));
-    printLine("File for phones: " + directory.resolve(NetworkDirectory.NETWORK_FILE_NAME));
-    printLine("Map to check:    " + directory.resolve(NetworkDirectory.MAP_NAME));
+    int listedCount = layout.getListedRoutes().size();
+    printLine(
+        String.format(
+            "Routes:          %s listed, %s added from positions",
+            listedCount, layout.connectSites().size() - listedCount));
     int minimum = network.getInt(Setting.MIN_ZONE_POPULATION);
     if (workerCount < minimum) {
       printWarning(
@@ -78,6 +80,11 @@ abstract class OperatorCommand implements Callable<Integer> {
               "a recipient hides among only %s workers, below min_zone_population (%s)",
               workerCount, minimum));
     }
-    RelayLayout.findIsolatedBoxes(boxes, network.getProjection()).forEach(this::printWarning);
+    new LayoutChecker(layout).listWarnings().forEach(this::printWarning);
+  }
+
+  final void printFiles(Path directory) {
+    printLine("Network file:    " + directory.resolve(NetworkDirectory.NETWORK_FILE_NAME));
+    printLine("Map to check:    " + directory.resolve(NetworkDirectory.MAP_NAME));
   }
 }

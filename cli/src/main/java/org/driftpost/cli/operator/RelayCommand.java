@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code driftpost relay}. */
 @Command(
     name = "relay",
-    description = "Provision, install and revoke relay boxes.",
+    description = "Provision, install and revoke relays.",
     subcommands = {
       RelayProvisionCommand.class,
       RelayInstallCommand.class,

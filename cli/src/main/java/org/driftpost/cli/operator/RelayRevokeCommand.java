@@ -1,50 +1,42 @@
 package org.driftpost.cli.operator;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.driftpost.cli.operator.OperatorState.Provision;
-import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.NetworkUpdate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code driftpost relay revoke}. */
-@Command(
-    name = "revoke",
-    description = "Sign an update that invalidates a lost or replaced box's certificate.")
+@Command(name = "revoke", description = "Exclude a lost or replaced relay from all later keys.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RelayRevokeCommand extends OperatorCommand {
-  @Parameters(arity = "1..*", paramLabel = "BOX", description = "The boxes' names.")
+  @Parameters(arity = "1..*", paramLabel = "RELAY", description = "The relays' names.")
   private List<String> names;
 
-  @Mixin private final DirectoryOption directoryOption = new DirectoryOption();
+  @Option(names = "--rotate-key", description = "Also replace all keys: use it after a theft.")
+  private boolean rotateKeys;
+
+  @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
+
+  @Mixin private final PublishOptions publishOptions = new PublishOptions();
 
   @Override
   void execute() throws IOException {
-    try (NetworkDirectory directory = directoryOption.openDirectory()) {
-      Map<String, Provision> revoked = new LinkedHashMap<>();
-      for (String name : names) {
-        String boxName = OperatorState.findBox(directory.getBoxes(), name).name();
-        Provision provision = directory.getProvisions().get(boxName);
-        if (provision == null) {
-          throw new RefusedException(boxName + " is not provisioned");
-        }
-        revoked.put(boxName, provision);
-      }
-      NetworkBuilder builder = directory.startUpdate();
-      revoked.values().forEach(p -> builder.revokeCertificate(p.certificateNumber()));
-      directory.getProvisions().keySet().removeAll(revoked.keySet());
-      directory.publishUpdate(builder.build(), directory.getBoxes());
-      for (Provision provision : revoked.values()) {
-        directory.removeChannel(provision);
-      }
+    publishOptions.checkUsage(this, rotateKeys);
+    directoryOptions.runLocked(this::revokeRelays);
+  }
+
+  private void revokeRelays(NetworkDirectory directory) throws IOException {
+    NetworkUpdate update = directory.startUpdate();
+    names.forEach(update::revokeRelay);
+    if (publishOptions.publishUpdate(this, directory, update, rotateKeys)) {
       printLine(
-          String.format(
-              "Network file %s revokes %s.",
-              directory.getNetwork().getSerialNumber(), String.join("; ", revoked.keySet())));
+          "Revoked "
+              + String.join("; ", names)
+              + (rotateKeys ? "." : ". It can connect until 'network update --rotate-key'."));
     }
   }
 }

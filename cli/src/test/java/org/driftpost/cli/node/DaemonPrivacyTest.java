@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -13,11 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.driftpost.cli.demo.DaemonProcess;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Projection;
-import org.driftpost.core.network.RelaySite;
-import org.driftpost.core.network.Setting;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
@@ -77,7 +71,7 @@ class DaemonPrivacyTest {
 
   @BeforeAll
   static void captureEncounters() throws IOException {
-    networkOption = "--network=" + writeNetwork();
+    networkOption = "--network=" + TestNode.writeNetwork(root, "--set=random_claim_share=0");
     Phone busy = startPhone("busy");
     Phone empty = startPhone("empty");
     addContactsAndMessages(busy);
@@ -176,17 +170,6 @@ class DaemonPrivacyTest {
   }
 
   /** The settings are the defaults, except that no decoy claim takes the envelopes in transit. */
-  private static Path writeNetwork() throws IOException {
-    Projection projection = Projection.centerOn(0, 0);
-    NetworkFile network =
-        new NetworkBuilder(new byte[32], new byte[32])
-            .addRelay(new RelaySite("west", projection.toPosition(0, 0), 200))
-            .addRelay(new RelaySite("east", projection.toPosition(0, 1), 200))
-            .set(Setting.RANDOM_CLAIM_SHARE, 0)
-            .build();
-    return Files.write(root.resolve("network.dpn"), network.encode());
-  }
-
   private static Phone startPhone(String name) throws IOException {
     Phone phone = new Phone(TestNode.create(root, name, networkOption, WEST));
     PHONES.add(phone);

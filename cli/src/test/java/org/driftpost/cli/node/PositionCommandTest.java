@@ -13,7 +13,12 @@ class PositionCommandTest {
 
   @Test
   void firstPositionMustBeNearARelayAndSurvivesAKill() throws IOException {
-    TestNode phone = TestNode.create(root, "phone", "--network", TestNode.writeNetwork(root));
+    TestNode phone =
+        TestNode.create(
+            root,
+            "phone",
+            "--network",
+            TestNode.writeNetwork(root, "--set=privacy_delay_seconds=0"));
     phone.checkFailure(1, "km from the nearest relay", "position", "set", "36.68,-3.37");
 
     try (DaemonProcess daemon = phone.startProcess()) {

@@ -16,10 +16,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.demo.DaemonProcess;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Projection;
-import org.driftpost.core.network.RelaySite;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.host.RetryTimer;
@@ -116,16 +112,15 @@ public record TestNode(Path directory) {
         "outbox " + List.of(states), () -> listField("state", "outbox").equals(List.of(states)));
   }
 
-  /** Writes a network of two zones, at 0 N 0 E and 0 N 1 E, with the default settings. */
-  public static String writeNetwork(Path parent) throws IOException {
-    Projection projection = Projection.centerOn(0, 0);
-    NetworkFile network =
-        new NetworkBuilder(new byte[32], new byte[32])
-            .addRelay(new RelaySite("west", projection.toPosition(0, 0), 200))
-            .addRelay(new RelaySite("east", projection.toPosition(0, 1), 200))
-            .addRoute(0, 1, 5)
-            .build();
-    return Files.write(parent.resolve("network.bin"), network.encode()).toString();
+  /** Creates a network of two zones, at 0 N 0 E and 0 N 1 E, and returns its file. */
+  public static String writeNetwork(Path parent, String... createOptions) throws IOException {
+    String rows = "name,latitude,longitude,workers,adjoining\nwest,0,0,200,east (5)\neast,0,1,200";
+    Path spreadsheet = Files.writeString(parent.resolve("relays.csv"), rows);
+    List<String> arguments = new ArrayList<>(List.of("network", "create", spreadsheet.toString()));
+    arguments.add("--out=" + parent.resolve("net"));
+    arguments.addAll(List.of(createOptions));
+    assertThat(execute(arguments.toArray(String[]::new)).exitStatus()).isZero();
+    return parent.resolve("net/network.dpn").toString();
   }
 
   public DaemonProcess startProcess(String... runOptions) throws IOException {

@@ -2,6 +2,7 @@ package org.driftpost.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
+import static org.driftpost.cli.operator.TestOperator.assertRefused;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,11 +10,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.network.Village;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,14 +46,14 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void boxNamesStayTextInTheMapAndInFileNames() throws IOException {
+  void relayNamesStayTextInTheMapAndInFileNames() throws IOException {
     String rows = ROWS + "<script>../a,-3.2,36.6,150\n<script>..a,-3.1,36.6,150\n";
     operator.run("network", "update", operator.writeSpreadsheet(rows));
     operator.run("relay", "provision", "--all");
 
     assertThat(Files.readString(operator.getDirectory().resolve("zones.html")))
         .contains("&lt;script&gt;../a")
-        .doesNotContain("<script");
+        .containsOnlyOnce("<script");
     assertThat(operator.getDirectory().resolve("bundles").toFile().list())
         .containsExactlyInAnyOrder(
             "market.bundle", "ford.bundle", "script-a.bundle", "script-a_2.bundle");
@@ -69,7 +73,7 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void renamedBoxKeepsItsCertificate() throws IOException {
+  void renamedRelayKeepsItsCertificate() throws IOException {
     operator.run("relay", "provision", "Ford");
     operator.run("network", "update", operator.writeSpreadsheet(ROWS.replace("Ford", "Bridge")));
     assertThat(operator.readHealth())
@@ -77,7 +81,7 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void boxIsProvisionedAgainOnlyAfterItsRevocation() throws IOException {
+  void relayIsProvisionedAgainOnlyAfterItsRevocation() throws IOException {
     operator.run("relay", "provision", "Ford");
     String contactName = operator.getNode().listField("name", "contact", "list").get(0);
     assertRefused(operator.tryRun("relay", "provision", "ford"), "relay revoke");
@@ -93,49 +97,96 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void boxWithoutReportBecomesSilent() throws IOException {
+  void relayWithoutReportBecomesSilent() throws IOException {
     operator.run("relay", "provision", "Ford");
+    operator.run("network", "health");
     operator.getNode().run("clock", "set", Instant.now().plus(Duration.ofDays(5)).toString());
+    assertThat(operator.tryRun("network", "health").exitStatus()).isEqualTo(1);
+    assertThat(Files.readString(operator.getDirectory().resolve("health.html")))
+        .contains("class='site silent'");
     assertThat(operator.readHealth()).containsEntry("Ford", "silent");
   }
 
   @Test
-  void secondRotationWaitsForTheFirst() throws IOException {
+  void secondRotationOfDerivedKeysWaitsForTheFirst() throws IOException {
+    assertRefused(
+        operator.tryRun("network", "update", "--set=privacy_delay_seconds=0"), "who writes");
+    operator.run("network", "update", "--set=privacy_delay_seconds=0", "--yes");
     operator.run("network", "update", "--rotate-key", "--overlap=2d");
     assertThat(operator.readNetwork().getNetworkKeys(Instant.now().getEpochSecond())).hasSize(2);
     assertRefused(operator.tryRun("network", "update", "--rotate-key"), "last key rotation");
   }
 
   @Test
+  void mergeIsShownAndConfirmedAndASplitRestoresTheZoneIds() throws IOException {
+    Random random = new Random(1);
+    StringBuilder rows = new StringBuilder(ROWS);
+    for (int index = 0; index < 200; index++) {
+      rows.append("v" + index + "," + (random.nextDouble() - 4) + "," + (36 + random.nextDouble()));
+      rows.append("," + (20 + random.nextInt(240)) + "\n");
+    }
+    operator.run("network", "update", operator.writeSpreadsheet(rows.toString()));
+    NetworkFile original = operator.readNetwork();
+    String merge = "--set=min_zone_population=1000";
+
+    Result preview = operator.tryRun("network", "update", merge, "--dry-run");
+    assertThat(preview.exitStatus()).isZero();
+    assertThat(preview.out()).contains("min_zone_population from 100 to 1000", ": zone from ");
+    assertThat(preview.err()).contains(original.getZoneMap().getZoneCount() + " zones become");
+    assertRefused(operator.tryRun("network", "update", merge), "--yes");
+    assertThat(operator.readNetwork()).isSameAs(original);
+
+    operator.run("network", "update", merge, "--yes");
+    assertThat(operator.readNetwork().getZoneMap().getActiveZoneCount()).isLessThan(30);
+    operator.run("network", "update", "--set=min_zone_population=100", "--yes");
+    List<Village> villages = operator.readNetwork().getVillages();
+    assertThat(villages).isEqualTo(original.getVillages());
+  }
+
+  @Test
+  void wrongWorkersColumnNeedsConfirmationAndCanBeUndone() throws IOException {
+    String wrong = operator.writeSpreadsheet("Market,-3.37,36.68,2\nFord,-3.33,36.74,1\n");
+    assertRefused(operator.tryRun("network", "update", wrong), "2 zones become 1");
+    operator.run("network", "update", wrong, "--yes");
+
+    operator.run("network", "update", operator.writeSpreadsheet(ROWS), "--yes");
+
+    assertThat(operator.readNetwork().getVillages()).map(Village::zone).containsExactly(0, 1);
+  }
+
+  @Test
+  void everyBadRowIsPrinted() throws IOException {
+    Result result =
+        operator.tryRun("network", "update", operator.writeSpreadsheet("A,x,0,1\nB,0,y,1"));
+    assertRefused(result, "line 2: latitude");
+    assertRefused(result, "line 3: longitude");
+  }
+
+  @Test
   void oldBackupOfTheStateDoesNotReuseSerialNumbers() throws IOException {
     String backup = Files.readString(stateFile);
-    operator.run("network", "update", "--set=initial_copies=8");
+    operator.run("network", "update", "--set=max_resends=8");
     Files.writeString(stateFile, backup);
 
-    operator.run("network", "update", "--set=max_resends=1");
+    operator.run("network", "update", "--set=night_hour_utc=1");
 
     NetworkFile network = operator.readNetwork();
     assertThat(network.getSerialNumber()).isEqualTo(3);
-    assertThat(network.getInt(Setting.INITIAL_COPIES)).isEqualTo(8);
+    assertThat(network.getInt(Setting.MAX_RESENDS)).isEqualTo(8);
   }
 
   @Test
   void updateCanBeInstalledByHand() throws IOException {
-    TestNode box = operator.installBox("ford");
-    operator.run("network", "update", "--set=initial_copies=8");
-    box.run("network", "install", operator.getNetworkPath().toString());
-    assertThat(box.listField("network_serial_number", "status")).containsExactly("2");
+    TestNode relay = operator.installRelay("ford");
+    operator.run("network", "update", "--set=max_resends=8");
+    relay.run("network", "install", operator.getNetworkPath().toString());
+    assertThat(relay.listField("network_serial_number", "status")).containsExactly("2");
   }
 
   @Test
-  void anotherKindOfFileInstallsNoBox() {
-    TestNode box = new TestNode(operator.root().resolve("box"));
-    assertRefused(box.tryRun("relay", "install", stateFile.toString()), "another kind of file");
-    assertThat(box.directory()).doesNotExist();
-  }
-
-  private static void assertRefused(Result result, String expectedCause) {
-    assertThat(result.exitStatus()).isEqualTo(1);
-    assertThat(result.err()).contains(expectedCause);
+  void anotherKindOfFileInstallsNoRelay() {
+    TestNode relay = new TestNode(operator.root().resolve("relay"));
+    assertRefused(relay.tryRun("relay", "install", stateFile.toString()), "another kind of file");
+    assertThat(relay.directory()).doesNotExist();
   }
 }

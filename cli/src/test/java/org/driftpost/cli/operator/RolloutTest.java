@@ -40,12 +40,14 @@ class RolloutTest {
 
   @Test
   void rolloutSucceedsFromCreationToHealthReport() throws Exception {
-    assertThat(operator.createNetwork(TestOperator.ROWS).exitStatus()).isZero();
+    assertThat(
+            operator.createNetwork(TestOperator.ROWS, "--set=privacy_delay_seconds=0").exitStatus())
+        .isZero();
     TestNode clinic = createPhone("clinic", MARKET_POSITION);
     TestNode nurse = createPhone("nurse", FORD_POSITION);
     TestNode driver = createPhone("driver");
-    marketNodes.addAll(List.of(operator.installBox("market"), operator.getNode(), clinic));
-    fordNodes.addAll(List.of(operator.installBox("ford"), nurse));
+    marketNodes.addAll(List.of(operator.installRelay("market"), operator.getNode(), clinic));
+    fordNodes.addAll(List.of(operator.installRelay("ford"), nurse));
 
     nurse.connectTo(clinic);
     nurse.run("send", "clinic", "20 doses");
@@ -60,7 +62,7 @@ class RolloutTest {
 
     String spreadsheet = operator.writeSpreadsheet("Lake,-3.3,36.86,150\n" + TestOperator.ROWS);
     assertThat(operator.run("network", "update", spreadsheet)).contains("Added Lake in zone 2.");
-    operator.installBox("lake");
+    operator.installRelay("lake");
     travelUntil(driver, () -> newPhone.listField("zone_count", "status").contains("3"));
     assertThat(fordNodes.get(0).listField("current_zone", "status")).containsExactly("1");
 
@@ -82,17 +84,19 @@ class RolloutTest {
     }
   }
 
-  /** The driver has no position, and learns each zone from its box, the first of {@code nodes}. */
+  /**
+   * The driver has no position, and learns each zone from its relay, the first of {@code nodes}.
+   */
   private void visitZone(TestNode driver, List<TestNode> nodes, int zone) throws IOException {
-    TestNode box = nodes.get(0);
-    meetNode(driver, box);
+    TestNode relay = nodes.get(0);
+    meetNode(driver, relay);
     assertThat(driver.listField("current_zone", "status")).containsExactly(Integer.toString(zone));
     driver.run("trip", "set", Integer.toString(1 - zone), "--until=1d");
     for (TestNode resident : nodes.subList(1, nodes.size())) {
-      meetNode(resident, box);
+      meetNode(resident, relay);
       meetNode(driver, resident);
     }
-    meetNode(driver, box);
+    meetNode(driver, relay);
   }
 
   private void meetNode(TestNode first, TestNode second) throws IOException {

@@ -14,19 +14,39 @@ import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Json;
+import org.driftpost.operator.directory.NetworkDirectory;
 
 /** Runs the operator's commands on a network in {@code root}/net. */
 record TestOperator(Path root) {
   static final String ROWS = "Market,-3.37,36.68,260\nFord,-3.33,36.74,140\n";
 
-  /** Creates a network of {@code rows}, without privacy delays. */
-  Result createNetwork(String rows) throws IOException {
-    return TestNode.execute(
-        "network",
-        "create",
-        writeSpreadsheet(rows),
-        "--out=" + getDirectory(),
-        "--set=privacy_delay_seconds=0");
+  static void assertRefused(Result result, String expectedCause) {
+    assertThat(result.err()).contains(expectedCause);
+    assertThat(result.exitStatus()).isEqualTo(1);
+  }
+
+  /** Returns the node's enrollment state and village. */
+  static String readEnrollment(TestNode node) throws IOException {
+    JsonNode enrollment = node.runJson("status").get(0).path("enrollment");
+    return enrollment.path("state").asText() + " " + enrollment.path("village").asText();
+  }
+
+  Result createNetwork(String rows, String... options) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("network", "create", writeSpreadsheet(rows)));
+    arguments.add("--out=" + getDirectory());
+    arguments.addAll(List.of(options));
+    return TestNode.execute(arguments.toArray(String[]::new));
+  }
+
+  /** Returns the file of the village's enrollment code. */
+  String writeCode(String village) {
+    String file = root.resolve(village + ".code").toString();
+    run("network", "enroll", village, "--out", file);
+    return file;
+  }
+
+  TestNode createPhone(String name, String village) {
+    return TestNode.create(root, name, "--enrollment", writeCode(village), "--no-encrypt");
   }
 
   String writeSpreadsheet(String rows) throws IOException {
@@ -62,20 +82,20 @@ record TestOperator(Path root) {
     return result.out();
   }
 
-  /** Provisions and installs the box whose lower-case name is {@code name}. */
-  TestNode installBox(String name) {
+  /** Provisions and installs the relay whose lower-case name is {@code name}. */
+  TestNode installRelay(String name) {
     run("relay", "provision", name);
-    TestNode box = new TestNode(root.resolve(name));
-    box.run("relay", "install", getDirectory().resolve("bundles/" + name + ".bundle").toString());
-    return box;
+    TestNode relay = new TestNode(root.resolve(name));
+    relay.run("relay", "install", getDirectory().resolve("bundles/" + name + ".bundle").toString());
+    return relay;
   }
 
-  /** Returns each box's health state, by name. */
+  /** Returns each relay's health state, by name. */
   Map<String, String> readHealth() throws IOException {
     Map<String, String> states = new HashMap<>();
-    for (String line : run("network", "health", "--json").lines().toList()) {
-      JsonNode box = Json.getMapper().readTree(line);
-      states.put(box.path("name").asText(), box.path("state").asText());
+    for (String line : tryRun("network", "health", "--json").out().lines().toList()) {
+      JsonNode relay = Json.getMapper().readTree(line);
+      states.put(relay.path("name").asText(), relay.path("state").asText());
     }
     return states;
   }

@@ -130,6 +130,7 @@ public final class Enroller {
     long now = nowSeconds.getAsLong();
     if (!keyring.getStatus(now).canEnrollOthers()) {
       throw new RefusedException(
+          "not_enrolled",
           "only a phone with a village's valid enrollment code can enroll another phone");
     }
     Ticket ticket =
@@ -235,11 +236,12 @@ public final class Enroller {
 
   private static void requireSpace(IntPredicate reserveSpace, int recordBytes) {
     if (!reserveSpace.test(recordBytes)) {
-      throw new RefusedException("the store lacks " + recordBytes + " free bytes for enrollment");
+      throw new RefusedException(
+          "store_full", "the store lacks " + recordBytes + " free bytes for enrollment");
     }
   }
 
   private static RefusedException refuseCode(String problem) {
-    return new RefusedException("the enrollment code " + problem);
+    return new RefusedException("enrollment_invalid", "the enrollment code " + problem);
   }
 }

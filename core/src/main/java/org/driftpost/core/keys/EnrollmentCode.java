@@ -55,7 +55,8 @@ public final class EnrollmentCode {
   public static EnrollmentCode parse(String text) {
     int prefixIndex = text.indexOf(PREFIX);
     if (prefixIndex < 0) {
-      throw new MalformedDataException("not an enrollment code: it lacks '" + PREFIX + "'");
+      throw new MalformedDataException(
+          "enrollment_invalid", "not an enrollment code: it lacks '" + PREFIX + "'");
     }
     String payload = text.substring(prefixIndex + PREFIX.length()).replaceAll("\\s", "");
     byte[] bytes;
@@ -125,6 +126,7 @@ public final class EnrollmentCode {
   }
 
   private static MalformedDataException createDamageError() {
-    return new MalformedDataException("the enrollment code is damaged or truncated");
+    return new MalformedDataException(
+        "enrollment_invalid", "the enrollment code is damaged or truncated");
   }
 }

@@ -29,6 +29,11 @@ public final class KeySchedule {
     return generations;
   }
 
+  /** Returns the number of the last generation; above 0 once the keys have been rotated. */
+  public int getNewestNumber() {
+    return isEmpty() ? 0 : generations.get(generations.size() - 1).getNumber();
+  }
+
   /**
    * Returns the current generation, then the future ones and those that were replaced less than
    * {@code retentionSeconds} ago.
@@ -57,9 +62,7 @@ public final class KeySchedule {
   }
 
   KeySchedule addGeneration(long startSeconds) {
-    KeySchedule base = addFirstGeneration();
-    KeyGeneration last = base.generations.get(base.generations.size() - 1);
-    return base.appendGeneration(last.getNumber() + 1, startSeconds);
+    return addFirstGeneration().appendGeneration(getNewestNumber() + 1, startSeconds);
   }
 
   KeySchedule removeExpired(long nowSeconds) {

@@ -1,9 +1,7 @@
 package org.driftpost.core.network;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -15,8 +13,8 @@ import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the zones of a network and signs its file. The same calls give the same bytes. A value out
- * of range is a {@link RefusedException}.
+ * Assembles and signs a network file. The operator module plans the zones. The same calls give the
+ * same bytes. A value out of range is a {@link RefusedException}.
  */
 public final class NetworkBuilder {
   public static final int NETWORK_KEY_BYTES = NetworkKeys.KEY_BYTES;
@@ -24,17 +22,13 @@ public final class NetworkBuilder {
   public static final int MAX_POPULATION = 1_000_000_000;
 
   private final byte[] signingKey;
-  private final List<RelaySite> relays = new ArrayList<>();
-  private final IntArrayList previousZones = new IntArrayList();
-  private final List<Route> routes = new ArrayList<>();
-  private final BitSet gatewaySites = new BitSet();
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
   private @Nullable NetworkFile previous;
   private NetworkKeys keys;
   private Design design = Design.ZONED;
   private Projection projection = new Projection(0, 0);
-  private long population;
+  private ZoneMapBuilder zones = new ZoneMapBuilder(null);
   private KeySchedule keySchedule = KeySchedule.EMPTY;
   private final List<KeyHolder> keyHolders = new ArrayList<>();
 
@@ -55,6 +49,7 @@ public final class NetworkBuilder {
     NetworkContent content = previous.getContent();
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
+    builder.zones = new ZoneMapBuilder(previous.getZoneMap());
     builder.keys = content.keys();
     builder.keySchedule = content.keySchedule();
     builder.design = content.design();
@@ -64,36 +59,39 @@ public final class NetworkBuilder {
     return builder;
   }
 
-  /** Adds a new relay. Relays are indexed from 0 in the order of addition. */
-  public NetworkBuilder addRelay(RelaySite site) {
-    return addSite(site, ZonePlanner.NEW_SITE);
+  /** Returns the lowest zone ID that neither the previous file nor an added relay has. */
+  public int getNextZone() {
+    return zones.getNextZone();
   }
 
-  /** Adds a relay that the previous file had at {@code previousPosition}. It keeps its zone. */
+  /** Adds a relay in a new zone of its own. Relays are indexed from 0 in the order of addition. */
+  public NetworkBuilder addRelay(RelaySite site) {
+    return addRelay(site, getNextZone());
+  }
+
+  /** Adds a relay in {@code zone}. Each new zone ID below the highest must get a relay. */
+  public NetworkBuilder addRelay(RelaySite site, int zone) {
+    zones.addRelay(site, zone);
+    return this;
+  }
+
+  /** Adds a relay in the zone that the previous file has at {@code previousPosition}. */
   public NetworkBuilder keepRelay(RelaySite site, Position previousPosition) {
     if (previous == null) {
       throw new IllegalStateException("keepRelay requires a builder from startUpdate");
     }
-    return addSite(site, previous.getZoneMap().findZone(previousPosition));
+    return addRelay(site, previous.getZoneMap().findZone(previousPosition));
   }
 
-  /** States that people travel between two relays. Trips of repeated routes add up. */
+  /** Makes the zones of two added relays adjoin. Trips of repeated routes add up. */
   public NetworkBuilder addRoute(int relayIndexA, int relayIndexB, int dailyTrips) {
-    if (Math.min(relayIndexA, relayIndexB) < 0
-        || Math.max(relayIndexA, relayIndexB) >= relays.size()
-        || dailyTrips < 0) {
-      throw new IllegalArgumentException(
-          String.format(
-              "invalid route: relays %s and %s of %s, dailyTrips %s",
-              relayIndexA, relayIndexB, relays.size(), dailyTrips));
-    }
-    routes.add(new Route(relayIndexA, relayIndexB, dailyTrips));
+    zones.addRoute(relayIndexA, relayIndexB, dailyTrips);
     return this;
   }
 
-  /** States that a courier at the relay {@code relayIndex} has a link to every other gateway. */
+  /** States that a courier at the added relay {@code relayIndex} has a link to other gateways. */
   public NetworkBuilder addGateway(int relayIndex) {
-    gatewaySites.set(relayIndex);
+    zones.addGateway(relayIndex);
     return this;
   }
 
@@ -147,7 +145,7 @@ public final class NetworkBuilder {
   }
 
   public NetworkFile build() {
-    ZoneMap zoneMap = planZones();
+    ZoneMap zoneMap = zones.build();
     NetworkContent content =
         new NetworkContent(
             keys, design, projection, zoneMap, settings, revokedCertificates, issueKeys(zoneMap));
@@ -165,40 +163,7 @@ public final class NetworkBuilder {
             keySchedule, previous == null ? zoneMap : previous.getZoneMap(), zoneMap, keyHolders);
   }
 
-  private double getSetting(Setting setting) {
+  public double getSetting(Setting setting) {
     return settings.getOrDefault(setting.getName(), setting.defaultValue);
-  }
-
-  private ZoneMap planZones() {
-    ZoneMap previousMap = previous == null ? null : previous.getZoneMap();
-    if (previousMap != null && relays.isEmpty()) {
-      return previousMap;
-    }
-    double minimumPopulation = getSetting(Setting.MIN_ZONE_POPULATION);
-    return new ZonePlanner(relays, previousZones.toArray(), routes, gatewaySites)
-        .planZones((int) Math.ceil(minimumPopulation), previousMap);
-  }
-
-  private NetworkBuilder addSite(RelaySite site, int previousZone) {
-    if (relays.size() == MAX_RELAY_COUNT) {
-      throw new RefusedException("a network has at most " + MAX_RELAY_COUNT + " relay boxes");
-    }
-    if (site.workerCount() < 0 || population + site.workerCount() > MAX_POPULATION) {
-      throw new RefusedException(
-          String.format(
-              "relay %s: worker count %s is negative or brings the total above %s",
-              site.name(), site.workerCount(), MAX_POPULATION));
-    }
-    Position position = site.position();
-    if (Math.hypot(position.xMetres(), position.yMetres()) > ZoneMap.MAX_COORDINATE_METRES) {
-      throw new RefusedException(
-          String.format(
-              "relay %s is more than %s m from the origin",
-              site.name(), ZoneMap.MAX_COORDINATE_METRES));
-    }
-    population += site.workerCount();
-    relays.add(site);
-    previousZones.add(previousZone);
-    return this;
   }
 }

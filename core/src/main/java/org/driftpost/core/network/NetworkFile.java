@@ -46,7 +46,7 @@ public final class NetworkFile {
         new NetworkBuilder(KEY, KEY)
             .addRelay(new RelaySite("", new Position(0, 0), 1))
             .addRelay(new RelaySite("", new Position(1, 0), 1))
-            .set(Setting.MIN_ZONE_POPULATION, 1)
+            .addRoute(0, 1, 1)
             .build();
   }
 

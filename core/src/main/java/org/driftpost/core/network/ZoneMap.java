@@ -56,6 +56,10 @@ public final class ZoneMap {
     return populations.length;
   }
 
+  public int getActiveZoneCount() {
+    return (int) IntStream.range(0, getZoneCount()).filter(zone -> !isRetired(zone)).count();
+  }
+
   /** Returns the zone of the site nearest to {@code position}. */
   public int findZone(Position position) {
     return siteTree.findZone(position);

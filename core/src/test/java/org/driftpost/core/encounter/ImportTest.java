@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
@@ -105,7 +106,7 @@ class ImportTest {
 
   /** Returns a phone at site 1, with an import for the zone of sites 0 and 1. */
   private TestDevice createCarrierInTwoSiteZone(int count) {
-    network = createNetwork(TestNetwork.createBuilder(4).set(Setting.MIN_ZONE_POPULATION, 400));
+    network = createNetwork(NetworkFixtures.createPairedBuilder(4));
     assertThat(network.getZone(0)).isEqualTo(network.getZone(1)).isNotEqualTo(network.getZone(2));
     TestDevice carrier = network.addPhone(0);
     movePhone(carrier, 2);

@@ -124,7 +124,12 @@ class KeyringTest {
       builder.keepRelay(new RelaySite("site" + site, getPosition(site), 200), getPosition(site));
     }
     NetworkFile update =
-        builder.addRelay(new RelaySite("new", getPosition(5), 200)).addRoute(1, 5, 9).build();
+        builder
+            .addRelay(new RelaySite("new", getPosition(5), 200))
+            .addRoute(0, 1, 9)
+            .addRoute(1, 2, 9)
+            .addRoute(1, 5, 9)
+            .build();
     Keyring keyring = loadKeyring(update, authority.issueCode(VILLAGE), Role.PHONE);
     assertThat(listZones(keyring, NOW)).containsExactly(0, 1, 2, 5);
     assertThat(update.getZoneMap().findSite(getPosition(3)))

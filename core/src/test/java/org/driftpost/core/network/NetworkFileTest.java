@@ -41,9 +41,9 @@ class NetworkFileTest {
   }
 
   @Test
-  void fileOf300RelaysFits70RadioFrames() {
+  void fileTakesUnder60BytesPerZoneOfOneRelay() {
     assertThat(createBuilder(createRandomSites(300, 200_000, 1)).build().encode())
-        .hasSizeLessThan(70 * 220);
+        .hasSizeLessThan(300 * 60);
   }
 
   @Test

@@ -32,9 +32,23 @@ public final class NetworkFixtures {
     return sites;
   }
 
+  /** Returns one zone per site, each adjoining the previous one. */
   public static NetworkBuilder createBuilder(List<RelaySite> sites) {
     NetworkBuilder builder = new NetworkBuilder(SIGNING_KEY, NETWORK_KEY);
     sites.forEach(builder::addRelay);
+    for (int site = 1; site < sites.size(); site++) {
+      builder.addRoute(site - 1, site, 1);
+    }
+    return builder;
+  }
+
+  /** Returns a line of zones that have two sites each, 10 km apart, of 200 workers. */
+  public static NetworkBuilder createPairedBuilder(int siteCount) {
+    NetworkBuilder builder = new NetworkBuilder(SIGNING_KEY, NETWORK_KEY);
+    for (int site = 0; site < siteCount; site++) {
+      builder.addRelay(createSite(site * 10_000, 0, 200), site / 2);
+      builder.addRoute(Math.max(0, site - 1), site, 50);
+    }
     return builder;
   }
 }

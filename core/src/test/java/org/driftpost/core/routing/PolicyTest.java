@@ -11,6 +11,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
@@ -142,8 +143,7 @@ class PolicyTest {
   @Test
   void localCopiesGrowWithTheZonePopulation() {
     RouterFixture inLargeZone =
-        new RouterFixture(createBuilder().set(Setting.MIN_ZONE_POPULATION, 400).build())
-            .visitZone(0, 0, 6);
+        new RouterFixture(NetworkFixtures.createPairedBuilder(8).build()).visitZone(0, 0, 6);
     assertThat(phone.router.getInitialCopies(2, false)).isEqualTo(24);
     assertThat(inLargeZone.router.getInitialCopies(0, false)).isEqualTo(39);
     assertThat(inLargeZone.router.getInitialCopies(1, false))

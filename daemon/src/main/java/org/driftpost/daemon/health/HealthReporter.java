@@ -1,7 +1,7 @@
 package org.driftpost.daemon.health;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.driftpost.daemon.health.HealthReport.roundCoarsely;
+import static org.driftpost.host.health.HealthReport.roundCoarsely;
 
 import java.time.Duration;
 import java.util.EnumMap;
@@ -10,14 +10,16 @@ import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.host.health.HealthReport;
 import org.driftpost.host.loop.EventLoop;
 
-/** Sends a relay box's operator one health report per UTC day. Runs on the event loop. */
+/** Sends a relay's operator one health report per UTC day. Runs on the event loop. */
 public final class HealthReporter {
-  /** The box's name for its channel to the operator. A box without it sends nothing. */
+  /** The relay's name for its channel to the operator. A relay without it sends nothing. */
   public static final String OPERATOR_CONTACT = "operator";
 
   /** Equal to the window of the airtime gauges, so that the samples cover the whole day. */
@@ -64,7 +66,7 @@ public final class HealthReporter {
     }
   }
 
-  /** The outbox records the last report, so a box that restarts often still sends one a day. */
+  /** The outbox records the last report, so a relay that restarts often still sends one a day. */
   private boolean isReportDue(Node node) {
     long today = clock.getWallMillis() / 1000 / DAY_SECONDS;
     return node.getMessenger().listContacts().stream()
@@ -92,6 +94,9 @@ public final class HealthReporter {
     figures.put(HealthReport.DISK, status.damagedRegionCount() > 0 ? "damaged" : HealthReport.OK);
     figures.put(HealthReport.NETWORK, Integer.toString(status.networkSerialNumber()));
     figures.put(HealthReport.VERSION, softwareVersion);
+    State keys = status.enrollment().state();
+    boolean hasKeys = keys == State.ENROLLED || keys == State.NOT_REQUIRED;
+    figures.put(HealthReport.KEYS, hasKeys ? HealthReport.OK : "missing");
     return new HealthReport(figures);
   }
 

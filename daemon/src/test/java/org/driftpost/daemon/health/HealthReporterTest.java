@@ -17,6 +17,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.host.health.HealthReport;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
 import org.junit.jupiter.api.Test;

@@ -7,15 +7,15 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
@@ -30,6 +30,9 @@ public final class TableReader implements AutoCloseable {
   private static final int MAX_TITLE_LINES = 20;
   private static final Pattern NOT_NAME = Pattern.compile("[^a-z0-9]");
 
+  /** A remark in a header, as in "Latitude (degrees)". */
+  private static final Pattern UNIT = Pattern.compile("(?<=\\S)\\s*[(\\[][^(\\[]*[)\\]]\\s*$");
+
   /** "1.000" is excluded, since it is one thousand in many countries. */
   private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]0{1,2}$");
 
@@ -43,10 +46,10 @@ public final class TableReader implements AutoCloseable {
   private final int[] fieldIndexes;
   private final CloseableIterator<CsvRecord> records;
   private final int headerLine;
-  private final int headerFieldCount;
+  private final List<String> headerLabels;
   private @Nullable CsvRecord current;
 
-  private record Header(int line, char separator, List<String> keys) {}
+  private record Header(int line, char separator, List<String> labels, List<String> keys) {}
 
   /**
    * Opens {@code file}. A column's index is its index in {@code names}, whose first {@code
@@ -59,7 +62,8 @@ public final class TableReader implements AutoCloseable {
       Header header = findHeader(file, List.of(names).subList(0, requiredCount));
       fieldIndexes = Arrays.stream(names).mapToInt(name -> findField(header.keys, name)).toArray();
       headerLine = header.line;
-      headerFieldCount = header.keys.size();
+      headerLabels = header.labels;
+      checkRepeatedColumns(header);
       BufferedReader reader = openText(file);
       for (int line = 0; line < headerLine; line++) {
         reader.readLine();
@@ -81,18 +85,12 @@ public final class TableReader implements AutoCloseable {
     if (!Files.isRegularFile(file)) {
       throw new MalformedDataException(file + ": no such file");
     }
-    return openText(Files.newInputStream(file));
+    return TextFiles.openText(Files.newInputStream(file), file.toString());
   }
 
   /** Reads UTF-8 text after its byte order mark, if it has one. */
   public static BufferedReader openText(InputStream stream) throws IOException {
-    BufferedReader reader =
-        new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8), 1 << 16);
-    reader.mark(1);
-    if (reader.read() != '\uFEFF') {
-      reader.reset();
-    }
-    return reader;
+    return TextFiles.openText(stream, "the input");
   }
 
   private static Header findHeader(Path file, List<String> required) throws IOException {
@@ -100,10 +98,11 @@ public final class TableReader implements AutoCloseable {
       String text;
       for (int line = 1; line <= MAX_TITLE_LINES && (text = reader.readLine()) != null; line++) {
         for (char separator : new char[] {',', ';', '\t', '|'}) {
+          List<String> labels = splitHeader(text, separator);
           List<String> keys =
-              Arrays.stream(text.split("[" + separator + "]", -1)).map(TableReader::toKey).toList();
+              labels.stream().map(label -> toKey(UNIT.matcher(label).replaceAll(""))).toList();
           if (required.stream().allMatch(name -> findField(keys, name) >= 0)) {
-            return new Header(line, separator, keys);
+            return new Header(line, separator, labels, keys);
           }
         }
       }
@@ -114,6 +113,23 @@ public final class TableReader implements AutoCloseable {
             + MAX_TITLE_LINES
             + " lines have no header with the columns "
             + String.join(",", required.stream().map(TableReader::getMainName).toList()));
+  }
+
+  private static List<String> splitHeader(String text, char separator) {
+    try (CloseableIterator<CsvRecord> rows =
+        CsvReader.builder().fieldSeparator(separator).ofCsvRecord(text).iterator()) {
+      return rows.hasNext() ? rows.next().getFields() : List.of();
+    } catch (CsvParseException | IOException otherSeparator) {
+      return List.of();
+    }
+  }
+
+  private void checkRepeatedColumns(Header header) {
+    for (int field : fieldIndexes) {
+      if (field >= 0 && header.keys.lastIndexOf(header.keys.get(field)) != field) {
+        throw createError("two columns have the name " + quote(header.labels.get(field)));
+      }
+    }
   }
 
   private static String getMainName(String synonyms) {
@@ -158,15 +174,50 @@ public final class TableReader implements AutoCloseable {
     }
   }
 
+  /** Runs {@code rowReader} on each remaining row, and then throws the errors of all of them. */
+  public void forEachRow(Runnable rowReader) {
+    RowErrors errors = new RowErrors(file);
+    while (advance()) {
+      errors.tryRow(rowReader);
+    }
+    errors.throwIfAny();
+  }
+
   /** Returns whether the row has a value right of the header, as an unquoted separator causes. */
   public boolean hasFieldsBeyondHeader() {
     return current != null
-        && current.getFields().stream().skip(headerFieldCount).anyMatch(field -> !field.isBlank());
+        && current.getFields().stream()
+            .skip(headerLabels.size())
+            .anyMatch(field -> !field.isBlank());
   }
 
   /** Returns the trimmed value, or "" if the row or the file lacks the column. */
   public String getText(int column) {
-    int field = fieldIndexes[column];
+    return getFieldText(fieldIndexes[column]);
+  }
+
+  /** Returns the value with single spaces, and refuses one that lost letters when it was saved. */
+  public String getName(int column) {
+    String name = getText(column).replaceAll("(?U)\\s+", " ").strip();
+    if (name.indexOf('\uFFFD') >= 0 || name.contains("??") || name.matches(".*\\?\\p{L}.*|\\?")) {
+      throw createError(
+          names.get(column) + " " + quote(name) + " has lost letters; save the file as CSV UTF-8");
+    }
+    return name;
+  }
+
+  /** Returns the header's labels, by field index, of the columns that were not asked for. */
+  public Map<Integer, String> getOtherFields() {
+    Map<Integer, String> labels = new TreeMap<>();
+    for (int field = 0; field < headerLabels.size(); field++) {
+      labels.put(field, headerLabels.get(field).strip());
+    }
+    Arrays.stream(fieldIndexes).forEach(labels::remove);
+    return labels;
+  }
+
+  /** Returns the trimmed value at an index of the file's own order, or "" beyond the row. */
+  public String getFieldText(int field) {
     return current == null || field < 0 || field >= current.getFieldCount()
         ? ""
         : current.getField(field).strip();
@@ -241,8 +292,12 @@ public final class TableReader implements AutoCloseable {
   }
 
   public MalformedDataException createError(String problem) {
-    long line = headerLine + (current == null ? 0 : current.getStartingLineNumber());
-    return new MalformedDataException(file + " line " + line + ": " + problem);
+    return new MalformedDataException(getLocation() + ": " + problem);
+  }
+
+  /** Returns the file and the line of the current row, for a message. */
+  public String getLocation() {
+    return file + " line " + (headerLine + (current == null ? 0 : current.getStartingLineNumber()));
   }
 
   @Override

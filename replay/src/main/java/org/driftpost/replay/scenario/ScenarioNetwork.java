@@ -13,6 +13,7 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.operator.plan.ZonePlanner;
 
 /**
  * Plans a scenario's network from what its operator may know: the relay positions, the workers who
@@ -46,16 +47,17 @@ public final class ScenarioNetwork {
                   .count();
       return builder.addRelay(new RelaySite("all", new Position(0, 0), phoneCount)).build();
     }
-    int[] relayIndexes = addRelays(scenario, builder);
+    ZonePlanner planner = new ZonePlanner(builder);
+    int[] relayIndexes = addRelays(scenario, planner);
     double dayCount = Math.max(1, scenario.getSettings().measureFromSeconds()) / DAY_SECONDS;
     countTrips(scenario)
         .forEach(
             (pair, tripCount) ->
-                builder.addRoute(
+                planner.addRoute(
                     relayIndexes[(int) (pair >>> 32)],
                     relayIndexes[pair.intValue()],
                     (int) Math.ceil(tripCount / dayCount)));
-    return builder.build();
+    return planner.planZones().build();
   }
 
   /** Returns the issuer of enrollment codes for a result of {@link #create}. */
@@ -81,8 +83,8 @@ public final class ScenarioNetwork {
     }
   }
 
-  /** Returns the builder's index for each relay node. */
-  private static int[] addRelays(Scenario scenario, NetworkBuilder builder) {
+  /** Returns the planner's index for each relay node. */
+  private static int[] addRelays(Scenario scenario, ZonePlanner planner) {
     int[] workerCounts = new int[scenario.getNodeCount()];
     for (int node = 0; node < workerCounts.length; node++) {
       if (!scenario.isRelay(node) && scenario.getNearestRelay(node) >= 0) {
@@ -94,7 +96,7 @@ public final class ScenarioNetwork {
     for (int node = 0; node < workerCounts.length; node++) {
       Position position = scenario.getNode(node).position();
       if (scenario.isRelay(node) && position != null) {
-        builder.addRelay(new RelaySite("relay-" + node, position, workerCounts[node]));
+        planner.addRelay(new RelaySite("relay-" + node, position, workerCounts[node]));
         relayIndexes[node] = relayCount++;
       }
     }

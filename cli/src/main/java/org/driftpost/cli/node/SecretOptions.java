@@ -1,0 +1,112 @@
+package org.driftpost.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Console;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.Arrays;
+import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that give the passphrase or key of an encrypted directory or backup. */
+public final class SecretOptions {
+  private static final String PASSPHRASE_VARIABLE = "DRIFTPOST_PASSPHRASE";
+  private static final int MIN_KEY_BYTES = 16;
+  private static final int MAX_SECRET_BYTES = 4096;
+
+  @Option(
+      names = "--passphrase-file",
+      paramLabel = "FILE",
+      description =
+          "A file with the passphrase of an encrypted store or a backup. Default:"
+              + " $DRIFTPOST_PASSPHRASE, or a prompt.")
+  private @Nullable Path passphraseFile;
+
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description = "A file with a binary key from the host, in place of a passphrase.")
+  private @Nullable Path keyFile;
+
+  private byte @Nullable [] secret;
+
+  /** Returns whether a passphrase or key is at hand without a prompt. */
+  public boolean isSecretGiven() {
+    return keyFile != null || passphraseFile != null || System.getenv(PASSPHRASE_VARIABLE) != null;
+  }
+
+  /** Returns the passphrase or key. A prompt for a {@code newSecret} asks twice. */
+  public byte[] loadSecret(boolean newSecret) throws IOException {
+    if (secret == null) {
+      secret = keyFile == null ? encodePassphrase(readPassphrase(newSecret)) : readKey(keyFile);
+    }
+    return secret;
+  }
+
+  private byte[] readKey(Path file) throws IOException {
+    if (passphraseFile != null) {
+      throw new RefusedException("give --key-file or --passphrase-file, not both");
+    }
+    byte[] key = readSecretFile(file);
+    if (key.length < MIN_KEY_BYTES) {
+      throw new RefusedException(
+          file + " has " + key.length + " bytes; a key needs at least " + MIN_KEY_BYTES);
+    }
+    return key;
+  }
+
+  private String readPassphrase(boolean newSecret) throws IOException {
+    if (passphraseFile != null) {
+      byte[] bytes = readSecretFile(passphraseFile);
+      String text = new String(bytes, UTF_8);
+      if (!Arrays.equals(bytes, text.getBytes(UTF_8))) {
+        throw new RefusedException(passphraseFile + " is not UTF-8; use --key-file for a key");
+      }
+      // An editor may add a byte order mark and a line ending.
+      return text.replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
+    }
+    String variable = System.getenv(PASSPHRASE_VARIABLE);
+    if (variable != null) {
+      return variable;
+    }
+    String passphrase = promptForPassphrase("Passphrase: ");
+    if (newSecret && !passphrase.equals(promptForPassphrase("Repeat the passphrase: "))) {
+      throw new RefusedException("the two passphrases differ");
+    }
+    return passphrase;
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // Java 17 has no Console.isTerminal.
+  static String promptForPassphrase(String prompt) {
+    Console console = System.console();
+    char[] passphrase = console == null ? null : console.readPassword("%s", prompt);
+    if (passphrase == null) {
+      throw new RefusedException(
+          "a passphrase is needed: give --passphrase-file, --key-file or $" + PASSPHRASE_VARIABLE);
+    }
+    return new String(passphrase);
+  }
+
+  static byte[] encodePassphrase(String passphrase) {
+    if (passphrase.isEmpty()) {
+      throw new RefusedException("the passphrase is empty");
+    }
+    // Keyboards differ in how they compose accented letters.
+    return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+  }
+
+  private static byte[] readSecretFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] bytes = input.readNBytes(MAX_SECRET_BYTES + 1);
+      if (bytes.length > MAX_SECRET_BYTES) {
+        throw new RefusedException(file + " exceeds " + MAX_SECRET_BYTES + " bytes");
+      }
+      return bytes;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package org.driftpost.cli.operator;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.NetworkUpdate;
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.directory.Provisioner;
+import org.driftpost.operator.directory.RelayEntry;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code driftpost network enroll}. */
+@Command(name = "enroll", description = "Write the enrollment code of a village or a courier.")
+final class NetworkEnrollCommand extends OperatorCommand {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "ZONE_OR_RELAY",
+      description = "A village by its relay's name, or a zone ID for its largest village.")
+  private @Nullable String villageName;
+
+  @Option(
+      names = "--all",
+      description = "Write every village's code, and those of relays provisioned by release 0.1.0.")
+  private boolean all;
+
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "The code's file. With --all a directory, by default codes in the network's.")
+  private @Nullable Path output;
+
+  @Option(
+      names = "--for-relay",
+      description = "Write the code of the installed relay itself, which holds no phone's keys.")
+  private boolean forRelay;
+
+  @Option(
+      names = "--courier",
+      paramLabel = "NAME",
+      description = "Add a courier or change its route. Relays can follow a courier.")
+  private @Nullable String courierName;
+
+  @Option(
+      names = "--route",
+      arity = "1..*",
+      paramLabel = "ZONE_OR_RELAY",
+      description = "The courier's home, then every village or zone that it passes.")
+  private final List<String> route = new ArrayList<>();
+
+  @Option(
+      names = "--gateway",
+      description = "The courier stays at its home, and has a link to the other gateways.")
+  private boolean gateway;
+
+  @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
+
+  @Override
+  void execute() throws IOException {
+    if (Stream.of(villageName != null, all, courierName != null).filter(given -> given).count()
+        != 1) {
+      throw createUsageError("give one of ZONE_OR_RELAY, --all and --courier");
+    }
+    if ((courierName == null) != route.isEmpty() || (gateway && courierName == null)) {
+      throw createUsageError("--courier needs --route, and --route and --gateway need --courier");
+    }
+    if (forRelay && villageName == null) {
+      throw createUsageError("--for-relay needs the relay's name");
+    }
+    if (output == null && !all) {
+      throw createUsageError("--out FILE is required");
+    }
+    directoryOptions.runLocked(this::writeCodes);
+    printLine("A code is secret: take it to one device, and then delete every copy.");
+  }
+
+  private void writeCodes(NetworkDirectory directory) throws IOException {
+    upgradeNetwork(directory);
+    Path file = output == null ? directory.getPath().resolve("codes") : output;
+    if (courierName != null) {
+      writeCourierCode(directory, courierName, file);
+    } else if (villageName != null) {
+      writeVillageCode(directory, directory.getState().getVillage(villageName), file);
+    } else {
+      new Provisioner(directory)
+          .writeAllCodes(file)
+          .forEach((name, path) -> printLine(name + ": " + path));
+    }
+  }
+
+  private void writeVillageCode(NetworkDirectory directory, RelayEntry village, Path file)
+      throws IOException {
+    if (forRelay) {
+      new Provisioner(directory).writeRelayCode(village, file);
+    } else {
+      Provisioner.writeCode(file, directory.getState().issueVillageCode(village));
+    }
+    printLine(village.name() + " (zone " + directory.getState().findZone(village) + "): " + file);
+  }
+
+  private void writeCourierCode(NetworkDirectory directory, String name, Path file)
+      throws IOException {
+    NetworkUpdate update = directory.startUpdate();
+    update.putCourier(name, route, gateway);
+    directory.publishChange(update.buildChange());
+    OperatorState state = directory.getState();
+    Provisioner.writeCode(file, state.issueCourierCode(state.findCourier(name).orElseThrow()));
+    printLine(name + " (network file " + state.network().getSerialNumber() + "): " + file);
+  }
+}

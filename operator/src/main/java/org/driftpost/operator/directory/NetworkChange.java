@@ -1,0 +1,132 @@
+package org.driftpost.operator.directory;
+
+import static org.driftpost.operator.plan.NameList.formatNames;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.operator.directory.RelayEntry.Provision;
+
+/**
+ * A signed update that is not yet published, and how it differs from the previous file.
+ *
+ * @param previousEntries the previous entry of each relay that is not new, by its new name
+ * @param fromOldBackup whether the operator's node has a newer file than operator.json had
+ */
+public record NetworkChange(
+    OperatorState previous,
+    OperatorState next,
+    Map<String, RelayEntry> previousEntries,
+    boolean fromOldBackup) {
+
+  /** Returns one line for each changed setting and relay. */
+  public List<String> listChanges() {
+    List<String> lines = new ArrayList<>();
+    for (Setting setting : Setting.values()) {
+      String before = Setting.formatValue(previous.network().get(setting));
+      String after = Setting.formatValue(next.network().get(setting));
+      if (!before.equals(after)) {
+        lines.add("Set " + setting.getName() + " from " + before + " to " + after + ".");
+      }
+    }
+    for (RelayEntry relay : next.relays()) {
+      RelayEntry old = previousEntries.get(relay.name());
+      if (old == null) {
+        lines.add("Added " + relay.name() + " in zone " + next.findZone(relay) + ".");
+      } else {
+        describeRelay(old, relay, lines);
+      }
+    }
+    Set<String> keptNames =
+        previousEntries.values().stream().map(RelayEntry::name).collect(Collectors.toSet());
+    previous.relays().stream()
+        .filter(old -> !keptNames.contains(old.name()))
+        .forEach(old -> lines.add("Removed " + old.name() + "."));
+    return lines;
+  }
+
+  private void describeRelay(RelayEntry old, RelayEntry relay, List<String> lines) {
+    List<String> details = new ArrayList<>();
+    if (!old.name().equals(relay.name())) {
+      details.add("renamed from " + old.name());
+    }
+    if (!previous.getPosition(old).equals(next.getPosition(relay))) {
+      details.add("new position");
+    }
+    if (old.row().workers() != relay.row().workers()) {
+      details.add("workers from " + old.row().workers() + " to " + relay.row().workers());
+    }
+    if (!old.row().adjoining().equals(relay.row().adjoining())) {
+      details.add("routes from " + old.row().adjoining() + " to " + relay.row().adjoining());
+    }
+    if (changesZone(relay)) {
+      details.add("zone from " + previous.findZone(old) + " to " + next.findZone(relay));
+    }
+    if (!details.isEmpty()) {
+      lines.add(relay.name() + ": " + String.join(", ", details) + ".");
+    }
+  }
+
+  private boolean changesZone(RelayEntry relay) {
+    RelayEntry old = previousEntries.get(relay.name());
+    return old != null && previous.findZone(old) != next.findZone(relay);
+  }
+
+  /** Returns what the update can cost, for which the operator must confirm it; usually nothing. */
+  public List<String> listRisks() {
+    NetworkFile before = previous.network();
+    NetworkFile after = next.network();
+    List<String> risks = new ArrayList<>();
+    long movedCount = next.relays().stream().filter(this::changesZone).count();
+    if (movedCount > 0) {
+      risks.add(
+          String.format(
+              "%s zones become %s, and %s relays change zone: messages on their way there may expire",
+              before.getZoneMap().getActiveZoneCount(),
+              after.getZoneMap().getActiveZoneCount(),
+              movedCount));
+    }
+    if (before.getDesign() != after.getDesign()) {
+      risks.add("the design becomes " + after.getDesign().name().toLowerCase(Locale.ROOT));
+    }
+    if (before.areKeysDerived() != after.areKeysDerived()) {
+      risks.add(
+          after.areKeysDerived()
+              ? "relays can then learn who writes to whom, and follow workers"
+              : "a phone without an enrollment code then carries nothing");
+    }
+    if (after.getKeySchedule().getNewestNumber() > before.getKeySchedule().getNewestNumber()) {
+      addRotationRisks(risks);
+    }
+    return risks;
+  }
+
+  private void addRotationRisks(List<String> risks) {
+    List<String> names =
+        next.relays().stream().filter(RelayEntry::lacksCode).map(RelayEntry::name).toList();
+    if (!names.isEmpty()) {
+      risks.add(
+          "the rotation cuts off these relays, until they join with the codes of 'network enroll"
+              + " --all': "
+              + formatNames(names));
+    }
+    if (fromOldBackup) {
+      risks.add(
+          "operator.json is older than your node's network file: the rotation cuts off the"
+              + " villages, relays and couriers that were added since");
+    }
+  }
+
+  List<Provision> listRevokedProvisions() {
+    return previous.relays().stream()
+        .filter(RelayEntry::hasProvision)
+        .map(RelayEntry::provision)
+        .filter(provision -> next.network().isRevoked(provision.certificateNumber()))
+        .toList();
+  }
+}

@@ -1,0 +1,195 @@
+package org.driftpost.operator.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Consumer;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Projection;
+import org.driftpost.core.network.Setting;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
+import org.driftpost.host.storage.DirectoryLock;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.RelayEntry.Provision;
+import org.driftpost.operator.map.ZonePage;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelayRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's directory, locked while it is open. Each change commits by replacing
+ * operator.json; the network file and the map are derived from that.
+ */
+public final class NetworkDirectory implements Closeable {
+  public static final String NETWORK_FILE_NAME = "network.dpn";
+  public static final String MAP_NAME = "zones.html";
+  public static final String NODE_NAME = "node";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path path;
+  private final DirectoryLock lock;
+  private final StateFile stateFile;
+  private final OperatorNode node;
+  private OperatorState state;
+
+  private NetworkDirectory(
+      Path path, DirectoryLock lock, SecretSource secretSource, OperatorNode node)
+      throws IOException {
+    this.path = path;
+    this.lock = lock;
+    this.node = node;
+    stateFile = new StateFile(path);
+    state = stateFile.readState(secretSource);
+  }
+
+  /** Plans a new network with new keys. {@code configurer} applies the operator's settings. */
+  public static OperatorState planNetwork(
+      List<RelayRow> rows, String officeName, Consumer<NetworkBuilder> configurer) {
+    byte[] signingKey = generateKey();
+    Projection projection = RelayLayout.chooseProjection(rows);
+    NetworkBuilder builder =
+        new NetworkBuilder(signingKey, generateKey())
+            .setProjection(projection)
+            .set(Setting.NIGHT_HOUR_UTC, RelayLayout.getNightHourUtc(projection));
+    configurer.accept(builder);
+    new RelayLayout(rows, projection).planZones(builder);
+    List<RelayEntry> relays =
+        rows.stream()
+            .map(row -> new RelayEntry(row, -1, RelayEntry.NO_ZONE, Provision.NONE))
+            .toList();
+    OperatorState state = new OperatorState(signingKey, builder.build(), "", relays, List.of());
+    return new HolderNumbers(state)
+        .assignMissingNumbers()
+        .withOffice(state.getRelay(officeName).name());
+  }
+
+  static byte[] generateKey() {
+    byte[] key = new byte[Ed25519.KEY_BYTES];
+    RANDOM.nextBytes(key);
+    return key;
+  }
+
+  /** Writes the files of a new network, once its node exists. {@code secret} encrypts the keys. */
+  public static void writeFiles(Path path, OperatorState state, byte @Nullable [] secret)
+      throws IOException {
+    new StateFile(path, secret).writeState(state);
+    writeDerivedFiles(path, state);
+  }
+
+  public static void checkExists(Path path) {
+    new StateFile(path).checkExists();
+  }
+
+  public static NetworkDirectory open(Path path, SecretSource secretSource, OperatorNode node)
+      throws IOException {
+    checkExists(path);
+    DirectoryLock lock = DirectoryLock.tryAcquire(path);
+    if (lock == null) {
+      throw new RefusedException(path + " is in use by another command");
+    }
+    try {
+      return new NetworkDirectory(path, lock, secretSource, node);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public OperatorState getState() {
+    return state;
+  }
+
+  public OperatorNode getNode() {
+    return node;
+  }
+
+  /**
+   * Starts the next file. A directory from an old backup continues from the newer file that its
+   * node has received, since two files with one serial number would split the network.
+   */
+  public NetworkUpdate startUpdate() throws IOException {
+    NetworkFile installed =
+        NetworkFile.decode(node.execute(Route.GET_NETWORK).path("file").binaryValue());
+    boolean outdated = state.network().isSupersededBy(installed);
+    OperatorState current = outdated ? state.withNetwork(installed) : state;
+    return new NetworkUpdate(
+        state.needsUpgrade() ? current.withOffice(findOffice()) : current,
+        outdated,
+        state.needsUpgrade());
+  }
+
+  /** Release 0.1.0 kept the office only as the home zone of the operator's node. */
+  private String findOffice() throws IOException {
+    int zone = node.execute(Route.GET_STATUS).path("home_zone").asInt(-1);
+    return state.relays().stream()
+        .filter(relay -> state.findZone(relay) == zone)
+        .findFirst()
+        .orElse(state.relays().get(0))
+        .name();
+  }
+
+  /** Signs the update that gives a network of release 0.1.0 its keys. Returns whether it did. */
+  public boolean upgradeIfNeeded() throws IOException {
+    boolean needed = state.needsUpgrade();
+    if (needed) {
+      publishChange(startUpdate().buildChange());
+    }
+    return needed;
+  }
+
+  /** Commits an update, and installs it on the operator's node, from which it spreads. */
+  public void publishChange(NetworkChange change) throws IOException {
+    boolean officeChanged = !change.next().office().equals(state.office());
+    saveState(change.next());
+    writeDerivedFiles(path, state);
+    // The code holds the file, and stays valid when the office's own village has been revoked.
+    RelayEntry office = state.getRelay(state.office());
+    node.execute(
+        Route.ENROLL_NODE,
+        Json.createObject().put("code", state.issueVillageCode(office).toText()));
+    if (officeChanged) {
+      node.execute(
+          Route.SET_POSITION,
+          Json.createObject()
+              .put("latitude", office.row().latitude())
+              .put("longitude", office.row().longitude()));
+    }
+    List<String> contactNames = node.execute(Route.LIST_CONTACTS).findValuesAsText("name");
+    for (Provision provision : change.listRevokedProvisions()) {
+      if (contactNames.contains(provision.toContactName())) {
+        node.execute(
+            Route.REMOVE_CONTACT, Json.createObject().put("name", provision.toContactName()));
+      }
+    }
+  }
+
+  void saveState(OperatorState newState) throws IOException {
+    stateFile.writeState(newState);
+    state = newState;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static void writeDerivedFiles(Path path, OperatorState state) throws IOException {
+    PrivateFiles.replaceFile(path.resolve(NETWORK_FILE_NAME), state.network().encode());
+    String html = ZonePage.renderHtml(state.createLayout(), state.network());
+    PrivateFiles.replaceFile(path.resolve(MAP_NAME), html.getBytes(UTF_8));
+  }
+}

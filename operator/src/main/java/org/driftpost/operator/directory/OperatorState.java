@@ -1,0 +1,163 @@
+package org.driftpost.operator.directory;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.KeyHolder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelayRow;
+
+/**
+ * Everything that the operator knows about a network. Immutable.
+ *
+ * @param office the name of the relay nearest to the operator; empty in a directory of release
+ *     0.1.0 until its first update
+ */
+public record OperatorState(
+    byte[] signingKey,
+    NetworkFile network,
+    String office,
+    List<RelayEntry> relays,
+    List<Courier> couriers) {
+
+  /** Returns whether {@code directory} is an operator's directory. */
+  public static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve(StateFile.NAME));
+  }
+
+  /** Reads a directory without locking it. {@code secretSource} is used if it is encrypted. */
+  public static OperatorState read(Path directory, SecretSource secretSource) throws IOException {
+    return new StateFile(directory).readState(secretSource);
+  }
+
+  /** Returns whether the network has had no update since release 0.1.0, and so has no codes. */
+  public boolean needsUpgrade() {
+    return office.isEmpty();
+  }
+
+  public List<RelayRow> listRows() {
+    return relays.stream().map(RelayEntry::row).toList();
+  }
+
+  public RelayLayout createLayout() {
+    return new RelayLayout(listRows(), network.getProjection());
+  }
+
+  /** Returns the relay called {@code name}, in any letter case. */
+  public RelayEntry getRelay(String name) {
+    return findRelay(name)
+        .orElseThrow(() -> new RefusedException("the network has no relay called '" + name + "'"));
+  }
+
+  private Optional<RelayEntry> findRelay(String name) {
+    String key = RelayRow.toNameKey(name);
+    return relays.stream().filter(r -> RelayRow.toNameKey(r.name()).equals(key)).findFirst();
+  }
+
+  /** Returns the relay called {@code nameOrZone}, or else the largest village of that zone ID. */
+  public RelayEntry getVillage(String nameOrZone) {
+    return findRelay(nameOrZone)
+        .or(
+            () ->
+                relays.stream()
+                    .filter(relay -> Integer.toString(findZone(relay)).equals(nameOrZone.strip()))
+                    .max(Comparator.comparingInt(relay -> relay.row().workers())))
+        .orElseThrow(
+            () -> new RefusedException("the network has no relay or zone '" + nameOrZone + "'"));
+  }
+
+  public RelayEntry findNearestRelay(Position position) {
+    Position site = network.getZoneMap().findSitePosition(position);
+    return relays.stream()
+        .filter(relay -> network.getZoneMap().findSitePosition(getPosition(relay)).equals(site))
+        .findFirst()
+        .orElseThrow(() -> new RefusedException(StateFile.NAME + " lacks a relay of its network"));
+  }
+
+  public Optional<Courier> findCourier(String name) {
+    String key = RelayRow.toNameKey(name);
+    return couriers.stream().filter(c -> RelayRow.toNameKey(c.name()).equals(key)).findFirst();
+  }
+
+  public Position getPosition(RelayEntry relay) {
+    return relay.row().project(network.getProjection());
+  }
+
+  public int findZone(RelayEntry relay) {
+    return network.getZoneMap().findZone(getPosition(relay));
+  }
+
+  public EnrollmentCode issueVillageCode(RelayEntry village) {
+    return issueCode(toVillageHolder(village));
+  }
+
+  public EnrollmentCode issueCourierCode(Courier courier) {
+    return issueCode(toCourierHolder(courier));
+  }
+
+  EnrollmentCode issueRelayCode(RelayEntry relay) {
+    return issueCode(toRelayHolder(relay));
+  }
+
+  private EnrollmentCode issueCode(KeyHolder holder) {
+    if (network.isRevoked(holder.number())) {
+      throw new RefusedException("this code is revoked; sign an update to get its replacement");
+    }
+    return new KeyAuthority(signingKey, network).issueCode(holder);
+  }
+
+  List<KeyHolder> listKeyHolders() {
+    List<KeyHolder> holders = new ArrayList<>();
+    relays.forEach(relay -> holders.add(toVillageHolder(relay)));
+    relays.stream().filter(RelayEntry::hasProvision).forEach(r -> holders.add(toRelayHolder(r)));
+    couriers.forEach(courier -> holders.add(toCourierHolder(courier)));
+    return holders;
+  }
+
+  private KeyHolder toVillageHolder(RelayEntry village) {
+    return new KeyHolder(
+        village.villageHolder(), KeyHolder.Kind.VILLAGE, List.of(getPosition(village)));
+  }
+
+  private KeyHolder toRelayHolder(RelayEntry relay) {
+    return new KeyHolder(
+        relay.provision().certificateNumber(), KeyHolder.Kind.RELAY, List.of(getPosition(relay)));
+  }
+
+  private KeyHolder toCourierHolder(Courier courier) {
+    List<Position> stops = courier.stops().stream().map(s -> getPosition(getRelay(s))).toList();
+    return new KeyHolder(courier.holderNumber(), KeyHolder.Kind.COURIER, stops);
+  }
+
+  OperatorState withNetwork(NetworkFile newNetwork) {
+    return new OperatorState(signingKey, newNetwork, office, relays, couriers);
+  }
+
+  OperatorState withOffice(String name) {
+    return new OperatorState(signingKey, network, name, relays, couriers);
+  }
+
+  OperatorState withRelays(List<RelayEntry> newRelays) {
+    return new OperatorState(signingKey, network, office, newRelays, couriers);
+  }
+
+  /** Replaces the relay that has the name of {@code changed}. */
+  OperatorState withRelay(RelayEntry changed) {
+    return withRelays(
+        relays.stream().map(old -> old.name().equals(changed.name()) ? changed : old).toList());
+  }
+
+  OperatorState withCouriers(List<Courier> newCouriers) {
+    return new OperatorState(signingKey, network, office, relays, newCouriers);
+  }
+}

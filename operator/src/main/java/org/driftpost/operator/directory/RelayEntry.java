@@ -1,0 +1,54 @@
+package org.driftpost.operator.directory;
+
+import org.driftpost.operator.plan.RelayRow;
+
+/**
+ * A row of the spreadsheet, and what the operator has issued for its village and its relay.
+ *
+ * @param villageHolder the holder number of the village's enrollment code
+ * @param retiredZone the relay's zone before a merge, whose ID a split revives; or -1
+ */
+public record RelayEntry(RelayRow row, int villageHolder, int retiredZone, Provision provision) {
+  static final int NO_ZONE = -1;
+
+  /**
+   * The valid certificate of a relay. Its number is also the relay's holder number.
+   *
+   * @param codeIssued false for a relay provisioned by release 0.1.0, until it gets a code
+   */
+  public record Provision(int certificateNumber, long issuedSeconds, boolean codeIssued) {
+    static final Provision NONE = new Provision(-1, 0, false);
+
+    /**
+     * Returns the name of the relay's channel on the operator's node, as release 0.1.0 chose it.
+     */
+    public String toContactName() {
+      return "box " + certificateNumber;
+    }
+  }
+
+  public String name() {
+    return row.name();
+  }
+
+  public boolean hasProvision() {
+    return provision.certificateNumber() >= 0;
+  }
+
+  /** Returns whether the relay is provisioned but could not open a key record. */
+  public boolean lacksCode() {
+    return hasProvision() && !provision.codeIssued();
+  }
+
+  RelayEntry withProvision(Provision newProvision) {
+    return new RelayEntry(row, villageHolder, retiredZone, newProvision);
+  }
+
+  RelayEntry withVillageHolder(int holderNumber) {
+    return new RelayEntry(row, holderNumber, retiredZone, provision);
+  }
+
+  RelayEntry withRetiredZone(int zone) {
+    return new RelayEntry(row, villageHolder, zone, provision);
+  }
+}

@@ -1,0 +1,132 @@
+package org.driftpost.operator.directory;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.storage.PassphraseCipher;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.RelayEntry.Provision;
+import org.driftpost.operator.plan.RelayRow;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes operator.json. It is written encrypted if it was created or read so. */
+final class StateFile {
+  static final String NAME = "operator.json";
+
+  private static final int VERSION = 2;
+
+  private record Content(
+      int version,
+      byte[] signingKey,
+      byte[] networkFile,
+      String office,
+      List<RelayEntry> relays,
+      List<Courier> couriers) {}
+
+  private record SealedContent(int version, byte[] sealed) {}
+
+  private record Version1Provision(int certificateNumber, long issuedSeconds) {}
+
+  private record Version1Content(
+      byte[] signingKey,
+      byte[] networkFile,
+      List<RelayRow> boxes,
+      Map<String, Version1Provision> provisions) {}
+
+  private final Path directory;
+  private final Path file;
+  private byte @Nullable [] secret;
+
+  StateFile(Path directory) {
+    this(directory, null);
+  }
+
+  StateFile(Path directory, byte @Nullable [] secret) {
+    this.directory = directory;
+    this.secret = secret;
+    file = directory.resolve(NAME);
+  }
+
+  void checkExists() {
+    if (!Files.exists(file)) {
+      throw new RefusedException(
+          directory
+              + " holds no network; --network-dir is the --out directory of 'network create'");
+    }
+  }
+
+  OperatorState readState(SecretSource secretSource) throws IOException {
+    checkExists();
+    String source = file.toString();
+    JsonNode tree;
+    try (InputStream input = Files.newInputStream(file)) {
+      tree = JsonFiles.readTree(input, VERSION, source);
+    }
+    if (tree.has("sealed")) {
+      secret = secretSource.getSecret();
+      byte[] sealed = JsonFiles.toRecord(tree, SealedContent.class, source).sealed();
+      byte[] plaintext = PassphraseCipher.open(secret, sealed, source);
+      tree = JsonFiles.readTree(new ByteArrayInputStream(plaintext), VERSION, source);
+    }
+    Content content =
+        tree.path("version").asInt() == VERSION
+            ? JsonFiles.toRecord(tree, Content.class, source)
+            : migrateContent(JsonFiles.toRecord(tree, Version1Content.class, source));
+    if (content.signingKey().length != Ed25519.KEY_BYTES) {
+      throw new MalformedDataException(source + ": signing_key is damaged");
+    }
+    return new OperatorState(
+        content.signingKey(),
+        NetworkFile.decode(content.networkFile()),
+        content.office(),
+        content.relays(),
+        content.couriers());
+  }
+
+  /** The office and the villages' holder numbers are left for the first update to assign. */
+  private static Content migrateContent(Version1Content old) {
+    List<RelayEntry> relays =
+        old.boxes().stream()
+            .map(
+                row -> {
+                  Version1Provision issued = old.provisions().get(row.name());
+                  return new RelayEntry(
+                      row,
+                      -1,
+                      RelayEntry.NO_ZONE,
+                      issued == null
+                          ? Provision.NONE
+                          : new Provision(
+                              issued.certificateNumber(), issued.issuedSeconds(), false));
+                })
+            .toList();
+    return new Content(VERSION, old.signingKey(), old.networkFile(), "", relays, List.of());
+  }
+
+  void writeState(OperatorState state) throws IOException {
+    byte[] bytes =
+        JsonFiles.encodeRecord(
+            new Content(
+                VERSION,
+                state.signingKey(),
+                state.network().encode(),
+                state.office(),
+                state.relays(),
+                state.couriers()));
+    if (secret != null) {
+      bytes =
+          JsonFiles.encodeRecord(new SealedContent(VERSION, PassphraseCipher.seal(secret, bytes)));
+    }
+    PrivateFiles.replaceFile(file, bytes);
+  }
+}

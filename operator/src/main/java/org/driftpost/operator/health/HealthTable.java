@@ -1,0 +1,103 @@
+package org.driftpost.operator.health;
+
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.health.HealthReport;
+import org.driftpost.operator.health.RelayHealth.DatedReport;
+import org.driftpost.operator.map.MapPage;
+import org.driftpost.operator.plan.RelayLayout;
+
+/** The relays' health as text, and as a page with a map. */
+public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
+  private static final List<String> FIGURE_NAMES =
+      List.of(
+          HealthReport.HOURS,
+          HealthReport.STORAGE_PERCENT,
+          HealthReport.EVICTED,
+          HealthReport.DECLINED,
+          HealthReport.SENT_KILOBYTES,
+          HealthReport.AIRTIME_PERCENT,
+          HealthReport.CLOCK,
+          HealthReport.DISK,
+          HealthReport.NETWORK,
+          HealthReport.VERSION,
+          HealthReport.KEYS);
+
+  /** Returns the header and one row per relay, in aligned columns. */
+  public List<String> formatLines() {
+    List<List<String>> rows = listRows();
+    int[] widths = new int[rows.get(0).size()];
+    for (List<String> cells : rows) {
+      for (int column = 0; column < cells.size(); column++) {
+        widths[column] = Math.max(widths[column], cells.get(column).length());
+      }
+    }
+    List<String> lines = new ArrayList<>();
+    for (List<String> cells : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < cells.size(); column++) {
+        String cell = cells.get(column);
+        line.append(cell).append(" ".repeat(widths[column] + 2 - cell.length()));
+      }
+      lines.add(line.toString().stripTrailing());
+    }
+    return lines;
+  }
+
+  /** Returns how many relays are in each state, and how many run each release. */
+  public String formatTotals() {
+    String states = formatCounts(relays.stream().map(relay -> relay.state().getLabel()), " ");
+    String versions =
+        formatCounts(
+            relays.stream()
+                .map(RelayHealth::latest)
+                .filter(Objects::nonNull)
+                .map(latest -> latest.report().getFigure(HealthReport.VERSION)),
+            " on ");
+    return states
+        + ". The current network file is "
+        + network.getSerialNumber()
+        + (versions.isEmpty() ? "." : ". Releases: " + versions + ".");
+  }
+
+  public String renderHtml(RelayLayout layout) {
+    MapPage page = new MapPage("Relay health", layout, network);
+    page.addParagraph(formatTotals());
+    for (RelayHealth.State state : RelayHealth.State.values()) {
+      page.addLegend(state.getLabel(), state.getLabel());
+    }
+    relays.forEach(r -> page.markRelay(r.name(), r.state().getLabel(), r.state().getLabel()));
+    return page.addTable("Relays", listRows()).renderHtml();
+  }
+
+  private List<List<String>> listRows() {
+    List<String> header = new ArrayList<>(List.of("relay", "state", "reported"));
+    FIGURE_NAMES.forEach(name -> header.add(name.replace("_percent", "%")));
+    List<List<String>> rows = new ArrayList<>(List.of(header));
+    for (RelayHealth relay : relays) {
+      List<String> cells = new ArrayList<>(List.of(relay.name(), relay.state().getLabel()));
+      DatedReport latest = relay.latest();
+      if (latest != null) {
+        cells.add(latest.created().atOffset(ZoneOffset.UTC).toLocalDate().toString());
+        FIGURE_NAMES.forEach(name -> cells.add(latest.report().getFigure(name)));
+      }
+      rows.add(cells);
+    }
+    return rows;
+  }
+
+  private static String formatCounts(Stream<String> values, String separator) {
+    return values
+        .collect(Collectors.groupingBy(value -> value, TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .map(total -> total.getValue() + separator + total.getKey())
+        .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,115 @@
+package org.driftpost.operator.map;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.operator.plan.LayoutChecker;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.SiteRoute;
+
+/** The page on which the operator checks the zones and the routes. */
+public final class ZonePage {
+  private static final int LISTED_ROUTE_COUNT = 20;
+
+  private final RelayLayout layout;
+  private final ZoneMap map;
+  private final MapPage page;
+
+  private ZonePage(RelayLayout layout, NetworkFile network) {
+    this.layout = layout;
+    map = network.getZoneMap();
+    page = new MapPage("Zones of network file " + network.getSerialNumber(), layout, network);
+  }
+
+  public static String renderHtml(RelayLayout layout, NetworkFile network) {
+    ZonePage zones = new ZonePage(layout, network);
+    zones.page.addParagraph(
+        "A colored area is a zone, and the number after a village is its zone ID. Messages follow"
+            + " the routes, so check that people travel there. Positions are rounded; north is up.");
+    zones.page.addLegend("route", "listed route, wider with more trips");
+    zones.page.addLegend("route added", "route added from positions");
+    zones.page.addLegend("weak", "village that few trips reach");
+    zones.addWeakVillages();
+    zones.addWeakRoutes();
+    zones.addZones();
+    return zones.page.renderHtml();
+  }
+
+  private void addWeakVillages() {
+    LayoutChecker checker = new LayoutChecker(layout);
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("Village", "Trips a day")));
+    for (int relay : checker.findWeakRelays()) {
+      String dailyTrips = Long.toString(checker.getDailyTrips(relay));
+      rows.add(List.of(getName(relay), dailyTrips));
+      page.markRelay(getName(relay), "weak", dailyTrips + " trips a day");
+    }
+    if (rows.size() > 1) {
+      page.addTable("Villages that few trips reach", rows);
+    }
+  }
+
+  private void addWeakRoutes() {
+    List<List<String>> rows =
+        new ArrayList<>(List.of(List.of("From", "To", "Trips a day", "Length, km")));
+    layout.connectSites().stream()
+        .filter(route -> findZone(route.first()) != findZone(route.second()))
+        .sorted(
+            Comparator.comparingInt(SiteRoute::dailyTrips)
+                .thenComparingDouble(route -> -layout.getLengthMetres(route)))
+        .limit(LISTED_ROUTE_COUNT)
+        .forEach(
+            route ->
+                rows.add(
+                    List.of(
+                        getName(route.first()),
+                        getName(route.second()),
+                        route.dailyTrips() == 0 ? "unknown (added)" : "" + route.dailyTrips(),
+                        String.format(Locale.ROOT, "%.0f", layout.getLengthMetres(route) / 1000))));
+    if (rows.size() > 1) {
+      page.addTable("The weakest routes between zones", rows);
+    }
+  }
+
+  private void addZones() {
+    Map<Integer, List<String>> namesByZone = new TreeMap<>();
+    for (int relay = 0; relay < layout.getRows().size(); relay++) {
+      namesByZone.computeIfAbsent(findZone(relay), zone -> new ArrayList<>()).add(getName(relay));
+    }
+    List<List<String>> rows =
+        new ArrayList<>(
+            List.of(List.of("Zone", "Workers", "Villages", "Adjoining zones (trips a day)")));
+    namesByZone.forEach(
+        (zone, names) -> {
+          boolean hasGateway = Arrays.binarySearch(map.getGatewayZones(), zone) >= 0;
+          rows.add(
+              List.of(
+                  zone + (hasGateway ? " (gateway)" : ""),
+                  Integer.toString(map.getPopulation(zone)),
+                  String.join("; ", names),
+                  formatNeighbors(zone)));
+        });
+    page.addTable("Zones", rows);
+  }
+
+  private String formatNeighbors(int zone) {
+    return Arrays.stream(map.getNeighbors(zone))
+        .filter(neighbor -> !map.isRetired(neighbor))
+        .mapToObj(neighbor -> neighbor + " (" + map.getDailyTrips(zone, neighbor) + ")")
+        .collect(Collectors.joining(", "));
+  }
+
+  private int findZone(int relay) {
+    return map.findZone(layout.getPositions().get(relay));
+  }
+
+  private String getName(int relay) {
+    return layout.getRows().get(relay).name();
+  }
+}

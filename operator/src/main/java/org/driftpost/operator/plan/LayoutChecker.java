@@ -1,0 +1,99 @@
+package org.driftpost.operator.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** Finds what is valid in a spreadsheet, but probably mistyped or bad for delivery. */
+public final class LayoutChecker {
+  /** A relay is an outlier if its shortest route is this many times the median of all relays. */
+  private static final double OUTLIER_FACTOR = 5;
+
+  private static final double MIN_OUTLIER_METRES = 20_000;
+
+  /**
+   * Below one degree of latitude, so that a wrong digit there is reported in a tiny network too.
+   */
+  private static final double MAX_OUTLIER_METRES = 90_000;
+
+  /** With fewer trips a day, a message often waits a day for a carrier to its last zone. */
+  private static final int MIN_DAILY_TRIPS = 3;
+
+  private final RelayLayout layout;
+  private final long[] dailyTrips;
+
+  public LayoutChecker(RelayLayout layout) {
+    this.layout = layout;
+    dailyTrips = new long[layout.getRows().size()];
+    for (SiteRoute route : layout.getListedRoutes()) {
+      dailyTrips[route.first()] += route.dailyTrips();
+      dailyTrips[route.second()] += route.dailyTrips();
+    }
+  }
+
+  /** Returns the trips a day on all listed routes of the relay at {@code index}. */
+  public long getDailyTrips(int index) {
+    return dailyTrips[index];
+  }
+
+  /** Returns the indexes of the relays that few trips reach, the weakest first. */
+  public List<Integer> findWeakRelays() {
+    List<SiteRoute> routes = layout.getListedRoutes();
+    // Where no row states trips, each route counts as one, and only a dead end is weak.
+    int minimum = routes.stream().anyMatch(route -> route.dailyTrips() > 1) ? MIN_DAILY_TRIPS : 2;
+    return IntStream.range(0, routes.isEmpty() ? 0 : dailyTrips.length)
+        .filter(index -> dailyTrips[index] < minimum)
+        .boxed()
+        .sorted(Comparator.comparingLong(index -> dailyTrips[index]))
+        .toList();
+  }
+
+  public List<String> listWarnings() {
+    List<String> warnings = listOutliers();
+    List<String> weakNames =
+        findWeakRelays().stream().map(i -> getName(i) + " (" + dailyTrips[i] + ")").toList();
+    if (!weakNames.isEmpty()) {
+      warnings.add(
+          "few routes reach these villages (trips a day), so their messages may expire: "
+              + NameList.formatNames(weakNames)
+              + ". List any missing route, or plan a courier");
+    }
+    return warnings;
+  }
+
+  /** A mistyped position may land among other relays, but its listed routes then become long. */
+  private List<String> listOutliers() {
+    double[] shortestMetres = new double[dailyTrips.length];
+    Arrays.fill(shortestMetres, Double.POSITIVE_INFINITY);
+    for (SiteRoute route : layout.connectSites()) {
+      double metres = layout.getLengthMetres(route);
+      shortestMetres[route.first()] = Math.min(shortestMetres[route.first()], metres);
+      shortestMetres[route.second()] = Math.min(shortestMetres[route.second()], metres);
+    }
+    double medianMetres =
+        Arrays.stream(shortestMetres).sorted().toArray()[(shortestMetres.length - 1) / 2];
+    double limitMetres =
+        Math.min(MAX_OUTLIER_METRES, Math.max(MIN_OUTLIER_METRES, OUTLIER_FACTOR * medianMetres));
+    List<String> warnings = new ArrayList<>();
+    for (int index = 0; index < shortestMetres.length; index++) {
+      if (shortestMetres[index] > limitMetres && Double.isFinite(shortestMetres[index])) {
+        warnings.add(
+            String.format(
+                Locale.ROOT,
+                "%s is %.0f km from the nearest relay that it adjoins (median %.0f km);"
+                    + " check its latitude and longitude",
+                getName(index),
+                shortestMetres[index] / 1000,
+                medianMetres / 1000));
+      }
+    }
+    return warnings;
+  }
+
+  private String getName(int index) {
+    return layout.getRows().get(index).name();
+  }
+}

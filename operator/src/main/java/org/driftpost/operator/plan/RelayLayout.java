@@ -1,0 +1,129 @@
+package org.driftpost.operator.plan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.Projection;
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.ZoneMap;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a spreadsheet as positions and routes, indexed in the order of the rows. */
+public final class RelayLayout {
+  private static final int NIGHT_LOCAL_HOUR = 2;
+
+  private final List<RelayRow> rows;
+  private final List<Position> positions;
+  private final List<SiteRoute> listedRoutes = new ArrayList<>();
+  private @Nullable List<SiteRoute> allRoutes;
+
+  public RelayLayout(List<RelayRow> rows, Projection projection) {
+    this.rows = rows;
+    positions = rows.stream().map(row -> row.project(projection)).toList();
+    Map<String, Integer> indexByName = new HashMap<>();
+    rows.forEach(row -> indexByName.put(row.name(), indexByName.size()));
+    for (int index = 0; index < rows.size(); index++) {
+      RelayRow row = rows.get(index);
+      for (Map.Entry<String, Integer> route : row.adjoining().entrySet()) {
+        int other = indexByName.getOrDefault(route.getKey(), index);
+        // A route that both of its rows list counts once, with the larger estimate.
+        Integer reverseTrips = rows.get(other).adjoining().get(row.name());
+        if (reverseTrips == null) {
+          listedRoutes.add(new SiteRoute(index, other, route.getValue()));
+        } else if (index < other) {
+          listedRoutes.add(new SiteRoute(index, other, Math.max(route.getValue(), reverseTrips)));
+        }
+      }
+    }
+  }
+
+  /** Centers the projection on the mean direction of the relays from the Earth's center. */
+  public static Projection chooseProjection(List<RelayRow> rows) {
+    double x = 0;
+    double y = 0;
+    double z = 0;
+    for (RelayRow row : rows) {
+      double latitude = Math.toRadians(row.latitude());
+      double longitude = Math.toRadians(row.longitude());
+      x += Math.cos(latitude) * Math.cos(longitude);
+      y += Math.cos(latitude) * Math.sin(longitude);
+      z += Math.sin(latitude);
+    }
+    return Projection.centerOn(
+        Math.toDegrees(Math.atan2(z, Math.hypot(x, y))), Math.toDegrees(Math.atan2(y, x)));
+  }
+
+  /** Returns the UTC hour of 02:00 solar time at the origin. */
+  public static int getNightHourUtc(Projection projection) {
+    long offsetHours = Math.round(projection.longitudeMicrodegrees() / 15e6);
+    return Math.floorMod(NIGHT_LOCAL_HOUR - offsetHours, 24);
+  }
+
+  public List<RelayRow> getRows() {
+    return rows;
+  }
+
+  /** Returns the exact positions, which the network file does not show. */
+  public List<Position> getPositions() {
+    return positions;
+  }
+
+  public List<SiteRoute> getListedRoutes() {
+    return listedRoutes;
+  }
+
+  /** Returns the listed routes, then with 0 trips those that the planner adds from positions. */
+  public List<SiteRoute> connectSites() {
+    if (allRoutes == null) {
+      allRoutes = SiteGraph.connectSites(positions, listedRoutes);
+    }
+    return allRoutes;
+  }
+
+  public double getLengthMetres(SiteRoute route) {
+    return Math.sqrt((double) SiteGraph.getSquaredLength(positions, route));
+  }
+
+  /** Plans the zones of a new network, and adds them to {@code builder}. */
+  public void planZones(NetworkBuilder builder) {
+    planZones(builder, Map.of(), Map.of());
+  }
+
+  /** Adds the relays to {@code builder} in the zones that {@code map} has at their positions. */
+  public void keepZones(NetworkBuilder builder, ZoneMap map) {
+    for (int index = 0; index < rows.size(); index++) {
+      builder.addRelay(toSite(index), map.findZone(positions.get(index)));
+    }
+    connectSites().forEach(r -> builder.addRoute(r.first(), r.second(), r.dailyTrips()));
+  }
+
+  private RelaySite toSite(int index) {
+    return new RelaySite(rows.get(index).name(), positions.get(index), rows.get(index).workers());
+  }
+
+  /**
+   * Plans the zones of an update. Both maps are keyed by relay name.
+   *
+   * @param previousZones the zone of each relay that is not new
+   * @param retiredZones the retired zone to which a relay belonged before a merge
+   */
+  public void planZones(
+      NetworkBuilder builder,
+      Map<String, Integer> previousZones,
+      Map<String, Integer> retiredZones) {
+    ZonePlanner planner = new ZonePlanner(builder);
+    for (int index = 0; index < rows.size(); index++) {
+      RelayRow row = rows.get(index);
+      planner.addRelay(
+          toSite(index),
+          new ZoneHistory(
+              previousZones.getOrDefault(row.name(), ZoneHistory.NONE),
+              retiredZones.getOrDefault(row.name(), ZoneHistory.NONE)));
+    }
+    listedRoutes.forEach(r -> planner.addRoute(r.first(), r.second(), r.dailyTrips()));
+    planner.planZones();
+  }
+}

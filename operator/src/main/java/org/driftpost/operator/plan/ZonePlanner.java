@@ -1,0 +1,84 @@
+package org.driftpost.operator.plan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
+
+/**
+ * Merges relays into zones of at least {@code min_zone_population} workers, and adds them to a
+ * network builder. The same calls give the same zones.
+ */
+public final class ZonePlanner {
+  private final NetworkBuilder builder;
+  private final List<RelaySite> relays = new ArrayList<>();
+  private final List<ZoneHistory> histories = new ArrayList<>();
+  private final List<SiteRoute> routes = new ArrayList<>();
+
+  public ZonePlanner(NetworkBuilder builder) {
+    this.builder = builder;
+  }
+
+  /** Adds a new relay. Relays are indexed from 0 in the order of addition. */
+  public ZonePlanner addRelay(RelaySite site) {
+    return addRelay(site, ZoneHistory.NEW_RELAY);
+  }
+
+  ZonePlanner addRelay(RelaySite site, ZoneHistory history) {
+    relays.add(site);
+    histories.add(history);
+    return this;
+  }
+
+  /** States that people travel between two relays. Trips of repeated routes add up. */
+  public ZonePlanner addRoute(int relayIndexA, int relayIndexB, int dailyTrips) {
+    routes.add(new SiteRoute(relayIndexA, relayIndexB, dailyTrips));
+    return this;
+  }
+
+  /** Adds the relays, with their indexes, and the routes to the builder, and returns it. */
+  public NetworkBuilder planZones() {
+    List<Position> positions = relays.stream().map(RelaySite::position).toList();
+    List<SiteRoute> edges = SiteGraph.connectSites(positions, routes);
+    int minimum = (int) Math.ceil(builder.getSetting(Setting.MIN_ZONE_POPULATION));
+    SiteGroups groups = new SiteGroups(relays);
+    groups.mergeSmallGroups(edges.stream().filter(this::isInsidePreviousZone).toList(), minimum);
+    rejoinIndivisibleZones(groups, minimum);
+    groups.mergeSmallGroups(edges, minimum);
+
+    int[] zones = ZoneIds.assignIds(relays, histories, groups, builder.getNextZone());
+    for (int relay = 0; relay < relays.size(); relay++) {
+      builder.addRelay(relays.get(relay), zones[relay]);
+    }
+    edges.forEach(edge -> builder.addRoute(edge.first(), edge.second(), edge.dailyTrips()));
+    return builder;
+  }
+
+  private boolean isInsidePreviousZone(SiteRoute edge) {
+    int zone = histories.get(edge.first()).previousZone();
+    return zone != ZoneHistory.NONE && zone == histories.get(edge.second()).previousZone();
+  }
+
+  /**
+   * Contacts and envelopes hold zone IDs, so a previous zone is split only if each part reaches the
+   * minimum by itself. Planning anew could move borders everywhere after a change of one row.
+   */
+  private void rejoinIndivisibleZones(SiteGroups groups, int minimum) {
+    Map<Integer, List<Integer>> relaysByZone = new HashMap<>();
+    for (int relay = 0; relay < relays.size(); relay++) {
+      int zone = histories.get(relay).previousZone();
+      if (zone != ZoneHistory.NONE) {
+        relaysByZone.computeIfAbsent(zone, key -> new ArrayList<>()).add(relay);
+      }
+    }
+    for (List<Integer> members : relaysByZone.values()) {
+      if (members.stream().anyMatch(relay -> groups.getPopulation(relay) < minimum)) {
+        members.forEach(relay -> groups.joinGroups(relay, members.get(0)));
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+'use strict';
+const LABEL_HEIGHT_PIXELS = 17;
+const SELECTION_METRES_PER_PIXEL = 40;
+const svg = document.querySelector('svg');
+const search = document.getElementById('search');
+const { width: mapWidth, height: mapHeight } = svg.viewBox.baseVal;
+const metresPerUnit = Number(svg.dataset.metresPerUnit);
+
+// The last element is drawn on top, and its label has the highest priority.
+const sites = [...svg.querySelectorAll('.site')].reverse().map(element => ({
+  element,
+  name: element.querySelector('text').firstChild.textContent.trim(),
+  x: Number(element.dataset.x),
+  y: Number(element.dataset.y),
+  labelWidth: element.querySelector('text').getComputedTextLength() + 8,
+}));
+
+// The center in map units, and the map units per screen pixel.
+const view = { x: 0, y: 0, unit: 1 };
+let selectedSite = null;
+
+function getFullUnit() {
+  return Math.max(mapWidth / svg.clientWidth, mapHeight / svg.clientHeight);
+}
+
+function renderView() {
+  const width = svg.clientWidth * view.unit;
+  const height = svg.clientHeight * view.unit;
+  svg.setAttribute('viewBox', `${view.x - width / 2} ${view.y - height / 2} ${width} ${height}`);
+  svg.style.setProperty('--unit', view.unit);
+  hideOverlappingLabels(width, height);
+  const metres = 10 ** Math.floor(Math.log10(250 * view.unit * metresPerUnit));
+  const scale = document.getElementById('scale');
+  scale.style.width = `${metres / metresPerUnit / view.unit}px`;
+  scale.textContent = metres >= 1000 ? `${metres / 1000} km` : `${metres} m`;
+}
+
+function hideOverlappingLabels(width, height) {
+  const labeled = selectedSite ? [selectedSite] : [];
+  const overlap = (a, b) => Math.abs(a.y - b.y) < LABEL_HEIGHT_PIXELS * view.unit
+    && Math.abs(a.x - b.x) < (a.labelWidth + b.labelWidth) / 2 * view.unit;
+  for (const site of sites) {
+    const visible = Math.abs(site.x - view.x) < width / 2 && Math.abs(site.y - view.y) < height / 2;
+    const fits = visible && !labeled.some(other => overlap(site, other));
+    if (fits) labeled.push(site);
+    site.element.classList.toggle('unlabeled', !fits && site !== selectedSite);
+    site.element.classList.toggle('selected', site === selectedSite);
+  }
+}
+
+function showAll() {
+  Object.assign(view, { x: mapWidth / 2, y: mapHeight / 2, unit: getFullUnit() });
+  renderView();
+}
+
+/** Multiplies the scale by factor, and keeps the point at the given pixels from the center. */
+function zoomView(factor, offsetX = 0, offsetY = 0) {
+  const unit = Math.min(getFullUnit(), Math.max(1 / metresPerUnit, view.unit / factor));
+  view.x += offsetX * (view.unit - unit);
+  view.y += offsetY * (view.unit - unit);
+  view.unit = unit;
+  renderView();
+}
+
+function selectSite(site) {
+  selectedSite = site;
+  const unit = Math.min(view.unit, SELECTION_METRES_PER_PIXEL / metresPerUnit);
+  Object.assign(view, { x: site.x, y: site.y, unit });
+  renderView();
+}
+
+function toSearchKey(text) {
+  return text.normalize('NFKD').replace(/[\u0300-\u036f]/g, '').toLowerCase().trim();
+}
+
+function searchSites() {
+  const key = toSearchKey(search.value);
+  const site = sites.find(candidate => toSearchKey(candidate.name) === key)
+    || sites.find(candidate => toSearchKey(candidate.name).includes(key));
+  document.getElementById('message').textContent = site ? '' : 'No village has this name.';
+  if (key && site) selectSite(site);
+}
+
+function linkTableCells() {
+  const sitesByName = new Map(sites.map(site => [site.name, site]));
+  for (const cell of document.querySelectorAll('td')) {
+    const site = sitesByName.get(cell.textContent.trim());
+    if (site) {
+      const link = Object.assign(document.createElement('a'), { href: '#controls', textContent: site.name });
+      link.addEventListener('click', () => selectSite(site));
+      cell.replaceChildren(link);
+    }
+  }
+}
+
+svg.addEventListener('wheel', event => {
+  event.preventDefault();
+  const box = svg.getBoundingClientRect();
+  zoomView(event.deltaY < 0 ? 1.25 : 0.8, event.x - box.x - box.width / 2, event.y - box.y - box.height / 2);
+}, { passive: false });
+svg.addEventListener('pointermove', event => {
+  if (event.buttons) {
+    view.x -= event.movementX * view.unit;
+    view.y -= event.movementY * view.unit;
+    renderView();
+  }
+});
+search.addEventListener('input', searchSites);
+document.getElementById('controls').addEventListener('submit', event => event.preventDefault());
+document.getElementById('zoom-in').addEventListener('click', () => zoomView(2));
+document.getElementById('zoom-out').addEventListener('click', () => zoomView(0.5));
+document.getElementById('show-all').addEventListener('click', showAll);
+window.addEventListener('resize', renderView);
+document.getElementById('names').append(...sites.map(site => site.name).sort().map(name => new Option(name)));
+linkTableCells();
+showAll();

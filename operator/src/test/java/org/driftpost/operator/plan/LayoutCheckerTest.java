@@ -1,0 +1,50 @@
+package org.driftpost.operator.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LayoutCheckerTest {
+  private final List<RelayRow> rows = new ArrayList<>();
+
+  /** A chain of 30 villages, 5.5 km apart from south to north. */
+  LayoutCheckerTest() {
+    for (int index = 0; index < 30; index++) {
+      Map<String, Integer> routes = index == 0 ? Map.of() : Map.of("v" + (index - 1), 5);
+      rows.add(new RelayRow("v" + index, 27 + 0.05 * index, 85, 100, routes));
+    }
+  }
+
+  @Test
+  void plausibleLayoutHasNoWarning() {
+    assertThat(listWarnings()).isEmpty();
+  }
+
+  @Test
+  void latitudeThatIsOneDegreeOffIsReportedAmongOtherVillages() {
+    rows.set(3, new RelayRow("v3", 28.151, 85, 100, Map.of("v2", 5)));
+    assertThat(listWarnings()).singleElement().asString().startsWith("v3 is 106 km from");
+  }
+
+  @Test
+  void latitudeThatIsOneDegreeOffIsReportedWithoutRoutes() {
+    rows.replaceAll(row -> new RelayRow(row.name(), row.latitude(), 85, 100, Map.of()));
+    rows.set(0, new RelayRow("v0", 26, 85, 100, Map.of()));
+    assertThat(listWarnings()).singleElement().asString().startsWith("v0 is 117 km from");
+  }
+
+  @Test
+  void villagesThatFewTripsReachAreListedWeakestFirst() {
+    rows.add(new RelayRow("spur", 27, 85.05, 100, Map.of("v0", 2)));
+    rows.add(new RelayRow("unlisted", 27, 84.95, 100, Map.of()));
+    assertThat(listWarnings()).singleElement().asString().contains(": unlisted (0); spur (2).");
+  }
+
+  private List<String> listWarnings() {
+    return new LayoutChecker(new RelayLayout(rows, RelayLayout.chooseProjection(rows)))
+        .listWarnings();
+  }
+}
