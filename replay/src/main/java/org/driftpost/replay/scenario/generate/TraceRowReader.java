@@ -35,11 +35,21 @@ final class TraceRowReader {
   /** As Unix seconds this is the year 5138, so a larger time is in milliseconds. */
   private static final double MIN_EPOCH_MILLIS = 1e11;
 
+  /** This many consecutive integers in the first column are row numbers. */
+  private static final int MIN_NUMBERED_ROWS = 4;
+
+  /** The header of a column of row numbers, as R, pandas and spreadsheets write it. */
+  private static final Pattern ROW_NUMBER_KEY =
+      Pattern.compile("|unnamed0|index|no|row(id|name|number)?s?");
+
   private final Path file;
   private final TraceFormat format;
   private final int[] fieldIndexes;
   private List<String> fields = List.of();
   private int lineNumber;
+
+  /** 0 without a header. */
+  private int headerFieldCount;
 
   TraceRowReader(Path file, TraceFormat format) {
     this.file = file;
@@ -55,6 +65,7 @@ final class TraceRowReader {
         head.add(line);
       }
       lineNumber = countPreambleLines(head);
+      skipRowNumbers(head.subList(lineNumber, head.size()));
       head.subList(lineNumber, head.size()).forEach(line -> handleLine(line, rowHandler));
       for (String line; (line = reader.readLine()) != null; ) {
         handleLine(line, rowHandler);
@@ -153,6 +164,31 @@ final class TraceRowReader {
     return count;
   }
 
+  /** Skips a first column of row numbers that the header, if there is one, has no field for. */
+  private void skipRowNumbers(List<String> lines) {
+    List<List<String>> rows =
+        lines.stream()
+            .filter(line -> !line.isBlank() && !isComment(line))
+            .map(this::splitLine)
+            .toList();
+    if (rows.size() < MIN_NUMBERED_ROWS
+        || rows.get(0).size() <= Math.max(headerFieldCount, fieldIndexes.length)) {
+      return;
+    }
+    int first = rows.get(0).get(0).equals("0") ? 0 : 1;
+    if (IntStream.range(0, rows.size())
+        .anyMatch(row -> !rows.get(row).get(0).equals(Integer.toString(first + row)))) {
+      return;
+    }
+    if (format == TraceFormat.INTERVALS && headerFieldCount == 0) {
+      throw new MalformedDataException(
+          file
+              + ": the first column may hold row numbers or device IDs; add a header that names "
+              + format.layout);
+    }
+    Arrays.setAll(fieldIndexes, column -> fieldIndexes[column] + 1);
+  }
+
   private boolean isTitle(List<String> line) {
     if (format == TraceFormat.INTERVALS) {
       return line.stream().noneMatch(TraceRowReader::isTime)
@@ -175,6 +211,11 @@ final class TraceRowReader {
       return false;
     }
     List<Integer> unclaimed = new ArrayList<>(IntStream.range(0, names.size()).boxed().toList());
+    if (names.size() > fieldIndexes.length
+        && !comment
+        && ROW_NUMBER_KEY.matcher(TableReader.toKey(names.get(0))).matches()) {
+      unclaimed.remove(0);
+    }
     int[] indexes = new int[fieldIndexes.length];
     Arrays.setAll(
         indexes,
@@ -191,6 +232,7 @@ final class TraceRowReader {
     }
     Arrays.setAll(
         fieldIndexes, column -> indexes[column] >= 0 ? indexes[column] : unclaimed.remove(0));
+    headerFieldCount = names.size();
     if (format == TraceFormat.INTERVALS
         && TableReader.toKey(names.get(fieldIndexes[3])).matches("duration.*|length.*")) {
       throw new MalformedDataException(

@@ -49,6 +49,11 @@ class TraceImporterTest {
         "INTERVALS!7\t30\t2024-05-31 08:00:00\t2024-05-31 08:00:40~30\t200\t2024-05-31T10:01:40+02:00\t2024-05-31T08:02:00Z",
         "INTERVALS!7,30,1700000000000,1700000040000~30,200,1700000100000,1700000120000",
         "SOCIOPATTERNS!t i j~140 200 30\tA\tB~40 7 30\tA\tA~60 30 7\tA\tA~60 7 30\tA\tA",
+        "SOCIOPATTERNS!,contact_time,id1,id2~0,40,7,30~5,60,7,30~9,140,30,200",
+        "SOCIOPATTERNS!\"\",\"when\",\"x\",\"y\"~\"3\",40,7,30~\"4\",60,7,30~\"8\",140,30,200",
+        "SOCIOPATTERNS!t i j~1 40 7 30~2 60 7 30~3 60 30 7~4 140 30 200",
+        "SOCIOPATTERNS!0,40,7,30~1,60,7,30~2,60,30,7~3,140,30,200",
+        "INTERVALS!Unnamed: 0,from,to,start,end~0,7,30,0,40~1,30,200,100,120",
         "ONE!120.0 CONN 200 30 down~# comment~0.1 CONN 7 30 up~1 CONN 30 7 UP~9 C M1 7 30 100~20 CONN 7 30 down~20 CONN 7 30 up~40 CONN 7 30 down~40 CONN 30 7 down~100 CONN 30 200 up"
       })
   void recordedVariantsGiveTheSameEncounters(TraceFormat format, String text) throws IOException {
@@ -66,6 +71,7 @@ class TraceImporterTest {
         "INTERVALS!1;2;0;1,500!decimal or a thousands separator",
         "INTERVALS!a b start duration~1 2 3 40!needs an end time",
         "INTERVALS!1 2 0 5~1 2 1700000000 1700000005!longer than 1000 days",
+        "INTERVALS!1 7 8 0 5~2 7 8 9 11~3 7 8 20 22~4 7 8 30 35!row numbers or device IDs",
         "SOCIOPATTERNS!20 1 2~40 1!line 2: field 3 is missing",
         "ONE!20 1 2!unknown event",
         "ONE!20 CONN 1 2 down!no contact"
