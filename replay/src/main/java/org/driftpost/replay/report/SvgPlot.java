@@ -1,5 +1,7 @@
 package org.driftpost.replay.report;
 
+import static org.driftpost.replay.report.HtmlPage.escape;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
@@ -9,7 +11,7 @@ import java.util.function.Function;
 
 /** Inline SVG plots for report.html. */
 final class SvgPlot {
-  private static final int WIDTH = 520;
+  static final int WIDTH = 520;
   private static final int HEIGHT = 280;
   private static final int LEFT = 70;
   private static final int RIGHT = WIDTH - 20;
@@ -79,7 +81,7 @@ final class SvgPlot {
     int y = 0;
     for (Map.Entry<String, JsonNode> bar : values.properties()) {
       double length = 310 * bar.getValue().asDouble() / maximum;
-      svg.append(drawText(114, y + 15, "end", TextSummary.toLabel(bar.getKey())));
+      svg.append(drawText(114, y + 15, "end", Figures.toLabel(bar.getKey())));
       svg.append(
           format(
               "<rect x='120' y='%d' width='%.1f' height='18' fill='%s'/>",
@@ -90,26 +92,22 @@ final class SvgPlot {
     return svg + "</svg>";
   }
 
-  static String escape(String text) {
-    return text.replace("&", "&amp;")
-        .replace("<", "&lt;")
-        .replace(">", "&gt;")
-        .replace("'", "&#39;")
-        .replace("\"", "&quot;");
+  static double[] toArray(JsonNode values) {
+    return values.valueStream().mapToDouble(JsonNode::asDouble).toArray();
   }
 
-  private static StringBuilder openSvg(String title, int height) {
+  static StringBuilder openSvg(String title, int height) {
     return new StringBuilder(
         format(
             "<svg viewBox='0 0 %d %d' role='img' aria-label='%s'>", WIDTH, height, escape(title)));
   }
 
-  private static String drawText(double x, double y, String anchor, String text) {
+  static String drawText(double x, double y, String anchor, String text) {
     return format("<text x='%.1f' y='%.1f' text-anchor='%s'>%s</text>", x, y, anchor, escape(text));
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
-  private static String format(String pattern, Object... values) {
+  static String format(String pattern, Object... values) {
     return String.format(Locale.ROOT, pattern, values);
   }
 }

@@ -1,5 +1,9 @@
 package org.driftpost.replay.report;
 
+import static org.driftpost.replay.report.Figures.formatBytes;
+import static org.driftpost.replay.report.Figures.formatShare;
+import static org.driftpost.replay.report.Figures.toLabel;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
@@ -51,16 +55,15 @@ final class TextSummary {
     lines.add(
         "Airtime per phone and day: radio "
             + formatDistribution(
-                report.at("/phone_airtime_s_per_day/radio"), TextSummary::formatMinutes)
+                report.at("/phone_airtime_s_per_day/radio"), Figures::formatMinutes)
             + ", Wi-Fi "
             + formatDistribution(
-                report.at("/phone_airtime_s_per_day/wifi"), TextSummary::formatMinutes));
+                report.at("/phone_airtime_s_per_day/wifi"), Figures::formatMinutes));
     lines.add(
         "Per phone and day: frames "
-            + formatDistribution(report.path("phone_bytes_per_day"), TextSummary::formatBytes)
+            + formatDistribution(report.path("phone_bytes_per_day"), Figures::formatBytes)
             + ", flash "
-            + formatDistribution(
-                report.path("phone_flash_bytes_per_day"), TextSummary::formatBytes));
+            + formatDistribution(report.path("phone_flash_bytes_per_day"), Figures::formatBytes));
     lines.add("Fullest relay: " + formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
     for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {
       JsonNode value = metric.getValue();
@@ -91,29 +94,10 @@ final class TextSummary {
     return lines.toString();
   }
 
-  static String formatDistribution(JsonNode figure, DoubleFunction<String> format) {
+  private static String formatDistribution(JsonNode figure, DoubleFunction<String> format) {
     return format.apply(figure.path("mean").asDouble())
         + " (p99 "
         + format.apply(figure.path("p99").asDouble())
         + ")";
-  }
-
-  static String formatMinutes(double seconds) {
-    return String.format(Locale.ROOT, "%.2f min", seconds / 60);
-  }
-
-  static String toLabel(String key) {
-    return key.replace('_', ' ');
-  }
-
-  static String formatShare(JsonNode share) {
-    return share.isNumber() ? String.format(Locale.ROOT, "%.2f%%", 100 * share.asDouble()) : "-";
-  }
-
-  static String formatBytes(double bytes) {
-    int exponent = (int) Math.min(4, Math.log10(Math.max(1, bytes)) / 3);
-    String unit = List.of("B", "kB", "MB", "GB", "TB").get(exponent);
-    return String.format(
-        Locale.ROOT, exponent == 0 ? "%.0f %s" : "%.2f %s", bytes / Math.pow(1000, exponent), unit);
   }
 }
