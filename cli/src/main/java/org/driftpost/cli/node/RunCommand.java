@@ -16,6 +16,8 @@ import org.driftpost.daemon.health.HealthReporter;
 import org.driftpost.daemon.host.WipeWatcher;
 import org.driftpost.daemon.serial.RadioSettings;
 import org.driftpost.daemon.serial.SerialTransport;
+import org.driftpost.daemon.tcp.GatewaySettings;
+import org.driftpost.daemon.tcp.GatewayTransport;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.udp.UdpTransport;
@@ -94,6 +96,8 @@ public final class RunCommand implements Callable<Integer> {
 
   @Mixin private final RadioOptions radioOptions = new RadioOptions();
 
+  @Mixin private final GatewayOptions gatewayOptions = new GatewayOptions();
+
   // Off by default, because the log shows which envelopes the node wrote and carried.
   @Option(
       names = "--audit-log",
@@ -146,7 +150,7 @@ public final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private List<Daemon.Extension> createExtensions() {
+  private List<Daemon.Extension> createExtensions() throws IOException {
     List<Daemon.Extension> extensions = new ArrayList<>();
     extensions.add(loop -> HealthReporter.attachTo(loop, Version.NUMBER));
     if (!interfaceNames.isEmpty()) {
@@ -163,6 +167,11 @@ public final class RunCommand implements Callable<Integer> {
     if (radio != null) {
       extensions.add(
           loop -> loop.addTransport(new SerialTransport(loop, radio, options.getPath())));
+    }
+    GatewaySettings gateway = gatewayOptions.createSettings(spec.commandLine());
+    if (gateway != null) {
+      extensions.add(
+          loop -> loop.addTransport(new GatewayTransport(loop, gateway, options.getPath())));
     }
     return extensions;
   }

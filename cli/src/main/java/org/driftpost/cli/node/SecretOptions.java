@@ -100,7 +100,7 @@ public final class SecretOptions {
     return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
   }
 
-  private static byte[] readSecretFile(Path file) throws IOException {
+  static byte[] readSecretFile(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(MAX_SECRET_BYTES + 1);
       if (bytes.length > MAX_SECRET_BYTES) {

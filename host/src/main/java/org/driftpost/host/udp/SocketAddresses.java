@@ -13,15 +13,20 @@ public final class SocketAddresses {
 
   private SocketAddresses() {}
 
-  /** Parses and resolves {@code text}. An IPv6 host is in brackets. */
-  public static InetSocketAddress parse(String text) {
+  /** Parses {@code text} without a lookup. An IPv6 host is in brackets. */
+  public static InetSocketAddress parseUnresolved(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
       throw new MalformedDataException(
           "'" + text + "' is not HOST:PORT with a port of at most " + MAX_PORT);
     }
-    InetSocketAddress address =
-        new InetSocketAddress(matcher.group(1), Integer.parseInt(matcher.group(2)));
+    return InetSocketAddress.createUnresolved(matcher.group(1), Integer.parseInt(matcher.group(2)));
+  }
+
+  /** Parses and resolves {@code text}. */
+  public static InetSocketAddress parse(String text) {
+    InetSocketAddress parsed = parseUnresolved(text);
+    InetSocketAddress address = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
     if (address.isUnresolved()) {
       throw new MalformedDataException("cannot resolve the host of '" + text + "'");
     }

@@ -1,0 +1,81 @@
+package org.driftpost.cli.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.daemon.tcp.GatewaySettings;
+import org.driftpost.host.udp.SocketAddresses;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
+
+/** The options of {@code driftpost run} for TCP links between gateways. See docs/gateways.md. */
+final class GatewayOptions {
+  private static final long BYTES_PER_MEGABYTE = 1_000_000;
+
+  /** Accepts HOST:PORT without a lookup, so that a gateway starts during an outage. */
+  static final class PeerConverter implements ITypeConverter<InetSocketAddress> {
+    @Override
+    public InetSocketAddress convert(String value) {
+      try {
+        InetSocketAddress address = SocketAddresses.parseUnresolved(value);
+        if (address.getPort() == 0) {
+          throw new TypeConversionException("'" + value + "' needs a port above 0");
+        }
+        return address;
+      } catch (MalformedDataException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+
+  @Option(
+      names = "--gateway-listen",
+      paramLabel = "HOST:PORT",
+      converter = Converters.AddressConverter.class,
+      description = "Accept TCP connections from other gateways on this address.")
+  private @Nullable InetSocketAddress listenAddress;
+
+  @Option(
+      names = "--gateway-peer",
+      paramLabel = "HOST:PORT",
+      converter = PeerConverter.class,
+      description = "A gateway to stay connected to. Repeatable; one side is enough.")
+  private final List<InetSocketAddress> peers = new ArrayList<>();
+
+  @Option(
+      names = "--gateway-key-file",
+      paramLabel = "FILE",
+      description = "A file of at least 16 random bytes, the same on all gateways.")
+  private @Nullable Path keyFile;
+
+  @Option(
+      names = "--gateway-daily-megabytes",
+      paramLabel = "N",
+      description = "The most that the gateway sends and receives in a UTC day. Default: no cap.")
+  private @Nullable Integer dailyMegabytes;
+
+  /** Returns null if no gateway option is given. */
+  @Nullable GatewaySettings createSettings(CommandLine commandLine) throws IOException {
+    boolean linked = listenAddress != null || !peers.isEmpty();
+    if (!linked && keyFile == null && dailyMegabytes == null) {
+      return null;
+    }
+    if (!linked || keyFile == null) {
+      throw new ParameterException(
+          commandLine,
+          "a gateway needs --gateway-key-file, and --gateway-listen or --gateway-peer");
+    }
+    return new GatewaySettings(
+        listenAddress,
+        peers,
+        SecretOptions.readSecretFile(keyFile),
+        dailyMegabytes == null ? null : dailyMegabytes * BYTES_PER_MEGABYTE);
+  }
+}

@@ -1,0 +1,144 @@
+package org.driftpost.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.cli.node.TestNode.waitUntil;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.cli.demo.DaemonProcess;
+import org.driftpost.daemon.Daemon;
+import org.driftpost.daemon.DaemonSettings;
+import org.driftpost.daemon.tcp.GatewaySettings;
+import org.driftpost.daemon.tcp.GatewayTransport;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.SecretSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two gateways on loopback. Only the hub listens, as if the other were behind a NAT. */
+class GatewayTest {
+  private static final byte[] KEY = new byte[32];
+  private static final InetSocketAddress FREE_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final StringWriter log = new StringWriter();
+  @TempDir Path root;
+  private TestNode hub;
+  private TestNode town;
+  private InetSocketAddress hubAddress = FREE_PORT;
+
+  @BeforeEach
+  void createNodes() {
+    hub = TestNode.create(root, "hub");
+    town = TestNode.create(root, "town");
+    town.connectTo(hub);
+  }
+
+  @Test
+  void messagesCrossInBothDirectionsAndAfterAnOutage() throws Exception {
+    startHub(null).close();
+    try (DaemonProcess unused =
+        town.startProcess(
+            "--gateway-peer=localhost:" + hubAddress.getPort(),
+            "--gateway-daily-megabytes=500",
+            "--gateway-key-file=" + Files.write(root.resolve("key"), KEY))) {
+      town.run("send", "hub", "up");
+      try (Daemon unusedHub = startHub(null)) {
+        assertThat(hub.run("receive", "--wait", "2m")).isEqualTo("town: up");
+        assertThat(getGauge(town, "gateway_bytes_today")).isPositive();
+      }
+      waitUntil("the outage", () -> getGauge(town, "gateway_connections") == 0);
+      hub.run("send", "town", "down");
+      try (Daemon unusedHub = startHub(null)) {
+        assertThat(town.run("receive", "--wait", "2m")).isEqualTo("hub: down");
+      }
+    }
+  }
+
+  @Test
+  void peerWithAnotherKeyGetsNoEncounterAndCostsNoAllowance() throws Exception {
+    try (Daemon unusedHub = startHub(null);
+        Daemon unusedTown = startTown(new byte[16])) {
+      waitUntil("the warning", () -> log.toString().contains("did not prove the gateway key"));
+      assertThat(getGauge(hub, "gateway_connections")).isZero();
+      assertThat(getGauge(hub, "gateway_bytes_today")).isZero();
+    }
+  }
+
+  @Test
+  void silentConnectionsDoNotBlockAGateway() throws Exception {
+    List<Socket> sockets = new ArrayList<>();
+    try (Daemon unusedHub = startHub(null)) {
+      for (int i = 0; i < 100; i++) {
+        sockets.add(new Socket(hubAddress.getAddress(), hubAddress.getPort()));
+        assertThat(sockets.get(i).getInputStream().readNBytes(32)).hasSize(32);
+      }
+      assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+      try (Daemon unusedTown = startTown(KEY)) {
+        town.run("send", "hub", "through");
+        assertThat(hub.run("receive", "--wait", "2m")).isEqualTo("town: through");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void gatewayThatReachesItsCapClosesItsConnections() throws Exception {
+    long day = System.currentTimeMillis() / 86_400_000;
+    Files.writeString(hub.directory().resolve("gateway-usage"), "1 " + day + " 1000000\n");
+    try (Daemon unusedHub = startHub(1_000_000L);
+        Socket socket = new Socket(hubAddress.getAddress(), hubAddress.getPort())) {
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      assertThat(getGauge(hub, "gateway_paused")).isOne();
+    }
+  }
+
+  @Test
+  void incompleteOptionsAreRefused() throws IOException {
+    town.checkFailure(2, "--gateway-key-file", "run", "--gateway-peer=localhost:1");
+    String shortKey = "--gateway-key-file=" + Files.write(root.resolve("key"), new byte[3]);
+    town.checkFailure(1, "at least 16", "run", "--gateway-listen=127.0.0.1:0", shortKey);
+  }
+
+  private static long getGauge(TestNode node, String name) throws IOException {
+    return node.runJson("status").get(0).path("links").path(name).asLong(-1);
+  }
+
+  private Daemon startHub(Long dailyCapBytes) throws IOException {
+    return startGateway(hub, new GatewaySettings(hubAddress, List.of(), KEY, dailyCapBytes));
+  }
+
+  private Daemon startTown(byte[] key) throws IOException {
+    return startGateway(town, new GatewaySettings(null, List.of(hubAddress), key, null));
+  }
+
+  private Daemon startGateway(TestNode node, GatewaySettings settings) throws IOException {
+    Daemon.Extension extension =
+        loop -> {
+          GatewayTransport transport = new GatewayTransport(loop, settings, node.directory());
+          loop.addTransport(transport);
+          if (settings.listenAddress() != null) {
+            hubAddress = transport.getListenAddress();
+          }
+        };
+    return new Daemon(
+        DataDirectory.find(node.directory()),
+        SecretSource.NONE,
+        new DaemonSettings(FREE_PORT, List.of(), 0, FREE_PORT),
+        List.of(extension),
+        new DaemonLog(new PrintWriter(log)));
+  }
+}

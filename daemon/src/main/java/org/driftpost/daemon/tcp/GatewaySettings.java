@@ -1,0 +1,55 @@
+package org.driftpost.daemon.tcp;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's TCP links.
+ *
+ * @param peers the gateways to dial; a host name is resolved at each attempt
+ * @param key the secret that all gateways share
+ * @param dailyCapBytes the limit on both directions together in one UTC day, or null
+ */
+public record GatewaySettings(
+    @Nullable InetSocketAddress listenAddress,
+    List<InetSocketAddress> peers,
+    byte[] key,
+    @Nullable Long dailyCapBytes) {
+  /** The link's window of 32 such frames fills 1 Mbit/s at a satellite's round trip of 1 s. */
+  static final int MTU_BYTES = 4096;
+
+  private static final int NOMINAL_BYTES_PER_SECOND = 125_000;
+  private static final int SECONDS_PER_DAY = 86_400;
+  private static final int MIN_KEY_BYTES = 16;
+  private static final long MIN_DAILY_CAP_BYTES = 1_000_000;
+
+  /** The link's keepalives follow the duty cycle. This keeps them within a NAT's timeout. */
+  private static final double MIN_DUTY_CYCLE = 0.0005;
+
+  public GatewaySettings {
+    if (key.length < MIN_KEY_BYTES) {
+      throw new RefusedException(
+          "the gateway key has " + key.length + " bytes, but needs at least " + MIN_KEY_BYTES);
+    }
+    if (dailyCapBytes != null && dailyCapBytes < MIN_DAILY_CAP_BYTES) {
+      throw new RefusedException(
+          "the daily cap is "
+              + dailyCapBytes
+              + " bytes, but must be at least "
+              + MIN_DAILY_CAP_BYTES);
+    }
+  }
+
+  /** The cap becomes a duty cycle, so that the router prices the link's bytes. */
+  LinkProperties createLinkProperties() {
+    double share =
+        dailyCapBytes == null
+            ? 1
+            : (double) dailyCapBytes / SECONDS_PER_DAY / NOMINAL_BYTES_PER_SECOND;
+    return new LinkProperties(
+        MTU_BYTES, NOMINAL_BYTES_PER_SECOND, Math.max(MIN_DUTY_CYCLE, Math.min(1, share)), true);
+  }
+}

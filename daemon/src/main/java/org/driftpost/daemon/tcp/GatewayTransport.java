@@ -1,0 +1,182 @@
+package org.driftpost.daemon.tcp;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.Node;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.Transport;
+import org.driftpost.host.udp.SocketAddresses;
+import org.jspecify.annotations.Nullable;
+
+/** Encounters with other gateways over authenticated TCP connections, within a daily byte cap. */
+public final class GatewayTransport implements Transport {
+  private static final String USAGE_NAME = "gateway-usage";
+  private static final int MAX_UNAUTHENTICATED_COUNT = 64;
+
+  /** The packets that open and close a connection, or the retries of one that fails. */
+  private static final int CONNECTION_BYTES = 400;
+
+  private final EventLoop loop;
+  private final GatewaySettings settings;
+  private final DataBudget budget;
+  private final List<GatewayPeer> peers;
+  private final @Nullable ServerSocketChannel listener;
+
+  /** Oldest first. */
+  private final List<GatewayConnection> connections = new ArrayList<>();
+
+  public GatewayTransport(EventLoop loop, GatewaySettings settings, Path dataDirectory)
+      throws IOException {
+    this.loop = loop;
+    this.settings = settings;
+    budget =
+        new DataBudget(
+            dataDirectory.resolve(USAGE_NAME),
+            settings.dailyCapBytes(),
+            loop.getClock(),
+            loop.getLog());
+    peers = settings.peers().stream().map(peer -> new GatewayPeer(peer, loop::wakeUp)).toList();
+    InetSocketAddress listenAddress = settings.listenAddress();
+    listener = listenAddress == null ? null : openListener(loop, listenAddress);
+  }
+
+  /** Returns null if the gateway only dials. */
+  public @Nullable InetSocketAddress getListenAddress() throws IOException {
+    return listener == null ? null : (InetSocketAddress) listener.getLocalAddress();
+  }
+
+  @Override
+  public long poll(Node node, long nowMillis) throws IOException {
+    acceptConnection(nowMillis);
+    long deadlineMillis = Long.MAX_VALUE;
+    for (GatewayConnection connection : List.copyOf(connections)) {
+      deadlineMillis = Math.min(deadlineMillis, pollConnection(connection, node, nowMillis));
+    }
+    if (budget.isExhausted()) {
+      loop.getLog()
+          .logWarning("the gateway has used its data allowance, and waits for the next hour");
+      closeConnections();
+      return nowMillis + budget.getMillisUntilRelease();
+    }
+    for (GatewayPeer peer : peers) {
+      InetSocketAddress address = peer.pollAddress(nowMillis);
+      if (address != null) {
+        peer.handleAttempt(tryConnect(address, nowMillis), nowMillis);
+        deadlineMillis = nowMillis;
+      }
+      deadlineMillis = Math.min(deadlineMillis, peer.getDeadlineMillis());
+    }
+    return deadlineMillis;
+  }
+
+  @Override
+  public Map<String, Long> getGauges() {
+    return Map.of(
+        "gateway_connections",
+        connections.stream().filter(GatewayConnection::isAuthenticated).count(),
+        "gateway_bytes_today",
+        budget.getUsedBytes(),
+        "gateway_paused",
+        budget.isExhausted() ? 1L : 0L);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (listener) {
+      closeConnections();
+    } finally {
+      budget.close();
+    }
+  }
+
+  private static ServerSocketChannel openListener(EventLoop loop, InetSocketAddress address)
+      throws IOException {
+    ServerSocketChannel channel = ServerSocketChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address);
+      channel.configureBlocking(false).register(loop.getSelector(), SelectionKey.OP_ACCEPT);
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw new IOException(
+          "cannot listen for gateways on "
+              + SocketAddresses.format(address)
+              + ": "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  private void acceptConnection(long nowMillis) throws IOException {
+    SocketChannel channel = listener == null ? null : listener.accept();
+    if (channel == null) {
+      return;
+    }
+    if (budget.isExhausted()) {
+      channel.close();
+      return;
+    }
+    connections.add(
+        new GatewayConnection(channel, false, loop.getSelector(), settings, budget, nowMillis));
+    List<GatewayConnection> unauthenticated =
+        connections.stream().filter(connection -> !connection.isAuthenticated()).toList();
+    if (unauthenticated.size() > MAX_UNAUTHENTICATED_COUNT + peers.size()) {
+      closeConnection(unauthenticated.get(0));
+    }
+  }
+
+  private @Nullable GatewayConnection tryConnect(InetSocketAddress address, long nowMillis)
+      throws IOException {
+    budget.addTransfer(CONNECTION_BYTES);
+    SocketChannel channel = SocketChannel.open();
+    GatewayConnection connection =
+        new GatewayConnection(channel, true, loop.getSelector(), settings, budget, nowMillis);
+    try {
+      channel.connect(address);
+      connections.add(connection);
+      return connection;
+    } catch (IOException e) {
+      connection.close();
+      return null;
+    }
+  }
+
+  private long pollConnection(GatewayConnection connection, Node node, long nowMillis)
+      throws IOException {
+    try {
+      long deadlineMillis = connection.poll(node, nowMillis);
+      // Gateways may share one list of peers, which then includes each of them.
+      if (connections.stream().noneMatch(connection::isConnectedTo)) {
+        return deadlineMillis;
+      }
+    } catch (GatewayConnection.AuthenticationException e) {
+      loop.getLog().logWarning("a peer did not prove the gateway key; check --gateway-key-file");
+    } catch (IOException ignored) {
+      // An outage, or the end of the encounter. The dialing side tries again.
+    } catch (RuntimeException e) {
+      loop.reportFailure(e);
+    }
+    closeConnection(connection);
+    // Released reservations may give the other encounters something to send.
+    return nowMillis;
+  }
+
+  private void closeConnections() throws IOException {
+    for (GatewayConnection connection : List.copyOf(connections)) {
+      closeConnection(connection);
+    }
+  }
+
+  private void closeConnection(GatewayConnection connection) throws IOException {
+    connections.remove(connection);
+    connection.close();
+  }
+}

@@ -1,0 +1,70 @@
+package org.driftpost.daemon.tcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.host.loop.DaemonLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataBudgetTest implements Clock {
+  private static final long CAP_BYTES = 10_000_000;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @TempDir Path directory;
+  private long wallMillis = 20_000 * 24 * HOUR_MILLIS;
+
+  @Override
+  public long getWallMillis() {
+    return wallMillis;
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return wallMillis;
+  }
+
+  @Test
+  void everyHourGetsAShareAndCrashesDoNotRaiseTheDailyTotal() throws IOException {
+    long totalBytes = 0;
+    for (int hour = 0; hour < 24; hour++) {
+      DataBudget budget = openBudget();
+      assertThat(budget.isExhausted()).isFalse();
+      for (; !budget.isExhausted(); totalBytes += 4000) {
+        budget.addTransfer(4000);
+      }
+      assertThat(openBudget().isExhausted()).isTrue();
+      assertThat(budget.getUsedBytes()).isLessThan(CAP_BYTES);
+      wallMillis += budget.getMillisUntilRelease();
+    }
+    assertThat(totalBytes).isBetween(CAP_BYTES * 2 / 3, CAP_BYTES);
+    assertThat(openBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void cleanStopStoresTheExactUsage() throws IOException {
+    DataBudget budget = openBudget();
+    budget.addTransfer(1000);
+    budget.close();
+    assertThat(openBudget().getUsedBytes()).isEqualTo(1104);
+  }
+
+  @Test
+  void damagedFileCostsOnlyTheCurrentHour() throws IOException {
+    Files.writeString(directory.resolve("usage"), "1 x");
+    DataBudget budget = openBudget();
+    assertThat(budget.isExhausted()).isTrue();
+    wallMillis += HOUR_MILLIS;
+    assertThat(budget.isExhausted()).isFalse();
+  }
+
+  private DataBudget openBudget() throws IOException {
+    DaemonLog log = new DaemonLog(new PrintWriter(Writer.nullWriter()));
+    return new DataBudget(directory.resolve("usage"), CAP_BYTES, this, log);
+  }
+}
