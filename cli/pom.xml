@@ -8,6 +8,10 @@
   </parent>
   <artifactId>driftpost-cli</artifactId>
 
+  <properties>
+    <relay.jar.phase>package</relay.jar.phase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.driftpost</groupId>
@@ -46,6 +50,34 @@
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>
+        <configuration>
+          <filters>
+            <filter>
+              <artifact>*:*</artifact>
+              <excludes>
+                <exclude>META-INF/*.SF</exclude>
+                <exclude>META-INF/*.DSA</exclude>
+                <exclude>META-INF/*.RSA</exclude>
+                <exclude>**/module-info.class</exclude>
+                <exclude>META-INF/versions/**</exclude>
+              </excludes>
+            </filter>
+            <filter>
+              <artifact>com.ibm.icu:icu4j</artifact>
+              <includes>
+                <include>com/ibm/icu/text/SCSU.class</include>
+                <include>com/ibm/icu/text/UnicodeCompressor.class</include>
+                <include>com/ibm/icu/text/UnicodeDecompressor.class</include>
+              </includes>
+            </filter>
+          </filters>
+          <transformers>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+            <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+              <mainClass>org.driftpost.cli.Main</mainClass>
+            </transformer>
+          </transformers>
+        </configuration>
         <executions>
           <execution>
             <goals>
@@ -53,31 +85,35 @@
             </goals>
             <configuration>
               <outputFile>${project.build.directory}/driftpost.jar</outputFile>
-              <filters>
+            </configuration>
+          </execution>
+          <execution>
+            <id>relay-jar</id>
+            <phase>${relay.jar.phase}</phase>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/driftpost-relay.jar</outputFile>
+              <artifactSet>
+                <excludes>
+                  <exclude>org.driftpost:driftpost-replay</exclude>
+                  <exclude>io.netty:*</exclude>
+                  <exclude>org.conscrypt:*</exclude>
+                  <exclude>me.tongfei:*</exclude>
+                  <exclude>org.jline:*</exclude>
+                </excludes>
+              </artifactSet>
+              <filters combine.children="append">
                 <filter>
-                  <artifact>*:*</artifact>
+                  <artifact>org.driftpost:driftpost-cli</artifact>
                   <excludes>
-                    <exclude>META-INF/*.SF</exclude>
-                    <exclude>META-INF/*.DSA</exclude>
-                    <exclude>META-INF/*.RSA</exclude>
-                    <exclude>**/module-info.class</exclude>
+                    <exclude>org/driftpost/cli/replay/**</exclude>
+                    <exclude>org/driftpost/cli/ScenarioCommand*</exclude>
+                    <exclude>org/driftpost/cli/SimulateCommand*</exclude>
                   </excludes>
                 </filter>
-                <filter>
-                  <artifact>com.ibm.icu:icu4j</artifact>
-                  <includes>
-                    <include>com/ibm/icu/text/SCSU.class</include>
-                    <include>com/ibm/icu/text/UnicodeCompressor.class</include>
-                    <include>com/ibm/icu/text/UnicodeDecompressor.class</include>
-                  </includes>
-                </filter>
               </filters>
-              <transformers>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
-                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
-                  <mainClass>org.driftpost.cli.Main</mainClass>
-                </transformer>
-              </transformers>
             </configuration>
           </execution>
         </executions>
@@ -96,6 +132,20 @@
             </goals>
             <configuration>
               <executable>${project.basedir}/../tools/fault-test/run-short-test</executable>
+              <skip>${skipTests}</skip>
+            </configuration>
+          </execution>
+          <execution>
+            <id>relay-jar-test</id>
+            <phase>integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/../packaging/check-relay-jar</executable>
+              <arguments>
+                <argument>${project.build.directory}/driftpost-relay.jar</argument>
+              </arguments>
               <skip>${skipTests}</skip>
             </configuration>
           </execution>
@@ -118,13 +168,46 @@
 
   <profiles>
     <profile>
-      <!-- mvn -Pdeb package writes cli/target/driftpost_VERSION_all.deb. -->
+      <!-- The launcher's build needs only driftpost.jar. -->
+      <id>launcher</id>
+      <activation>
+        <property>
+          <name>maven.test.skip</name>
+        </property>
+      </activation>
+      <properties>
+        <relay.jar.phase>none</relay.jar.phase>
+      </properties>
+    </profile>
+    <profile>
+      <!-- mvn -Pdeb package writes cli/target/driftpost_VERSION_all.deb and driftpost-replay_VERSION_all.deb. -->
       <id>deb</id>
       <properties>
+        <relay.jar.phase>package</relay.jar.phase>
         <debian.directory>${project.basedir}/../packaging/debian</debian.directory>
       </properties>
       <build>
         <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>stage-package-files</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${debian.directory}/stage-files</executable>
+                  <arguments>
+                    <argument>${project.version}</argument>
+                    <argument>${project.build.directory}</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <groupId>org.vafer</groupId>
             <artifactId>jdeb</artifactId>
@@ -140,9 +223,8 @@
                   <controlDir>${debian.directory}/control</controlDir>
                   <dataSet>
                     <data>
-                      <type>file</type>
-                      <src>${project.build.directory}/driftpost.jar</src>
-                      <dst>/usr/share/driftpost/driftpost.jar</dst>
+                      <type>directory</type>
+                      <src>${project.build.directory}/deb/driftpost</src>
                     </data>
                     <data>
                       <type>file</type>
@@ -164,18 +246,23 @@
                       <dst>/etc/driftpost/driftpost.toml</dst>
                       <conffile>true</conffile>
                     </data>
-                    <data>
-                      <type>file</type>
-                      <src>${project.basedir}/../LICENSE</src>
-                      <dst>/usr/share/doc/driftpost/copyright</dst>
-                    </data>
+                  </dataSet>
+                </configuration>
+              </execution>
+              <execution>
+                <id>replay-package</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>jdeb</goal>
+                </goals>
+                <configuration>
+                  <deb>${project.build.directory}/driftpost-replay_${project.version}_all.deb</deb>
+                  <classifier>replay</classifier>
+                  <controlDir>${debian.directory}/replay-control</controlDir>
+                  <dataSet>
                     <data>
                       <type>directory</type>
-                      <src>${project.basedir}/../docs</src>
-                      <mapper>
-                        <type>perm</type>
-                        <prefix>/usr/share/doc/driftpost</prefix>
-                      </mapper>
+                      <src>${project.build.directory}/deb/driftpost-replay</src>
                     </data>
                   </dataSet>
                 </configuration>

@@ -1,0 +1,97 @@
+package org.driftpost.host.udp;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.driftpost.core.encounter.LinkAdapter;
+import org.driftpost.core.link.Link;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.storage.SecureRandomSource;
+
+/** Times a 4 MB stream over a real link on loopback. scripts/time-udp-stream shapes that path. */
+public final class UdpBenchmark implements Clock {
+  private static final int STREAM_BYTES = 4_000_000;
+  private static final int RECORD_BYTES = 4000;
+  private static final int RUN_COUNT = 4;
+
+  private final class StreamEncounter extends LinkAdapter implements Link.Handler {
+    private final Link link;
+    private int unsentBytes;
+    private int receivedBytes;
+
+    StreamEncounter(boolean sender) {
+      link =
+          new Link(
+              sender,
+              new byte[32],
+              UdpTransport.LINK,
+              UdpBenchmark.this,
+              new SecureRandomSource(),
+              this);
+      unsentBytes = sender ? STREAM_BYTES : 0;
+    }
+
+    @Override
+    protected Link getLink() {
+      return link;
+    }
+
+    @Override
+    public void handleEstablished(byte[] handshakeHash, boolean initiator) {}
+
+    @Override
+    public void handleRecord(byte[] buffer, int offset, int length) {
+      receivedBytes += length;
+    }
+
+    @Override
+    public byte[] pollRecord() {
+      unsentBytes = Math.max(-1, unsentBytes - RECORD_BYTES);
+      return unsentBytes < 0 ? null : new byte[RECORD_BYTES];
+    }
+  }
+
+  /** Prints the Mbit/s of record bytes in each run. The first includes the JIT's warm-up. */
+  public static void main(String[] args) throws IOException {
+    for (int run = 0; run < RUN_COUNT; run++) {
+      System.out.printf(" %.1f", STREAM_BYTES * 8e3 / new UdpBenchmark().measureStreamNanos());
+    }
+    System.out.println();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private long measureStreamNanos() throws IOException {
+    InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (EventLoop loop =
+            new EventLoop(null, this, new DaemonLog(new PrintWriter(Writer.nullWriter())));
+        UdpSocket source = new UdpSocket(loop, loopback, false);
+        UdpSocket sink = new UdpSocket(loop, loopback, false)) {
+      StreamEncounter receiver = new StreamEncounter(false);
+      source.addSession(new StreamEncounter(true), sink.getLocalAddress());
+      sink.addSession(receiver, source.getLocalAddress());
+      long startNanos = System.nanoTime();
+      while (receiver.receivedBytes < STREAM_BYTES) {
+        long deadlineMillis = Math.min(source.transmitFrames(), sink.transmitFrames());
+        loop.getSelector().select(Math.max(1, deadlineMillis - getMonotonicMillis()));
+        loop.getSelector().selectedKeys().clear();
+        source.receiveDatagrams((socket, address, frame, length) -> {});
+        sink.receiveDatagrams((socket, address, frame, length) -> {});
+      }
+      return System.nanoTime() - startNanos;
+    }
+  }
+}
