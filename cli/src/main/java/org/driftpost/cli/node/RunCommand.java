@@ -156,6 +156,9 @@ public final class RunCommand implements Callable<Integer> {
     if (!interfaceNames.isEmpty()) {
       extensions.add(
           loop ->
+              loop.getLog().logInfo("discovering peers on " + String.join(", ", interfaceNames)));
+      extensions.add(
+          loop ->
               loop.addTransport(
                   UdpTransport.followInterfaces(loop, interfaceNames, discoveryPort)));
     }

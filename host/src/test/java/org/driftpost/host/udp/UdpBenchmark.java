@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.encounter.LinkAdapter;
 import org.driftpost.core.link.Link;
@@ -13,7 +14,7 @@ import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.SecureRandomSource;
 
-/** Times a 4 MB stream over a real link on loopback. scripts/time-udp-stream shapes that path. */
+/** Times a 4 MB stream over a real link on loopback, shaped like a Wi-Fi channel. */
 public final class UdpBenchmark implements Clock {
   private static final int STREAM_BYTES = 4_000_000;
   private static final int RECORD_BYTES = 4000;
@@ -56,12 +57,24 @@ public final class UdpBenchmark implements Clock {
     }
   }
 
-  /** Prints the Mbit/s of record bytes in each run. The first includes the JIT's warm-up. */
+  /** Prints the share of the channel that record bytes fill. The first run warms up the JIT. */
   public static void main(String[] args) throws IOException {
-    for (int run = 0; run < RUN_COUNT; run++) {
-      System.out.printf(" %.1f", STREAM_BYTES * 8e3 / new UdpBenchmark().measureStreamNanos());
+    for (ShapedPath.Shape shape :
+        List.of(
+            new ShapedPath.Shape(8, 1, 0),
+            new ShapedPath.Shape(20, 1, 0),
+            new ShapedPath.Shape(50, 1, 0),
+            new ShapedPath.Shape(20, 5, 0),
+            new ShapedPath.Shape(20, 1, 0.01),
+            new ShapedPath.Shape(50, 5, 0))) {
+      System.out.print(shape);
+      for (int run = 0; run < RUN_COUNT; run++) {
+        double megabitsPerSecond =
+            STREAM_BYTES * 8e3 / new UdpBenchmark().measureStreamNanos(shape);
+        System.out.printf(" %.1f%%", 100 * megabitsPerSecond / shape.megabitsPerSecond());
+      }
+      System.out.println();
     }
-    System.out.println();
   }
 
   @Override
@@ -74,15 +87,16 @@ public final class UdpBenchmark implements Clock {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  private long measureStreamNanos() throws IOException {
+  private long measureStreamNanos(ShapedPath.Shape shape) throws IOException {
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (EventLoop loop =
             new EventLoop(null, this, new DaemonLog(new PrintWriter(Writer.nullWriter())));
         UdpSocket source = new UdpSocket(loop, loopback, false);
-        UdpSocket sink = new UdpSocket(loop, loopback, false)) {
+        UdpSocket sink = new UdpSocket(loop, loopback, false);
+        ShapedPath path = new ShapedPath(shape, source.getLocalAddress(), sink.getLocalAddress())) {
       StreamEncounter receiver = new StreamEncounter(false);
-      source.addSession(new StreamEncounter(true), sink.getLocalAddress());
-      sink.addSession(receiver, source.getLocalAddress());
+      source.addSession(new StreamEncounter(true), path.getAddress());
+      sink.addSession(receiver, path.getAddress());
       long startNanos = System.nanoTime();
       while (receiver.receivedBytes < STREAM_BYTES) {
         long deadlineMillis = Math.min(source.transmitFrames(), sink.transmitFrames());
