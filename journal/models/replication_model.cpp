@@ -29,7 +29,7 @@ struct Settings {
   SETTING(receipt_weight, 0); SETTING(update_weight, 0.5); SETTING(control_bytes, 60); SETTING(control_factor, 1);
   SETTING(reenroll, 1); SETTING(all_keys, 0); SETTING(open_relay, 0);
   SETTING(tag_m, 1000); SETTING(tag_count, 16); SETTING(tag_gain, 1); SETTING(tag_other, 1); SETTING(tag_claim, 0);
-  SETTING(keep_hints, 0); SETTING(deposit, 0); SETTING(list_factor, 0); SETTING(list_local_factor, 0); SETTING(stream_floor, 0); SETTING(own_until_relay, 0); SETTING(hint_vaccines, 0); SETTING(hint_share, 0.1); SETTING(radio_hints, 0); SETTING(beacons, 0); SETTING(drop_behind, 0); SETTING(upload_share, 0.9); SETTING(missing_min, 0); SETTING(own_weight, 1); SETTING(far_exponent, 0); SETTING(mobility_utility, 0); SETTING(listed_factor, 1); SETTING(stream_home_factor, 1); SETTING(local_age, 0); SETTING(arrival_weight, 1); SETTING(visitor_utility, 0.08); SETTING(private_floor, 0.08); SETTING(decay_local, 1); SETTING(forward, 0); SETTING(evening_h, 0); SETTING(update_search, 0); SETTING(resend_h, 0); SETTING(keep_old_home, 0);
+  SETTING(keep_hints, 0); SETTING(visitor_keys, 0); SETTING(key_cost, 0); SETTING(nearest_mode, 0); SETTING(decay_power, 0); SETTING(decay_rate, 0.1); SETTING(stream_split, 0); SETTING(offer_backoff, 1); SETTING(behind_priority, 0); SETTING(upload_behind, 1); SETTING(renew_flat, 0); SETTING(time_factor, 1); SETTING(phone_memory, 0); SETTING(upload_constant, 0); SETTING(relay_evict_local, 1); SETTING(push_radio, 0); SETTING(flat_price, 0); SETTING(hub_utility, 0); SETTING(hub_h, 24); SETTING(remote_utility, 0); SETTING(relay_memory, 0); SETTING(upload_exponent, 1); SETTING(missing_all, 0); SETTING(site_renew, 0); SETTING(site_m, 3000); SETTING(visit_gain, 0); SETTING(remote_m, 0); SETTING(relayed_factor, 1); SETTING(edge_base, 1); SETTING(edge_exponent, 1); SETTING(deposit, 0); SETTING(list_factor, 0); SETTING(list_local_factor, 0); SETTING(stream_floor, 0); SETTING(own_until_relay, 0); SETTING(hint_vaccines, 0); SETTING(hint_share, 0.1); SETTING(radio_hints, 0); SETTING(beacons, 0); SETTING(drop_behind, 0); SETTING(upload_share, 0.9); SETTING(missing_min, 0); SETTING(own_weight, 1); SETTING(far_exponent, 0); SETTING(mobility_utility, 0); SETTING(listed_factor, 1); SETTING(stream_home_factor, 1); SETTING(local_age, 0); SETTING(arrival_weight, 1); SETTING(visitor_utility, 0.08); SETTING(private_floor, 0.08); SETTING(decay_local, 1); SETTING(forward, 0); SETTING(evening_h, 0); SETTING(update_search, 0); SETTING(resend_h, 0); SETTING(keep_old_home, 0);
   SETTING(oracle_vaccine, 0); SETTING(oracle_hint, 0); SETTING(oracle_heading, 0); SETTING(oracle_zone, 0);
 };
 static uint64_t random_state = 1;
@@ -60,9 +60,12 @@ struct Node {
   float min_value = 0, capacity, radio_s = 0, wifi_s = 0;
   bool full = false;
   Zones zones;
-  int current = -1, previous = -1, site = -1, arrived_at = 0, last_seen = -1, last_night_zone = -1, confirmed_zone = -1, cursor_time = 0, cursor_relay = -1, evening_day = -1;
+  int current = -1, previous = -1, site = -1, arrived_at = 0, last_seen = -1, last_night_zone = -1, confirmed_zone = -1, cursor_time = 0, cursor_relay = -1, relay_time = -DAY_S;
+  Position anchor = {0, 0};
+  uint64_t visited[4] = {};
   Position position;
-  Bitset local_vaccines, streamed, beacons;
+  Bitset local_vaccines, streamed, beacons, evicted;
+  int evicted_count = 0;
   vector<Hint> hints;
   vector<int> outbox;
   size_t next_message = 0;
@@ -82,7 +85,7 @@ class Simulator {
   vector<Envelope> envelopes;
   double transfer_count = 0, stream_count = 0, kept_count = 0, offer_count[2] = {}, vaccine_transfer_count = 0, holder_count = 0, dead_count = 0, behind_count = 0;
 
-  Simulator(const Settings& selected, const Trace& source) : settings(selected), trace(source), zone_map(source, selected.min_population, selected.edge_wait) {
+  Simulator(const Settings& selected, const Trace& source) : settings(selected), trace(source), zone_map(source, selected.min_population, selected.edge_wait, selected.edge_base, selected.edge_exponent) {
     for (auto& device : trace.devices) {
       Node node;
       float override_mb = device.relay ? settings.relay_mb : settings.phone_mb;
@@ -101,6 +104,7 @@ class Simulator {
       }
       for (auto& message : traffic) message.actual_zone = find_main_zone(nodes[message.recipient], message.time + DAY_S, message.time + trace.ttl_s);
     }
+    for (int i = 0; i < 8; i++) backoffs[i] = powf(settings.offer_backoff, i);
     for (int hours = -128; hours < 128; hours++) age_factors[uint8_t(hours)] = exp2f((hours - 48) / settings.age_half_life_h);
     for (int size = 1; size < 256; size++) size_factors[size] = powf((size * 2 + settings.record_bytes) / 240, -settings.size_exponent) * (size * 2 < 100 ? settings.control_factor : 1);
   }
@@ -163,7 +167,7 @@ class Simulator {
     Heading headings[16];
     int heading_count;
     bool resident, enrolled, has_vaccinated_copies, has_private_utility;
-    float coverage, utility[MAX_ZONES], private_utility[MAX_ZONES];
+    float hub, coverage, utility[MAX_ZONES], private_utility[MAX_ZONES];
     vector<Copy> received;
     vector<uint16_t> index_by_id, hint_by_id;  // Stale entries fail the check in find_copy.
     int zone_copy_count;
@@ -187,7 +191,7 @@ class Simulator {
   int now = 0, zone = 0;
   bool wifi = false;
   size_t first_live_word = 0;
-  float age_factors[256], size_factors[256];
+  float backoffs[8], age_factors[256], size_factors[256];
   vector<uint32_t> arrivals, selected = vector<uint32_t>(65536), forwards;
   vector<Candidate> candidates, ranked;
   vector<pair<int, Zones>> beacons;
@@ -195,7 +199,14 @@ class Simulator {
 
   int get_zone(const Encounter& e) const { return zone_map.zone_of_village[e.village]; }
   static int get_cell(Position p, float size_m) { int size = size_m / POSITION_UNIT_M; return mix_bits((p.x + 32768) / size * 65536LL + (p.y + 32768) / size) >> 33; }
-  uint8_t get_tag(Position p) const { return get_cell(p, settings.tag_m) % int(settings.tag_count); }
+  uint8_t get_tag(Position p) const {
+    if (settings.remote_m) {
+      bool near = false;
+      for (size_t village = 0; village < trace.relays.size() && !near; village++) { Position q = trace.get_relay_position(village); near = (p.x - q.x) * (p.x - q.x) + (p.y - q.y) * (p.y - q.y) < settings.remote_m * settings.remote_m / 2500; }
+      if (near) return 0;
+    }
+    return 1 + get_cell(p, settings.tag_m) % int(settings.tag_count);
+  }
 
   void send_due_envelopes(int index) {
     Node& node = nodes[index];
@@ -229,13 +240,15 @@ class Simulator {
       node.hints.erase(remove_if(node.hints.begin(), node.hints.end(), [&](Hint& hint) { return !live.has(hint.id) || node.vaccines.has(hint.id); }), node.hints.end());
       for (auto& copy : node.copies) {
         if (!(copy.flags & OWN)) copy.weight = max(1e-12f, copy.weight * (copy.zone != node.current ? growth : local_growth) * (node.relay ? relay_decay : 1));
-        else if (!(copy.flags & UPLOADED) && copy.nearest >= quantize_cost(costs[max(0, node.current)][copy.zone])) copy.weight = max(copy.weight, settings.own_min * (copy.flags & CONTROL ? (envelopes[copy.id].message == RECEIPT ? 0 : settings.update_weight) : 1));
+        else if (!(settings.own_until_relay && copy.flags & UPLOADED) && copy.nearest >= quantize_cost(costs[max(0, node.current)][copy.zone])) copy.weight = max(copy.weight, settings.own_min * (copy.flags & CONTROL ? (envelopes[copy.id].message == RECEIPT ? 0 : settings.update_weight) : 1));
         if (settings.oracle_hint && node.current >= 0 && is_behind(envelopes[copy.id].nearest, copy.zone, node.current, settings.oracle_hint)) copy.weight = max(1e-12f, copy.weight * 0.3f);
       }
       if (now / HOUR_S == 104 && !node.relay) for (auto& copy : node.copies) {
         holder_count++, dead_count += envelopes[copy.id].delivered;
         behind_count += !envelopes[copy.id].delivered && is_behind(envelopes[copy.id].nearest, copy.zone, node.current, 1);
       }
+      node.evicted_count = 0;
+      for (size_t word = 0; word < node.evicted.words.size(); word++) node.evicted_count += __builtin_popcountll(node.evicted.words[word] &= live.words[word]);
       node.min_value *= settings.admission_decay, node.vaccine_count = 0;
       for (size_t word = 0; word < node.vaccines.words.size(); word++) node.vaccine_count += __builtin_popcountll(node.vaccines.words[word] &= live.words[word]);
       for (size_t word = 0; word < node.local_vaccines.words.size(); word++) node.local_vaccines.words[word] &= live.words[word];
@@ -310,6 +323,7 @@ class Simulator {
       node.zones.home = night_zone, node.zones.second = -1, node.zones.tag = get_tag(node.position);
       if (settings.reenroll) node.enrolled_zone = night_zone;
     } else node.zones.second = night_zone != old.home ? night_zone : -1;
+    if (node.zones.second >= 0) node.zones.tag = get_tag(node.position);
     node.last_night_zone = night_zone;
     announce_zones(index, old);
   }
@@ -325,8 +339,14 @@ class Simulator {
       node.zones.second = zone;
       announce_zones(index, old);
     }
+    if (settings.offer_backoff != 1 && get_distance_m(node.position, e.position) > 300) for (auto& copy : node.copies) copy.flags &= 31;
     node.last_seen = now, node.position = e.position;
     int site = settings.site_weight ? get_cell(e.position, 2000) : 0;
+    if (settings.visit_gain) { int tag = 1 + get_cell(e.position, settings.tag_m) % int(settings.tag_count); node.visited[tag / 64] |= 1ULL << tag % 64; }
+    if (settings.site_renew && get_distance_m(node.anchor, e.position) > settings.site_m) {
+      node.anchor = e.position;
+      if (node.current == zone && get_distance_m(e.position, trace.get_relay_position(e.village)) > settings.site_m) for (auto& copy : node.copies) if (copy.zone == zone && copy.weight < 1) copy.weight = powf(copy.weight, settings.site_renew);
+    }
     if (node.current == zone) {
       if (node.site != site) for (auto& copy : node.copies)
         if (copy.zone == zone) copy.weight += settings.site_weight * 0.1f * (1 - min(1.f, copy.weight)) * min(1.f, copy.weight * 20);
@@ -335,8 +355,8 @@ class Simulator {
     }
     if (node.current >= 0) {
       node.moves.push_back({short(node.previous), short(node.current), short(zone), now, now - node.arrived_at});
-      for (auto& copy : node.copies) copy.flags = (copy.flags | PRIVATE) & ~LISTED;
-      node.local_vaccines.words.clear();
+      for (auto& copy : node.copies) copy.flags = (copy.flags | PRIVATE) & ~(224 | LISTED | (copy.flags & OWN ? 0 : UPLOADED));
+      node.local_vaccines.words.clear(), node.evicted.words.clear(), node.evicted_count = 0;
       if (settings.local_share) node.min_value = 0, node.full = false;
     }
     node.previous = node.current, node.current = zone, node.site = site, node.arrived_at = now, node.cursor_relay = -1;
@@ -346,8 +366,9 @@ class Simulator {
     if (node.confirmed_zone >= 0 && node.confirmed_zone != zone) for (auto& copy : node.copies) {
       float before = costs[node.confirmed_zone][copy.zone], after = costs[zone][copy.zone];
       if (after >= before) copy.weight = max(1e-12f, copy.weight * settings.shrink);
-      else if (quantize_cost(after) < copy.nearest) copy.weight = (after ? settings.renew_weight : settings.arrival_weight) * powf(min(1.f, copy.weight), max(0.f, settings.renew_exponent - (before - after) * settings.renew_slope));
+      else if (quantize_cost(after) < copy.nearest || settings.nearest_mode == 2) copy.weight = settings.renew_flat ? settings.renew_flat : (after ? settings.renew_weight : settings.arrival_weight) * powf(min(1.f, copy.weight), max(0.f, settings.renew_exponent - (before - after) * settings.renew_slope));
       if (!settings.deposit) copy.nearest = min({copy.nearest, quantize_cost(before), quantize_cost(after)});
+      if (settings.nearest_mode == 2) copy.nearest = quantize_cost(min(before, after));
       if (settings.drop_behind && !(copy.flags & OWN) && is_behind(copy.nearest, copy.zone, zone)) copy.weight = max(1e-12f, copy.weight * settings.drop_behind);
       envelopes[copy.id].nearest = min(envelopes[copy.id].nearest, copy.nearest);
       if (settings.diagnose) record_progress(copy);
@@ -431,17 +452,18 @@ class Simulator {
     return side.private_utility;
   }
   float get_tag_factor(const Node& node, const Copy& copy) const {
+    if (settings.visit_gain) return !node.relay && node.visited[copy.tag / 64] >> copy.tag % 64 & 1 && costs[zone][copy.zone] < 15 ? settings.visit_gain : 1;
     return copy.zone != node.zones.home || node.relay ? 1 : copy.tag == node.zones.tag ? settings.tag_gain : settings.tag_other;
   }
-  float get_claimed_utility(const Side& side, const Copy& copy) const { return side.utility[copy.zone] * (settings.tag_claim ? get_tag_factor(*side.node, copy) : 1); }
+  float get_claimed_utility(const Side& side, const Copy& copy) const { return side.utility[copy.zone] * (settings.tag_claim ? get_tag_factor(*side.node, copy) : 1) + (!(copy.flags & UPLOADED) ? settings.hub_utility * side.hub : copy.zone == zone && side.resident ? settings.remote_utility * (1 - side.hub) : 0); }
   float get_time_factor(const Copy& copy, float cost) const {
     float hours_left = max(0.f, int8_t(copy.expiry_hour - now / HOUR_S) - 0.9f), hours_needed = settings.base_hours + settings.hours_per_cost * cost;
     return hours_left * hours_left / (hours_left * hours_left + hours_needed * hours_needed) * size_factors[copy.size];
   }
   float get_age_factor(const Copy& copy) const { return age_factors[uint8_t(copy.expiry_hour - now / HOUR_S)]; }
   float get_kept_value(const Node& node, const float* utility, const Copy& copy) const {
-    if (node.relay) return copy.weight * utility[copy.zone] * (copy.zone == zone ? 1 : get_age_factor(copy));
-    return copy.weight * utility[copy.zone] * get_tag_factor(node, copy) * (copy.zone != node.zones.home && copy.zone != zone ? get_age_factor(copy) : settings.local_age ? get_age_factor(copy) : 1) * get_time_factor(copy, costs[zone][copy.zone]);
+    if (node.relay) return copy.weight * utility[copy.zone] * (copy.zone == zone ? settings.relay_evict_local : get_age_factor(copy));
+    return copy.weight * (utility[copy.zone] + (copy.flags & UPLOADED ? 0 : settings.hub_utility * 0.5f)) * get_tag_factor(node, copy) * (copy.zone != node.zones.home && copy.zone != zone ? get_age_factor(copy) : settings.local_age ? get_age_factor(copy) : 1) * get_time_factor(copy, costs[zone][copy.zone]);
   }
   float get_admission_value(const Node& node) const { return node.full ? node.min_value * settings.admission : 0; }
   static float quantize_weight(float weight, float step) { if (!step) return weight; float low = exp2f(floorf(log2f(weight) / step) * step), high = low * exp2f(step); return draw_unit() * (high - low) < weight - low ? high : low; }
@@ -523,21 +545,22 @@ class Simulator {
 
   // Wi-Fi: a relay lists its IDs at 3 bytes each.
   double apply_relay_list(Side& relay, Side& phone) {
-    double used = relay.node->copies.size() * 3;
+    double used = relay.node->copies.size() * (settings.relay_memory ? 6 : 3);
     for (auto& copy : phone.node->copies) {
       if (Copy* held = relay.find_copy(copy.id)) {
         mark_deposit(copy);
-        if (settings.own_until_relay && copy.flags & OWN) copy.flags |= UPLOADED;
+        copy.flags |= UPLOADED;
         float factor = copy.zone == zone ? settings.list_local_factor : settings.list_factor;
         if (factor) copy.weight = min(copy.weight, quantize_priority(held->weight) * factor);
       }
-      if ((copy.flags & (PRIVATE | LISTED)) != PRIVATE) continue;
+      if (relay.node->streamed.has(copy.id)) mark_deposit(copy), copy.flags |= UPLOADED;
+      if (copy.flags & LISTED || !(copy.flags & PRIVATE || (settings.missing_all && !(copy.flags & UPLOADED)))) continue;
       bool behind = is_behind(copy.nearest, copy.zone, zone);
       if (Copy* held = relay.find_copy(copy.id)) {
         copy.flags |= LISTED;
         if (behind && settings.relay_hint != 1) held->weight = max(1e-12f, held->weight * settings.relay_hint), used += 4;
         else if (!behind && settings.relay_refresh) held->weight = max(held->weight, quantize_priority(copy.weight * settings.relay_refresh)), used += 4;
-      } else if (copy.weight < 0.3f && !behind) copy.weight = max(settings.missing_min, copy.weight * settings.missing_gain), copy.flags |= LISTED;
+      } else if (copy.weight < 0.3f && !behind && !relay.node->streamed.has(copy.id)) copy.weight = max(settings.missing_min, copy.weight * settings.missing_gain), copy.flags |= LISTED;
     }
     return used;
   }
@@ -585,12 +608,15 @@ class Simulator {
       Side& side = sides[s];
       Node& node = *(side.node = &nodes[s ? e.b : e.a]);
       side.resident = node.zones.home == zone || node.zones.second == zone;
-      side.enrolled = node.enrolled_zone == zone || zone_map.trips[zone][node.enrolled_zone] || settings.all_keys;
+      side.enrolled = node.enrolled_zone == zone || zone_map.trips[zone][node.enrolled_zone] || settings.all_keys || costs[zone][node.enrolled_zone] < settings.key_cost;
+      if (settings.visitor_keys && !side.enrolled) side.enrolled = any_of(node.moves.begin(), node.moves.end(), [&](auto& move) { return move.to == zone && move.time / DAY_S < now / DAY_S; });
       side.has_vaccinated_copies = side.has_private_utility = false;
       side.received.clear();
+      side.hub = settings.hub_utility || settings.remote_utility ? expf((node.relay_time - now) / (settings.hub_h * HOUR_S)) : 0;
     }
     int relay = sides[0].node->relay ? 0 : sides[1].node->relay ? 1 : -1;
     if (relay >= 0 && !sides[1 - relay].enrolled && !settings.open_relay) return;
+    if (relay >= 0) sides[1 - relay].node->relay_time = now;
     for (auto& side : sides) {
       if (sides[0].resident || sides[1].resident || !settings.confirm) renew_weights(*side.node);
       predict_headings(side), compute_utility(side, side.utility, settings.heading_count, max(0.f, settings.lookahead_h));
@@ -630,7 +656,8 @@ class Simulator {
     return count;
   }
   void receive_copy(Side& to, Copy copy, float weight) {
-    copy.weight = weight, copy.flags &= CONTROL;
+    copy.weight = weight, copy.flags &= CONTROL | UPLOADED;
+    if (settings.nearest_mode) copy.nearest = quantize_cost(costs[zone][copy.zone]);
     to.received.push_back(copy);
     if (settings.diagnose) record_progress(copy);
   }
@@ -642,7 +669,8 @@ class Simulator {
     candidates.clear();
     for (int i = 0, count = select_copies(*phone.node, min_weights, 0); i < count; i++) {
       Copy& copy = phone.node->copies[selected[i]];
-      if (relay.find_copy(copy.id) || relay.node->vaccines.has(copy.id)) continue;
+      if (relay.find_copy(copy.id) || relay.node->vaccines.has(copy.id) || relay.node->streamed.has(copy.id)) continue;
+      if (!settings.upload_behind && is_behind(copy.nearest, copy.zone, zone)) continue;
       float value = copy.weight * relay.utility[copy.zone] * get_time_factor(copy, costs[zone][copy.zone]);
       if (value > price) candidates.push_back({value * (copy.zone == zone ? 1 : get_age_factor(copy)), selected[i], 0});
     }
@@ -654,8 +682,9 @@ class Simulator {
       float share = copy.weight * min(settings.upload_share, relay.utility[copy.zone] / (relay.utility[copy.zone] + phone.utility[copy.zone]));
       copy.weight -= share * settings.upload_cost, limit -= copy.size * 2, transfer_count++;
       mark_deposit(copy);
-      if (settings.own_until_relay && copy.flags & OWN) copy.flags |= UPLOADED;
-      receive_copy(relay, copy, quantize_priority(share));
+      copy.flags |= UPLOADED;
+      receive_copy(relay, copy, quantize_priority(is_behind(copy.nearest, copy.zone, zone) ? (settings.behind_priority ? settings.behind_priority : share) : powf(share, settings.upload_exponent)));
+      if (settings.relay_memory) relay.node->streamed.add(copy.id);
       if (!settings.leak_hint) relay.received.back().nearest = UINT16_MAX;
     }
   }
@@ -682,13 +711,16 @@ class Simulator {
       limit -= stored.size * 2, stream_count++;
       if (settings.cursor_h) node.streamed.add(stored.id);
       Copy copy = stored;
-      stored.weight = max(1e-12f, stored.weight * (copy.zone == zone ? local_decay : settings.stream_decay));
+      if (!settings.decay_power) stored.weight = max(1e-12f, stored.weight * (copy.zone == zone ? local_decay : settings.stream_decay));
+      else stored.weight = powf(powf(stored.weight, -1 / settings.decay_power) + settings.decay_rate / settings.decay_power, -settings.decay_power);
       if (Copy* held = phone.find_copy(copy.id)) { if (settings.listed_factor != 1 && copy.zone != zone) held->weight = min(held->weight, copy.weight * settings.listed_factor); continue; }
       if (node.vaccines.has(copy.id)) continue;
       check_arrival(phone, copy.id);
+      if (node.evicted.has(copy.id)) continue;
       copy.weight = quantize_priority(copy.weight);
       if (settings.stream_exponent != 1) copy.weight = powf(copy.weight, settings.stream_exponent);
       copy.weight *= copy.zone == zone ? settings.stream_local_weight : settings.stream_weight;
+      if (settings.stream_split && copy.zone != zone) copy.weight *= min(1.f, phone.utility[copy.zone] / settings.stream_split);
       if (settings.keep_noise) copy.weight *= exp2f(settings.keep_noise * ((mix_bits(copy.id * 65537ULL + (&node - nodes.data())) & 1023) / 1024.f - 0.5f));
       if (!settings.leak_hint) copy.nearest = quantize_cost(costs[zone][copy.zone]);
       if (settings.keep_hints && wifi && is_behind(phone.find_hint(copy.id), copy.zone, zone)) copy.nearest = phone.find_hint(copy.id), copy.weight *= settings.hint * settings.hint;
@@ -700,7 +732,7 @@ class Simulator {
   void merge_copies(Side& a, Copy& x, Side& b, Copy& y) {
     if (a.resident || b.resident) mark_deposit(x), mark_deposit(y);
     uint16_t nearest = min(x.nearest, y.nearest);
-    bool new_hint = x.nearest != y.nearest && is_behind(nearest, x.zone, zone);
+    bool new_hint = !settings.nearest_mode && x.nearest != y.nearest && is_behind(nearest, x.zone, zone);
     if (wifi ? settings.wifi_merge : settings.merge) {
       float utility_a = get_claimed_utility(a, x), utility_b = get_claimed_utility(b, x), sum = x.weight + y.weight;
       if ((x.flags ^ y.flags) & PRIVATE && !((x.flags | y.flags) & OWN)) sum -= (x.flags & PRIVATE ? x : y).weight * (1 - settings.import_merge);
@@ -714,6 +746,7 @@ class Simulator {
     } else if (new_hint) (x.nearest > nearest ? x : y).weight *= settings.hint;
     x.weight = max(1e-12f, x.weight * (x.flags & OWN ? 1 : settings.held_decay)), y.weight = max(1e-12f, y.weight);
     if (new_hint) x.nearest = y.nearest = nearest;
+    x.flags |= y.flags & UPLOADED, y.flags |= x.flags & UPLOADED;
     if (settings.relabel && !(y.flags & OWN)) y.flags &= ~PRIVATE;
   }
 
@@ -723,15 +756,15 @@ class Simulator {
     double bytes = 0;
     for (int s : {0, 1}) {
       Side &from = sides[s], &to = sides[1 - s];
-      bool carrier = !to.resident || (to.heading_count && to.headings[0].probability > 0.2f);
+      bool carrier = settings.flat_price || !to.resident || (to.heading_count && to.headings[0].probability > 0.2f);
       float admission_value = get_admission_value(*to.node), min_weights[MAX_ZONES];
       float transit_value = max(admission_value, price * (wifi && carrier ? settings.carrier_price : 1)), local_value = max(admission_value, price * (wifi && to.resident ? settings.local_price : 1));
-      for (int z = 0; z < zone_map.zone_count; z++) min_weights[z] = min(merge_weight, transit_value / to.utility[z]);
-      min_weights[zone] = min(merge_weight, local_value / to.utility[zone] / (settings.tag_claim ? settings.tag_gain : 1));
+      for (int z = 0; z < zone_map.zone_count; z++) min_weights[z] = min(merge_weight, transit_value / (to.utility[z] + settings.hub_utility * to.hub));
+      min_weights[zone] = min(merge_weight, local_value / (to.utility[zone] + max(settings.hub_utility * to.hub, settings.remote_utility * (1 - to.hub))) / (settings.tag_claim ? settings.tag_gain : 1));
       for (int i = 0, count = select_copies(*from.node, min_weights, to.enrolled ? 0 : PRIVATE); i < count; i++) {
         Copy& copy = from.node->copies[selected[i]];
         float value = copy.weight * get_claimed_utility(to, copy) * get_time_factor(copy, costs[zone][copy.zone]), rank = copy.zone == zone ? value : value * get_age_factor(copy);
-        bool worth_payload = value > (copy.zone == zone ? local_value : transit_value) && rank >= admission_value;
+        bool worth_payload = value > (copy.zone == zone ? local_value : transit_value) && rank >= admission_value && (wifi || value > price * backoffs[copy.flags >> 5]);
         if (worth_payload || copy.weight > merge_weight) candidates.push_back({rank, selected[i], s | worth_payload << 1}), bytes += settings.offer_bytes + (worth_payload && !to.find_copy(copy.id) ? copy.size * 2 : 0);
       }
     }
@@ -744,14 +777,14 @@ class Simulator {
       budget -= settings.offer_bytes, offer_count[wifi]++;
       Copy* held = to.find_copy(copy.id);
       if (held && !held->weight) held = nullptr;
-      if (held && (from.enrolled || !(held->flags & PRIVATE))) { merge_copies(from, copy, to, *held); continue; }
+      if (held && (from.enrolled || !(held->flags & PRIVATE))) { if (!wifi && copy.flags < 224) copy.flags += 32; merge_copies(from, copy, to, *held); continue; }
       bool vaccinated = to.node->vaccines.has(copy.id);
       if (vaccinated && (from.enrolled || to.node->local_vaccines.has(copy.id))) { vaccinate_copy(from, copy, true), budget -= settings.vaccine_bytes, vaccine_transfer_count++; continue; }
-      if (!(candidate.side & 2)) continue;
+      if (!(candidate.side & 2) || to.node->evicted.has(copy.id)) continue;
       if (settings.keep_hints && (wifi || settings.radio_hints) && from.enrolled && to.find_hint(copy.id) < copy.nearest && is_behind(to.find_hint(copy.id), copy.zone, zone)) { copy.weight *= settings.hint, copy.nearest = to.find_hint(copy.id); continue; }
       if (!spend_bytes(budget, copy.size * 2)) break;
       float utility = get_claimed_utility(to, copy), share = copy.weight * (settings.even_split > 1 ? 0.5f : utility / (utility + get_claimed_utility(from, copy)));
-      copy.weight -= share, transfer_count++;
+      copy.weight -= share, transfer_count++, copy.flags &= 31;
       if (to.resident || from.resident) mark_deposit(copy);
       if (held) { held->weight += share; if (!(held->flags & OWN)) held->flags &= ~PRIVATE; }
       else if (!vaccinated) receive_copy(to, copy, quantize_weight(share, settings.air_step)), check_arrival(to, copy.id);
@@ -795,6 +828,7 @@ class Simulator {
     for (size_t i = 0; i < count && total > capacity; i++) {
       Copy& copy = node.copies[ranked[i].index];
       total -= copy.size * 2 + record_bytes, copy.weight = 0;
+      if (settings.phone_memory && !node.relay && (settings.phone_memory > 1 || copy.zone != zone) && node.evicted_count * 4 < node.capacity * 0.1f) node.evicted.add(copy.id), node.evicted_count++;
       if (sets_admission) node.min_value = min(ranked[i].value, 0.1f);
       if (settings.keep_hints && !node.relay && (copy.flags & PRIVATE || settings.radio_hints > 1) && node.hints.size() * 6 < node.capacity * settings.hint_share && (is_behind(copy.nearest, copy.zone, zone) || is_behind(copy.nearest, copy.zone, node.zones.home))) node.hints.push_back({copy.id, copy.nearest});
     }
@@ -807,7 +841,7 @@ class Simulator {
     if (side.received.empty()) return;
     node.copies.insert(node.copies.end(), side.received.begin(), side.received.end());
     if (settings.forward) forward_copies(side);
-    float capacity = node.capacity - node.vaccine_count * settings.vaccine_bytes - node.hints.size() * 6;
+    float capacity = node.capacity - node.vaccine_count * settings.vaccine_bytes - node.hints.size() * 6 - node.evicted_count * 4;
     if (node.relay || !settings.local_share) { evict_copies(side, 0, 0, capacity, true); return; }
     float local_budget = capacity * get_local_share(node), local_bytes = evict_copies(side, PRIVATE, 0, local_budget, true);
     evict_copies(side, PRIVATE, PRIVATE, capacity - (settings.private_borrows ? local_bytes : local_budget), false);

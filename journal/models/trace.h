@@ -125,7 +125,7 @@ struct ZoneMap {
   vector<vector<float>> trips, costs;
   vector<vector<short>> next_hop;
 
-  ZoneMap(const Trace& trace, int min_population, float edge_wait) {
+  ZoneMap(const Trace& trace, int min_population, float edge_wait, float edge_base, float edge_exponent) {
     merge_villages(trace, min_population);
     trips.assign(zone_count, vector<float>(zone_count));
     vector<int> last_zone(trace.devices.size(), -1);
@@ -137,7 +137,7 @@ struct ZoneMap {
         last_zone[index] = zone;
       }
     }
-    compute_routes(edge_wait);
+    compute_routes(edge_wait, edge_base, edge_exponent);
   }
 
  private:
@@ -164,8 +164,8 @@ struct ZoneMap {
     for (int village = 0; village < village_count; village++) zone_of_village.push_back(zone_of_group[group[village]]);
   }
 
-  void compute_routes(float edge_wait) {
-    auto get_edge_cost = [&](int i, int j) { return i == j ? 0.f : trips[i][j] ? 1 + edge_wait / trips[i][j] : 1e4f; };
+  void compute_routes(float edge_wait, float edge_base, float edge_exponent) {
+    auto get_edge_cost = [&](int i, int j) { return i == j ? 0.f : trips[i][j] ? edge_base + powf(edge_wait / trips[i][j], edge_exponent) : 1e4f; };
     costs = trips;
     for (int i = 0; i < zone_count; i++) for (int j = 0; j < zone_count; j++) costs[i][j] = get_edge_cost(i, j);
     for (int k = 0; k < zone_count; k++) for (int i = 0; i < zone_count; i++) for (int j = 0; j < zone_count; j++)
