@@ -14,8 +14,19 @@ its keystream when a torn tail is dropped and the offset is written again. Flash
 The overheads are calculated; only the chosen option was built. The rewrite is an atomic rename, so a crash leaves either nonce with its own ciphertext.
 The price is that nothing authenticates the files. That fits the threat, a lost phone: whoever can change its disk and hand it back can change the program too.
 
-## Restore marker
+## Key rotation
 
-An inode number alone fails, because ext4 reuses it when a directory is deleted and copied back. Java 17 does not reliably report the birth time. The
-status-change time cannot be set by any copying tool, so the marker records it. A marker that never changes would be skipped by `rsync`, so it is renewed at each
-opening and closing. `chown -R` therefore counts as a restore; that costs messages in flight, whereas a missed restore delivers twice.
+Flash keeps the pages of a deleted segment, so erasure also changes the key.
+
+| Option | Cost per deletion | Why not |
+|---|---|---|
+| A key per file, in a keyring | One small write | The keyring is rewritten for every new segment, which scatters each key over many old pages |
+| A wrapped key in each file's header | One fsync per file | Changes the file format, and writes in place |
+| Re-encrypt the log | 33-50 ms at 1 MB, 106-297 ms at 8 MB, 307-417 ms at 64 MB | Chosen |
+
+Only the last was built (`StoreFilesBenchmark`, three runs, ext4 on a loaded machine). The key file holds both keys meanwhile. A check
+value in the nonce tells which one a file uses, so the file format is unchanged, and it also corrects a flipped bit in the nonce, which
+would otherwise cost a whole segment. The key file has a mirror for the same reason.
+
+Cache files are most of a phone's store and hold only others' envelopes, so they have a key that stays, and skip the atomic rewrite and
+its two fsyncs: 0.8-1.1 ms for a new file of 1 MiB, 1.6-2.1 microseconds for a random read of 200 bytes.

@@ -15,7 +15,7 @@ import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.jspecify.annotations.Nullable;
 
-/** One TCP connection and its encounter, as docs/protocol/gateway.md describes. */
+/** One TCP connection and its encounter, as docs/gateways.md describes. */
 final class GatewayConnection implements Closeable {
   /** The peer did not prove the gateway key. */
   static final class AuthenticationException extends IOException {

@@ -37,15 +37,18 @@ final class ShapedPath implements Closeable {
 
   private void forwardDatagrams(Shape shape, InetSocketAddress first, InetSocketAddress second) {
     Random random = new Random(1);
-    long busyUntilNanos = System.nanoTime();
+    // Each station has its own queue, and its frames delay the other's.
+    long[] busyUntilNanos = {System.nanoTime(), System.nanoTime()};
     try {
       while (true) {
         DatagramPacket packet = new DatagramPacket(new byte[1500], 1500);
         socket.receive(packet);
-        packet.setSocketAddress(packet.getPort() == first.getPort() ? second : first);
-        busyUntilNanos =
-            Math.max(busyUntilNanos, System.nanoTime())
-                + (packet.getLength() + HEADER_BYTES) * 8000L / shape.megabitsPerSecond();
+        int sender = packet.getPort() == first.getPort() ? 0 : 1;
+        packet.setSocketAddress(sender == 0 ? second : first);
+        long nowNanos = System.nanoTime();
+        long airtimeNanos = (packet.getLength() + HEADER_BYTES) * 8000L / shape.megabitsPerSecond();
+        busyUntilNanos[sender] = Math.max(busyUntilNanos[sender], nowNanos) + airtimeNanos;
+        busyUntilNanos[1 - sender] += busyUntilNanos[1 - sender] > nowNanos ? airtimeNanos : 0;
         if (random.nextDouble() >= shape.lossShare()) {
           var unused =
               scheduler.schedule(
@@ -53,7 +56,7 @@ final class ShapedPath implements Closeable {
                     socket.send(packet);
                     return null;
                   },
-                  busyUntilNanos + shape.delayMillis() * 1_000_000L - System.nanoTime(),
+                  busyUntilNanos[sender] + shape.delayMillis() * 1_000_000L - System.nanoTime(),
                   TimeUnit.NANOSECONDS);
         }
       }
