@@ -21,5 +21,8 @@ hamlet into the market town's zone, and larger zones deliver less.
 ## Stable IDs
 
 Envelopes, invitations and contacts hold zone IDs, and nodes get an update days apart. Planning from scratch could renumber or split zones
-after a change of one row. An update therefore starts from the previous zones and only merges. A removed zone keeps its ID as an empty
-neighbor of its successor. The price is that a zone which has grown is never split.
+after a change of one row. An update therefore starts from the previous zones. A removed zone keeps its ID as an empty neighbor of its successor.
+
+The first release only merged, so one wrong setting turned 173 zones into 20 for ever. Now the merge is also run inside each previous zone,
+which splits if every part reaches the minimum. With unchanged rows that repeats the original merges, so nothing moves. The operator's state
+keeps each relay's retired zone, and a split revives that ID, so contacts that never heard of the merge are right again.

@@ -29,16 +29,17 @@ final class SiteGrid {
   }
 
   private static int chooseCellMetres(Position position, List<Position> positions) {
-    int cellMetres = MAX_CELL_METRES;
+    long minSquare = Long.MAX_VALUE;
     for (Position other : positions) {
       long x = (long) other.xMetres() - position.xMetres();
       long y = (long) other.yMetres() - position.yMetres();
-      double spacingMetres = Math.sqrt((double) (x * x + y * y));
-      while (spacingMetres > 0
-          && cellMetres > 1
-          && spacingMetres < MIN_SPACING_CELLS * cellMetres) {
-        cellMetres /= 2;
+      if (x != 0 || y != 0) {
+        minSquare = Math.min(minSquare, x * x + y * y);
       }
+    }
+    int cellMetres = MAX_CELL_METRES;
+    while (cellMetres > 1 && Math.sqrt((double) minSquare) < MIN_SPACING_CELLS * cellMetres) {
+      cellMetres /= 2;
     }
     return cellMetres;
   }

@@ -5,43 +5,29 @@ import java.util.Comparator;
 import java.util.List;
 import org.driftpost.core.model.Position;
 
-/** An immutable k-d tree of relay sites. The median of each index range is that range's root. */
-final class SiteTree {
-  private record Site(Position position, int zone) {}
+/** Finds the nearest site, in a k-d tree whose root is the median of each range. Immutable. */
+public final class SiteTree {
+  private record Site(Position position, int index) {}
 
   private final double[] xMetres;
   private final double[] yMetres;
-  private final int[] zones;
+  private final int[] indexes;
 
-  SiteTree(List<Zone> zoneList) {
+  public SiteTree(List<Position> positions) {
     List<Site> sites = new ArrayList<>();
-    for (int zone = 0; zone < zoneList.size(); zone++) {
-      for (Position position : zoneList.get(zone).sites) {
-        sites.add(new Site(position, zone));
-      }
-    }
+    positions.forEach(position -> sites.add(new Site(position, sites.size())));
     sortAsTree(sites, true);
     xMetres = sites.stream().mapToDouble(site -> site.position().xMetres()).toArray();
     yMetres = sites.stream().mapToDouble(site -> site.position().yMetres()).toArray();
-    zones = sites.stream().mapToInt(Site::zone).toArray();
+    indexes = sites.stream().mapToInt(Site::index).toArray();
   }
 
-  /** Returns the zone of the nearest site, the lowest ID in a tie, or 0 without sites. */
-  int findZone(Position position) {
-    return zones.length == 0 ? 0 : zones[findIndex(position)];
-  }
-
-  /** Returns the position of the nearest site, or the origin without sites. */
-  Position findPosition(Position position) {
-    if (zones.length == 0) {
-      return new Position(0, 0);
+  /** Returns the list index of the nearest site, the lowest in a tie, or -1 without sites. */
+  public int findIndex(Position position) {
+    if (indexes.length == 0) {
+      return -1;
     }
-    int index = findIndex(position);
-    return new Position((int) xMetres[index], (int) yMetres[index]);
-  }
-
-  private int findIndex(Position position) {
-    return findNearest(position.xMetres(), position.yMetres(), 0, zones.length, true, 0);
+    return indexes[findNearest(position.xMetres(), position.yMetres(), 0, indexes.length, true, 0)];
   }
 
   private static void sortAsTree(List<Site> sites, boolean splitOnX) {
@@ -61,7 +47,8 @@ final class SiteTree {
     }
     int root = (start + end) >>> 1;
     double difference = getSquaredDistance(best, x, y) - getSquaredDistance(root, x, y);
-    int nearest = difference > 0 || (difference == 0 && zones[root] < zones[best]) ? root : best;
+    int nearest =
+        difference > 0 || (difference == 0 && indexes[root] < indexes[best]) ? root : best;
     double offset = splitOnX ? x - xMetres[root] : y - yMetres[root];
     boolean below = offset < 0;
     nearest = findNearest(x, y, below ? start : root + 1, below ? root : end, !splitOnX, nearest);

@@ -2,6 +2,7 @@ package org.driftpost.core.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,6 +28,11 @@ public final class ZoneMap {
   private final int[][] neighbors;
   private final int[][] dailyTrips;
   private final Position[][] sites;
+
+  /** All sites in zone order, and the zone of each. */
+  private final List<Position> allSites = new ArrayList<>();
+
+  private final IntArrayList siteZones = new IntArrayList();
   private final SiteTree siteTree;
   private final List<Village> villages = new ArrayList<>();
   private final int[] gatewayZones;
@@ -42,13 +48,17 @@ public final class ZoneMap {
       neighbors[id] = zone.dailyTripsByNeighbor.keySet().stream().mapToInt(i -> i).toArray();
       dailyTrips[id] = zone.dailyTripsByNeighbor.values().stream().mapToInt(i -> i).toArray();
       sites[id] = zone.sites.toArray(new Position[0]);
+      for (Position site : zone.sites) {
+        allSites.add(site);
+        siteZones.add(id);
+      }
       for (int site = 0; site < zone.siteNames.size(); site++) {
         villages.add(new Village(zone.siteNames.get(site), id, zone.sites.get(site)));
       }
     }
     gatewayZones =
         IntStream.range(0, zones.size()).filter(id -> zones.get(id).hasGateway).toArray();
-    siteTree = new SiteTree(zones);
+    siteTree = new SiteTree(allSites);
   }
 
   /** Returns the number of zone IDs, retired ones included. */
@@ -62,7 +72,7 @@ public final class ZoneMap {
 
   /** Returns the zone of the site nearest to {@code position}. */
   public int findZone(Position position) {
-    return siteTree.findZone(position);
+    return allSites.isEmpty() ? 0 : siteZones.get(siteTree.findIndex(position));
   }
 
   /**
@@ -77,7 +87,7 @@ public final class ZoneMap {
 
   /** Returns the position of the site nearest to {@code position}, or the origin without sites. */
   public Position findSitePosition(Position position) {
-    return siteTree.findPosition(position);
+    return allSites.isEmpty() ? new Position(0, 0) : allSites.get(siteTree.findIndex(position));
   }
 
   public int getPopulation(int zone) {
@@ -107,8 +117,8 @@ public final class ZoneMap {
 
   /** Returns the village nearest to {@code position}, or null if the file has no names. */
   public @Nullable Village findVillage(Position position) {
-    Position site = findSitePosition(position);
-    return villages.stream().filter(v -> v.position().equals(site)).findFirst().orElse(null);
+    int index = siteTree.findIndex(position);
+    return index >= 0 && index < villages.size() ? villages.get(index) : null;
   }
 
   /**

@@ -85,18 +85,17 @@ final class ZoneMapBuilder {
       zone.siteNames.add(relays.get(relay).name());
     }
     if (previousMap != null) {
-      connectRetiredZones(previousMap);
+      connectRetiredZones(previousMap, new SiteTree(sites));
     }
     return new ZoneMap(zones);
   }
 
-  private void connectRetiredZones(ZoneMap previous) {
-    SiteTree siteTree = new SiteTree(zones);
+  private void connectRetiredZones(ZoneMap previous, SiteTree siteTree) {
     for (int id = 0; id < previous.getZoneCount(); id++) {
       if (zones.get(id).sites.isEmpty() && zones.get(id).dailyTripsByNeighbor.isEmpty()) {
         List<Position> oldSites = previous.getSites(previous.resolveZone(id));
         Position oldSite = oldSites.isEmpty() ? new Position(0, 0) : oldSites.get(0);
-        Zone.connectZones(zones, id, siteTree.findZone(oldSite), 1);
+        Zone.connectZones(zones, id, relayZones.get(siteTree.findIndex(oldSite)), 1);
       }
     }
   }

@@ -54,14 +54,7 @@ class NetworkBuilderTest {
   @Test
   void gatewayZonesDoNotAdjoin() {
     NetworkBuilder builder = createBuilder(LINE);
-    ZoneMap map =
-        builder
-            .addRoute(0, 1, 5)
-            .addRoute(1, 2, 5)
-            .addGateway(0)
-            .addGateway(2)
-            .build()
-            .getZoneMap();
+    ZoneMap map = builder.addGateway(0).addGateway(2).build().getZoneMap();
     assertThat(map.getGatewayZones()).containsExactly(0, 2);
     assertThat(map.getNeighbors(0)).containsExactly(1);
   }

@@ -13,6 +13,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.SiteTree;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
@@ -77,11 +78,7 @@ public record OperatorState(
   }
 
   public RelayEntry findNearestRelay(Position position) {
-    Position site = network.getZoneMap().findSitePosition(position);
-    return relays.stream()
-        .filter(relay -> network.getZoneMap().findSitePosition(getPosition(relay)).equals(site))
-        .findFirst()
-        .orElseThrow(() -> new RefusedException(StateFile.NAME + " lacks a relay of its network"));
+    return relays.get(new SiteTree(createLayout().getPositions()).findIndex(position));
   }
 
   public Optional<Courier> findCourier(String name) {

@@ -19,6 +19,7 @@ import org.driftpost.operator.map.VoronoiCell.Vertex;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the zones, relays and routes as SVG, with north up. */
 final class ZoneDrawing {
@@ -145,25 +146,37 @@ final class ZoneDrawing {
     }
   }
 
-  /** Draws larger villages later, since the page's script prefers their labels. */
+  /** Orders the labels by their priority in the page's script: marked, then large villages. */
   private void drawSites(Map<String, Mark> marks) {
     IntStream.range(0, sites.size())
+        .forEach(site -> drawMarker(site, marks.get(getRow(site).name())));
+    IntStream.range(0, sites.size())
         .boxed()
-        .sorted(Comparator.comparingInt(site -> getRow(site).workers()))
-        .forEach(site -> drawSite(site, marks.getOrDefault(getRow(site).name(), new Mark("", ""))));
+        .sorted(
+            Comparator.comparing((Integer site) -> !marks.containsKey(getRow(site).name()))
+                .thenComparingInt(site -> -getRow(site).workers()))
+        .forEach(this::drawLabel);
   }
 
-  private void drawSite(int site, Mark mark) {
-    String name = escapeHtml(getRow(site).name());
+  private void drawMarker(int site, @Nullable Mark mark) {
     append(
-        "<g class='site %1$s' data-x='%2$d' data-y='%3$d' transform='translate(%2$d %3$d)'>",
-        mark.styleClass(), toMapX(sites.get(site).xMetres()), toMapY(sites.get(site).yMetres()));
-    append("<circle r='4'/><text y='-10'>%s <tspan>%d</tspan></text>", name, zones[site]);
+        "<g class='site %s' transform='translate(%s)'><circle r='4'/>",
+        mark == null ? "" : mark.styleClass(),
+        formatPoint(sites.get(site).xMetres(), sites.get(site).yMetres()));
     append(
         "<title>%s: %d workers%s</title></g>\n",
-        name,
+        escapeHtml(getRow(site).name()),
         getRow(site).workers(),
-        mark.remark().isEmpty() ? "" : ", " + escapeHtml(mark.remark()));
+        mark == null ? "" : ", " + escapeHtml(mark.remark()));
+  }
+
+  private void drawLabel(int site) {
+    append(
+        "<g class='label' data-x='%1$d' data-y='%2$d' transform='translate(%1$d %2$d)'>",
+        toMapX(sites.get(site).xMetres()), toMapY(sites.get(site).yMetres()));
+    append(
+        "<text y='-10'>%s <tspan>%d</tspan></text></g>\n",
+        escapeHtml(getRow(site).name()), zones[site]);
   }
 
   private RelayRow getRow(int site) {

@@ -23,6 +23,7 @@ enum Coordinate {
               + "(?:[ '\u2019\u2032]+"
               + NUMBER
               + ")?)?[ °º'\"\u2019\u201d\u2032\u2033]*([NSEW]?)");
+  private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
   private static final int MAX_TEXT_LENGTH = 60;
 
   private final int maxDegrees;
@@ -37,7 +38,7 @@ enum Coordinate {
 
   /** Returns the signed degrees, or nothing if {@code text} is malformed or out of range. */
   OptionalDouble parseDegrees(String text) {
-    Matcher matcher = DEGREES.matcher(text.toUpperCase(Locale.ROOT).replace('\u00a0', ' ').strip());
+    Matcher matcher = DEGREES.matcher(normalizeText(text));
     if (text.length() > MAX_TEXT_LENGTH || !matcher.matches()) {
       return OptionalDouble.empty();
     }
@@ -59,6 +60,14 @@ enum Coordinate {
     return sign.matches("[-\u2212\u2013" + negativeLetter + "]")
         ? OptionalDouble.of(-degrees)
         : OptionalDouble.empty();
+  }
+
+  /** Returns {@code text} in upper case, with plain spaces and the ASCII form of any digit. */
+  private static String normalizeText(String text) {
+    String upperCase = text.toUpperCase(Locale.ROOT).replace('\u00a0', ' ').strip();
+    return DIGIT
+        .matcher(upperCase)
+        .replaceAll(digit -> "" + Character.digit(digit.group().codePointAt(0), 10));
   }
 
   String describeFormat() {

@@ -123,7 +123,7 @@ public final class RelayLayout {
               previousZones.getOrDefault(row.name(), ZoneHistory.NONE),
               retiredZones.getOrDefault(row.name(), ZoneHistory.NONE)));
     }
-    listedRoutes.forEach(r -> planner.addRoute(r.first(), r.second(), r.dailyTrips()));
+    connectSites().forEach(r -> planner.addRoute(r.first(), r.second(), r.dailyTrips()));
     planner.planZones();
   }
 }

@@ -30,6 +30,9 @@ public final class TableReader implements AutoCloseable {
   private static final int MAX_TITLE_LINES = 20;
   private static final Pattern NOT_NAME = Pattern.compile("[^a-z0-9]");
 
+  /** What a decoder or a spreadsheet puts in place of a letter that its encoding lacks. */
+  private static final Pattern LOST_LETTER = Pattern.compile("[\uFFFD?]");
+
   /** A remark in a header, as in "Latitude (degrees)". */
   private static final Pattern UNIT = Pattern.compile("(?<=\\S)\\s*[(\\[][^(\\[]*[)\\]]\\s*$");
 
@@ -198,10 +201,16 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns the value with single spaces, and refuses one that lost letters when it was saved. */
   public String getName(int column) {
-    String name = getText(column).replaceAll("(?U)\\s+", " ").strip();
-    if (name.indexOf('\uFFFD') >= 0 || name.contains("??") || name.matches(".*\\?\\p{L}.*|\\?")) {
+    String name = getText(column).replaceAll("(?U)[\\s\\x00]+", " ").strip();
+    if (name.chars().anyMatch(Character::isISOControl)) {
+      throw createError(column, "free of control characters");
+    }
+    if (LOST_LETTER.matcher(name).find()) {
       throw createError(
-          names.get(column) + " " + quote(name) + " has lost letters; save the file as CSV UTF-8");
+          names.get(column)
+              + " "
+              + quote(name)
+              + " has lost letters or a question mark; save the file as CSV UTF-8");
     }
     return name;
   }

@@ -6,8 +6,8 @@ const search = document.getElementById('search');
 const { width: mapWidth, height: mapHeight } = svg.viewBox.baseVal;
 const metresPerUnit = Number(svg.dataset.metresPerUnit);
 
-// The last element is drawn on top, and its label has the highest priority.
-const sites = [...svg.querySelectorAll('.site')].reverse().map(element => ({
+// In descending order of priority.
+const sites = [...svg.querySelectorAll('.label')].map(element => ({
   element,
   name: element.querySelector('text').firstChild.textContent.trim(),
   x: Number(element.dataset.x),
@@ -43,7 +43,7 @@ function hideOverlappingLabels(width, height) {
     const visible = Math.abs(site.x - view.x) < width / 2 && Math.abs(site.y - view.y) < height / 2;
     const fits = visible && !labeled.some(other => overlap(site, other));
     if (fits) labeled.push(site);
-    site.element.classList.toggle('unlabeled', !fits && site !== selectedSite);
+    site.element.classList.toggle('hidden', !fits && site !== selectedSite);
     site.element.classList.toggle('selected', site === selectedSite);
   }
 }

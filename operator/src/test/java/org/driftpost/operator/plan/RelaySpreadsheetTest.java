@@ -51,7 +51,16 @@ class RelaySpreadsheetTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"-3.37", "\u22123,37", "3.37 s", "S3.37°", "3°22'12\"S", "-3 22.2", "-3.37E+00"})
+      strings = {
+        "-3.37",
+        "\u22123,37",
+        "3.37 s",
+        "S3.37°",
+        "3°22'12\"S",
+        "-3 22.2",
+        "-3.37E+00",
+        "-३.३७"
+      })
   void coordinateSpellingsAgree(String text) {
     assertThat(Coordinate.LATITUDE.parseDegrees(text).orElseThrow()).isCloseTo(-3.37, within(1e-9));
   }

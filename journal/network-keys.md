@@ -1,0 +1,58 @@
+# Distributing and rotating keys
+
+## Problem
+
+Disclosure by link class needs keys that relays lack. The released rotation put the new network key into the network file, which spread
+under the old key, so a revoked relay had it within 20 s.
+
+## Where the key records travel
+
+Sizes are for 300 relays in 220 zones. Only the last option was built; the others are calculated.
+
+| Option | Bytes per rotation | Verdict |
+|---|---|---|
+| Each holder's record as an envelope to its zone | about 600 envelopes | Delivery to far districts is below 60% within an envelope's life, and a village that misses its record is cut off. |
+| Separately signed records, flooded | about 80,000 (a 64-byte signature each) | The subset of records that a phone holds is a 600-bit marker, and a node can have a map without its keys. |
+| One table in the network file | 49,253, on a file of 14,168 | One signature, one commit, and the existing transfer. A node's keys are a function of its code and its file. Chosen. |
+
+The design preferred separate records, to keep the file small. It stays small until the first rotation, because a code carries generation 0.
+After that, every update carries the table. Secrets have 16 bytes, which saves a third of it. I first assumed that the store took a file
+of any size: a rotation of 3,000 relays (641,379 bytes) exceeded its record limit, so the file is now stored in parts.
+
+All keys rotate together. A leaked village code holds the worker key, which is global, so rotating single zones would still need a record
+for every village.
+
+## Who passes an update on
+
+A relay that gives one phone an update early can recognize that phone anywhere. Phones therefore take a file only from phones, and show a
+relay their serial number only at home. `update_spread.py` floods 63,421 bytes through a scenario's encounters from one phone, at the links'
+nominal rates, with no competing traffic and no duty cycle. The cells are the shares of phones / relays that have the file.
+
+| Scenario | Rule | 2 days | 4 days | 7 days |
+|---|---|---|---|---|
+| `highlands`, scale 0.5, seed 1 | Relays pass it on | 93.3 / 94.0 | 99.0 / 99.3 | 100 / 100 |
+| | Phones only | 91.3 / 92.0 | 98.9 / 99.3 | 100 / 100 |
+| | Phones only, all links at 600 bytes/s | 52.2 / 52.0 | 96.4 / 96.0 | 99.8 / 99.3 |
+| `monsoon`, scale 0.3, seed 4 | Relays pass it on | 85.5 / 86.7 | 99.5 / 100 | 100 / 100 |
+| | Phones only | 82.6 / 85.6 | 99.4 / 100 | 100 / 100 |
+| `herders`, scale 0.3, seed 8 | Relays pass it on | 94.0 / 100 | 100 / 100 | 100 / 100 |
+| | Phones only | 93.9 / 100 | 100 / 100 | 100 / 100 |
+
+The rule costs at most 3 points after two days, and nothing within the default overlap of 14 days. Restricting it further to `resident`
+links would also stop a holder of one code from marking phones this way. I rejected that: after a split, the old and the new file give
+different zones at one spot, and a phone that misses a rotation is cut off.
+
+## Enrolling in person
+
+| Option | Verdict |
+|---|---|
+| Show the village's code | A photograph is as good as the code, and with the network file it needs some 50 QR codes. |
+| Scan a public key, then show the code sealed to it | Safe, but needs two cameras and the same 50 QR codes. |
+| Show a ticket, and send the code over a link | One QR code of under 160 characters. The first claimant's key binds the ticket, so an interrupted transfer can be repeated. Chosen. |
+
+Someone who photographs the ticket and claims it first gets the keys; the colleague's enrollment then visibly fails.
+
+## Coarse positions
+
+Random offsets average out over several files, so positions are rounded to a grid. The cell is at most a third of the distance to the next
+relay, so that a phone beside a relay still finds that relay's site, to which the wrap key is bound.
