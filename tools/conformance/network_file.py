@@ -1,5 +1,6 @@
 """docs/protocol/network-file.md: the file, relay beacons and the file's transfer."""
 
+import collections
 import math
 import struct
 
@@ -11,7 +12,12 @@ AD_HOC_KEY = b"driftpost ad hoc network key, v1"
 EARTH_RADIUS_METRES = 6_371_009
 SIGNATURE_BYTES = 64
 BLOCK_BYTES = 208
-KEYS, DESIGN, ORIGIN, ZONES, SETTINGS, REVOCATIONS = range(1, 7)
+KEYS, DESIGN, ORIGIN, ZONES, SETTINGS, REVOCATIONS, GENERATIONS, NAMES = range(1, 9)
+Generation = collections.namedtuple("Generation", "start_time zone_public_keys records")
+
+
+def read_length_prefixed(reader):
+    return reader.read_bytes(reader.read_uint())
 
 
 def verify_signature(public_key, label, signed):
@@ -31,10 +37,10 @@ class NetworkFile:
         reader = verify_signature(self.signer, "driftpost/network-file", data)
         reader.read_bytes(len(data) - len(header.remaining))
         self.serial_number = reader.read_uint()
-        sections = {tag: Reader(b"") for tag in range(KEYS, REVOCATIONS + 1)}
+        sections = {tag: Reader(b"") for tag in range(KEYS, NAMES + 1)}
         while reader.remaining:
             tag = reader.read_uint()
-            sections[tag] = Reader(reader.read_bytes(reader.read_uint()))
+            sections[tag] = Reader(read_length_prefixed(reader))
 
         self.key = sections[KEYS].read_bytes(32)
         self.old_key = self.switch_time = None
@@ -46,11 +52,25 @@ class NetworkFile:
         self._read_zones(sections[ZONES])
         self.settings = {}
         while sections[SETTINGS].remaining:
-            name = sections[SETTINGS].read_bytes(sections[SETTINGS].read_uint()).decode()
+            name = read_length_prefixed(sections[SETTINGS]).decode()
             self.settings[name] = struct.unpack(">d", sections[SETTINGS].read_bytes(8))[0]
         self.revoked_numbers = set()
         while sections[REVOCATIONS].remaining:
             self.revoked_numbers.add(sections[REVOCATIONS].read_uint())
+        self._read_generations(sections[GENERATIONS])
+        self.village_names = []
+        while sections[NAMES].remaining:
+            self.village_names.append(read_length_prefixed(sections[NAMES]).decode())
+
+    def _read_generations(self, reader):
+        self.generations = {}
+        while reader.remaining:
+            number, start_time = reader.read_uint(), reader.read_uint()
+            keys = read_length_prefixed(reader)
+            records = [(reader.read_uint(), read_length_prefixed(reader))
+                       for _ in range(reader.read_uint())]  # fmt: skip
+            public_keys = [keys[offset : offset + 32] for offset in range(0, len(keys), 32)]
+            self.generations[number] = Generation(start_time, public_keys, dict(records))
 
     def _read_zones(self, reader):
         self.populations, self.sites, self.daily_trips = [], [], {}

@@ -15,15 +15,17 @@ class NetworkFileTest(DaemonTestCase):
     @classmethod
     def setUpClass(cls):
         super().setUpClass()
+        # With derived keys, offers are plain; test_keys.py has the sealed ones.
+        cls.create_network("--set", "max_resends=4", "--set", "privacy_delay_seconds=0")
         # Not the operator's node, on which `network update` installs the file without a transfer.
-        cls.create_network("--set", "transit_copies=40")
         cls.run_node_command("init", "--network", cls.network_directory / "network.dpn")
         cls.start_daemon()
 
     def test_file_holds_the_spreadsheet_and_settings(self):
         self.assertEqual(self.network.data, self.read_network_file().data)
         self.assertEqual(sorted(self.network.populations), [110, 120, 185, 260])
-        self.assertEqual(self.network.settings["transit_copies"], 40)
+        self.assertEqual(self.network.settings["max_resends"], 4)
+        self.assertIn("High Camp", self.network.village_names)
         route = tuple(sorted(map(self.find_zone, (FORD, MARKET))))
         self.assertEqual(self.network.daily_trips[route], 20)
 
