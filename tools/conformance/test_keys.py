@@ -68,7 +68,7 @@ class EnrolledPhoneTest(DaemonTestCase):
         self.assertEqual(code.network.signer, ticket.signer)
 
     def test_rotation_reaches_the_phone_and_omits_a_revoked_relay(self):
-        self.run_operator_command("relay", "revoke", "Mill", "--rotate-key")
+        self.run_operator_command("relay", "revoke", "Mill", "--rotate-key", "--overlap=1h")
         update = self.read_network_file()
         relay, stolen_relay = self.read_relay_code("ford"), self.read_relay_code("mill")
         for code in (self.code, relay, stolen_relay):

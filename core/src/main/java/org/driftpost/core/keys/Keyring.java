@@ -83,9 +83,14 @@ public final class Keyring {
     List<byte[]> keys = new ArrayList<>(2);
     for (KeyGeneration generation : getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS)) {
       HeldKeys held = findHeldKeys(generation);
+      // A relay has the next key too, and could probe with it which phones have the update.
+      boolean premature =
+          role == Role.PHONE
+              && !keys.isEmpty()
+              && generation.getStartSeconds() - nowSeconds > KeySchedule.GRACE_SECONDS;
       if (generation.getNumber() == 0) {
         keys.addAll(network.getNetworkKeys(nowSeconds));
-      } else if (held != null) {
+      } else if (held != null && !premature) {
         keys.add(held.networkKey());
       }
     }

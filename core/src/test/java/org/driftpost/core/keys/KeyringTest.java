@@ -97,6 +97,10 @@ class KeyringTest {
     assertThat(phone.getWorkerKeys(NOW).get(0)).isEqualTo(leaked.getWorkerKeys(NOW).get(0));
     assertThat(phone.getNetworkKeys(NOW).get(0)).isEqualTo(stolen.getNetworkKeys(NOW).get(0));
 
+    long earlier = SWITCH - KeySchedule.GRACE_SECONDS;
+    assertThat(phone.getNetworkKeys(earlier - 1)).hasSize(1);
+    assertThat(phone.getNetworkKeys(earlier)).hasSize(2);
+
     long later = SWITCH + KeySchedule.GRACE_SECONDS;
     assertThat(phone.getNetworkKeys(later))
         .hasSize(1)

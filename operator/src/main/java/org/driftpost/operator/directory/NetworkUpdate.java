@@ -128,7 +128,9 @@ public final class NetworkUpdate {
     couriers.add(
         new Courier(
             name,
-            old == null ? holderNumbers.drawNumber() : old.holderNumber(),
+            old == null || state.network().isRevoked(old.holderNumber())
+                ? holderNumbers.drawNumber()
+                : old.holderNumber(),
             stops.stream().map(stop -> state.getVillage(stop).name()).distinct().toList(),
             gateway));
     state = state.withCouriers(couriers);
