@@ -1,7 +1,9 @@
 package org.driftpost.cli.replay;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.engine.DeviceOptions;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
@@ -14,8 +16,8 @@ import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
 /** The options that change a scenario's links and devices. */
-public final class ConditionOptions {
-  private static final long MIN_STORAGE_BYTES = 1_000_000;
+final class ConditionOptions {
+  private static final long MIN_GATEWAY_BYTES = 1_000_000;
   private static final int MAX_FIX_ERROR_METRES = 100_000;
   private static final int MAX_CLOCK_SKEW_SECONDS = 86_400;
 
@@ -32,9 +34,9 @@ public final class ConditionOptions {
   @Option(
       names = "--phone-storage",
       paramLabel = "SIZE",
-      converter = ResourceOptions.SizeConverter.class,
+      converter = ResourceOptions.StorageConverter.class,
       description = "Give every phone this capacity, such as 64MB.")
-  private @Nullable Long phoneStorageBytes;
+  private long phoneStorageBytes;
 
   @Option(
       names = "--missing-fixes",
@@ -76,6 +78,20 @@ public final class ConditionOptions {
           "A worker keeps the keys of the first home, even after two nights in another zone.")
   private boolean noReenrollment;
 
+  @Option(
+      names = "--gateways",
+      description = "Add a gateway beside the relay of each area's largest village.")
+  private boolean gateways;
+
+  @Option(
+      names = "--gateway-bytes",
+      paramLabel = "SIZE",
+      defaultValue = "" + Scenario.GATEWAY_DAILY_BYTES,
+      converter = ResourceOptions.SizeConverter.class,
+      description =
+          "The most that a gateway exchanges with the others in a day (default: ${DEFAULT-VALUE}).")
+  private long gatewayDailyBytes;
+
   /** Accepts a fraction from 0 to 1, or a percentage. */
   static final class ShareConverter implements ITypeConverter<Double> {
     @Override
@@ -91,17 +107,26 @@ public final class ConditionOptions {
   }
 
   Scenario applyLinks(Scenario scenario) {
-    return radio == null ? scenario : scenario.withRadio(radio);
+    Scenario changed = radio == null ? scenario : scenario.withRadio(radio);
+    if (!gateways) {
+      return changed;
+    }
+    checkRange("--gateway-bytes", gatewayDailyBytes, MIN_GATEWAY_BYTES, Long.MAX_VALUE);
+    List<Integer> towns = changed.listTownRelays();
+    if (towns.size() < 2) {
+      throw new RefusedException(
+          "--gateways needs relays with positions in at least two areas, but the scenario has "
+              + towns.size());
+    }
+    return changed.withGateways(towns, Scenario.GATEWAY_STORAGE_BYTES, gatewayDailyBytes);
   }
 
   DeviceOptions createDeviceOptions() {
-    if (phoneStorageBytes != null) {
-      checkRange("--phone-storage", phoneStorageBytes, MIN_STORAGE_BYTES, Integer.MAX_VALUE / 2);
-    }
+
     checkRange("--fix-error", fixErrorMetres, 0, MAX_FIX_ERROR_METRES);
     checkRange("--clock-skew", clockSkewSeconds, 0, MAX_CLOCK_SKEW_SECONDS);
     return new DeviceOptions(
-        phoneStorageBytes == null ? 0 : phoneStorageBytes,
+        phoneStorageBytes,
         missingFixShare,
         fixErrorMetres,
         clockSkewSeconds,
@@ -114,6 +139,7 @@ public final class ConditionOptions {
   Map<String, Object> describe() {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("links", radio == null ? "scenario" : radio.toString());
+    fields.put("gateways", gateways);
     fields.put("devices", createDeviceOptions());
     return fields;
   }

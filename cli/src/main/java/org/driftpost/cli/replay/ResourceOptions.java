@@ -37,6 +37,18 @@ final class ResourceOptions {
     }
   }
 
+  /** Accepts the capacity of a simulated device. */
+  static final class StorageConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      long bytes = new SizeConverter().convert(text);
+      if (bytes < 1_000_000 || bytes > 1_000_000_000) {
+        throw new TypeConversionException("'" + text + "' is not a size from 1MB to 1GB");
+      }
+      return bytes;
+    }
+  }
+
   /**
    * Accepts bytes, or a number with a unit: kB, MB and GB are decimal, and K, M, G and KiB binary.
    */

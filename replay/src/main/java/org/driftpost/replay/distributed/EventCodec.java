@@ -7,7 +7,7 @@ import org.driftpost.replay.scenario.LinkType;
 
 /** The binary form of an event on its way to a worker. */
 final class EventCodec {
-  static final int MAX_EVENT_BYTES = 1 + Long.BYTES + 7 * Integer.BYTES;
+  static final int MAX_EVENT_BYTES = 2 + Long.BYTES + 7 * Integer.BYTES;
 
   private static final int ENCOUNTER = 0;
   private static final int SEND = 1;
@@ -15,7 +15,7 @@ final class EventCodec {
   private static final int DESTROY = 3;
 
   private static final int KIND_MASK = 7;
-  private static final int WIFI_FLAG = 8;
+  private static final LinkType[] LINK_TYPES = LinkType.values();
   private static final int POSITION_FLAG = 16;
   private static final int NODE_CRASHES_FLAG = 32;
   private static final int PEER_CRASHES_FLAG = 64;
@@ -29,7 +29,7 @@ final class EventCodec {
     target.put((byte) getTag(event)).putInt(event.timeSeconds()).putInt(event.node());
     if (event instanceof Event.Meeting slice) {
       target.putLong(slice.id()).putInt(slice.airtimeMillis());
-      target.putInt(slice.peer()).putInt(otherWorker);
+      target.putInt(slice.peer()).putInt(otherWorker).put((byte) slice.link().ordinal());
       Position position = slice.position();
       if (position != null) {
         target.putInt(position.xMetres()).putInt(position.yMetres());
@@ -55,6 +55,7 @@ final class EventCodec {
     int airtimeMillis = source.getInt();
     int peer = source.getInt();
     int otherWorker = source.getInt();
+    LinkType link = LINK_TYPES[source.get()];
     Position position =
         (tag & POSITION_FLAG) == 0 ? null : new Position(source.getInt(), source.getInt());
     return new RoutedEvent(
@@ -64,7 +65,7 @@ final class EventCodec {
             airtimeMillis,
             node,
             peer,
-            (tag & WIFI_FLAG) != 0 ? LinkType.WIFI : LinkType.RADIO,
+            link,
             position,
             (tag & NODE_CRASHES_FLAG) != 0,
             (tag & PEER_CRASHES_FLAG) != 0),
@@ -74,7 +75,6 @@ final class EventCodec {
   private static int getTag(Event event) {
     if (event instanceof Event.Meeting slice) {
       return ENCOUNTER
-          | (slice.link() == LinkType.WIFI ? WIFI_FLAG : 0)
           | (slice.position() != null ? POSITION_FLAG : 0)
           | (slice.nodeCrashes() ? NODE_CRASHES_FLAG : 0)
           | (slice.peerCrashes() ? PEER_CRASHES_FLAG : 0);

@@ -3,12 +3,13 @@ package org.driftpost.replay.engine;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.Geometry;
 import org.driftpost.replay.scenario.RowReader;
@@ -35,27 +36,38 @@ final class CourierSelection {
     Arrays.setAll(visitedZones, node -> new BitSet());
   }
 
-  /** Returns, by node, the zones on the route of each of {@code share} of the phones. */
+  /**
+   * Returns, by node, the zones on the route of each courier: {@code share} of the phones, the
+   * scenario's own couriers, and its gateways, whose routes are empty.
+   */
   static Map<Integer, BitSet> selectRoutes(Scenario scenario, ZoneMap map, double share) {
-    if (share == 0) {
-      return Map.of();
-    }
-    CourierSelection selection = new CourierSelection(scenario, map);
-    selection.readTravel();
+    Map<Integer, BitSet> routes = new HashMap<>();
     List<Integer> phones =
-        IntStream.range(0, scenario.getNodeCount())
-            .filter(node -> !scenario.isRelay(node))
-            .boxed()
+        IntStream.range(0, scenario.getNodeCount()).filter(scenario::isPhone).boxed().toList();
+    if (share > 0) {
+      CourierSelection selection = new CourierSelection(scenario, map);
+      selection.readTravel(scenario.getSettings().measureFromSeconds());
+      phones.stream()
+          .filter(node -> selection.travelMetres[node] > 0)
+          .sorted(Comparator.comparingDouble(node -> -selection.travelMetres[node]))
+          .limit(Math.round(share * phones.size()))
+          .forEach(node -> routes.put(node, selection.visitedZones[node]));
+    }
+    List<Integer> listed =
+        phones.stream()
+            .filter(node -> scenario.getNode(node).kind() == DeviceKind.COURIER)
             .toList();
-    return phones.stream()
-        .filter(node -> selection.travelMetres[node] > 0)
-        .sorted(Comparator.comparingDouble(node -> -selection.travelMetres[node]))
-        .limit(Math.round(share * phones.size()))
-        .collect(Collectors.toMap(node -> node, node -> selection.visitedZones[node]));
+    if (!listed.isEmpty()) {
+      // The operator knows the whole route of a courier that it appoints.
+      CourierSelection selection = new CourierSelection(scenario, map);
+      selection.readTravel(Integer.MAX_VALUE);
+      listed.forEach(node -> routes.put(node, selection.visitedZones[node]));
+    }
+    Arrays.stream(scenario.listGateways()).forEach(node -> routes.put(node, new BitSet()));
+    return routes;
   }
 
-  private void readTravel() {
-    int endSeconds = scenario.getSettings().measureFromSeconds();
+  private void readTravel(int endSeconds) {
     try (RowReader<EncounterRow> rows = scenario.openEncounters()) {
       for (EncounterRow row; (row = rows.read()) != null && row.startSeconds() < endSeconds; ) {
         if (row.position() != null) {

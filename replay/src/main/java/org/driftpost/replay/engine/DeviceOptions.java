@@ -21,4 +21,15 @@ public record DeviceOptions(
     double courierShare,
     boolean reenrollment) {
   public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0, 0, true);
+
+  public DeviceOptions withCourierShare(double share) {
+    return new DeviceOptions(
+        phoneStorageBytes,
+        missingFixShare,
+        fixErrorMetres,
+        clockSkewSeconds,
+        invitedShare,
+        share,
+        reenrollment);
+  }
 }

@@ -43,7 +43,7 @@ final class EncounterSide {
   }
 
   private void begin(Node node, RunSettings settings, EncounterHook hook) {
-    Position position = slice.position();
+    Position position = device.getPosition(slice);
     if (position != null && device.getRole() == Role.PHONE) {
       device.handlePosition(node, position, slice);
     }
@@ -57,6 +57,7 @@ final class EncounterSide {
         new LinkSide(
             participant,
             initiator,
+            slice.link(),
             settings.scenario().getLink(slice.link()),
             slice.airtimeMillis(),
             device.getClock(),

@@ -4,6 +4,7 @@ import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.scenario.LinkSettings;
+import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class LinkSide {
   LinkSide(
       Participant participant,
       boolean initiator,
+      LinkType type,
       LinkSettings model,
       int airtimeMillis,
       VirtualClock clock,
@@ -47,7 +49,9 @@ final class LinkSide {
     this.model = model;
     this.clock = clock;
     this.lossRandom = lossRandom;
-    properties = new LinkProperties(model.mtuBytes(), model.bytesPerSecond(), model.dutyCycle());
+    properties =
+        new LinkProperties(
+            model.mtuBytes(), model.bytesPerSecond(), model.dutyCycle(), type == LinkType.INTERNET);
     startMillis = clock.getMonotonicMillis();
     durationMicros = airtimeMillis * 1000L;
     this.budget = budget;

@@ -21,6 +21,7 @@ import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.report.Usage;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,10 @@ final class ReplayDevice {
     }
   }
 
+  @Nullable Position getPosition(Event.Meeting slice) {
+    return spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
+  }
+
   /** Gives a phone its position fix for {@code slice}, and enrolls it if its owner has moved. */
   void handlePosition(Node running, Position position, Event.Meeting slice) {
     if (residence.handleVisit(
@@ -133,7 +138,8 @@ final class ReplayDevice {
 
   private long getStorageBytes() {
     long phoneBytes = settings.devices().phoneStorageBytes();
-    return getRole() == Role.PHONE && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
+    boolean carried = getRole() == Role.PHONE && spec.row().kind() != DeviceKind.GATEWAY;
+    return carried && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
   }
 
   void send(Event.Send send) {

@@ -110,12 +110,7 @@ final class DeliveryFigures {
 
   /** A village is the homes nearest to one relay. The worst comes first. */
   private void addVillages(ArrayNode target, int ttlSeconds) {
-    int[] phoneCounts = new int[scenario.getNodeCount()];
-    for (int node = 0; node < phoneCounts.length; node++) {
-      if (!scenario.isRelay(node) && scenario.getNearestRelay(node) >= 0) {
-        phoneCounts[scenario.getNearestRelay(node)]++;
-      }
-    }
+    int[] phoneCounts = scenario.countPhonesByRelay();
     List<ObjectNode> rows = new ArrayList<>();
     villages.forEach(
         (relay, delays) ->

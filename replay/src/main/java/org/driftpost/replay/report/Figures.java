@@ -3,9 +3,30 @@ package org.driftpost.replay.report;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Formats the values of report.json for people. A missing value is a dash. */
 public final class Figures {
+  public static final List<String> RANGES =
+      List.of("all", "same_village", "same_area", "other_area");
+
+  private static final Map<String, String> LABELS =
+      Map.ofEntries(
+          Map.entry("all", "All"),
+          Map.entry("same_village", "Within a village"),
+          Map.entry("same_area", "Within a district"),
+          Map.entry("other_area", "To another district"),
+          Map.entry("refused", "The sender's phone refused it"),
+          Map.entry("never_left", "It never left the sender's phone"),
+          Map.entry("in_transit", "It did not reach the recipient's village"),
+          Map.entry("evicted", "Full devices dropped every copy"),
+          Map.entry("not_fetched", "It reached the village, but not the recipient"),
+          Map.entry("recipient_away", "The recipient sleeps away from home"),
+          Map.entry("recipient_far", "The recipient lives far from a relay"),
+          Map.entry("sender_away", "The sender sleeps away from home"),
+          Map.entry("sender_far", "The sender lives far from a relay"),
+          Map.entry("both_near_relay", "Both are at home, near a relay"));
+
   private Figures() {}
 
   public static String formatPercent(JsonNode share) {
@@ -13,7 +34,7 @@ public final class Figures {
     return share.isNumber() ? (int) (100 * share.asDouble() + 1e-9) + "%" : "-";
   }
 
-  static String formatShare(JsonNode share) {
+  public static String formatShare(JsonNode share) {
     return share.isNumber() ? String.format(Locale.ROOT, "%.2f%%", 100 * share.asDouble()) : "-";
   }
 
@@ -36,6 +57,11 @@ public final class Figures {
   static String formatLifetime(JsonNode report) {
     int seconds = report.path("message_ttl_s").asInt();
     return seconds >= 7_200 ? seconds / 3_600 + " hours" : seconds + " seconds";
+  }
+
+  /** Returns an operator's words for a range, a cause of loss or a circumstance. */
+  public static String toPlainLabel(String key) {
+    return LABELS.getOrDefault(key, toLabel(key));
   }
 
   static String toLabel(String key) {

@@ -3,14 +3,12 @@ package org.driftpost.replay.report;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatPercent;
 import static org.driftpost.replay.report.Figures.formatShare;
-import static org.driftpost.replay.report.Figures.toLabel;
 import static org.driftpost.replay.report.HtmlPage.createTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.driftpost.replay.report.SvgPlot.Series;
 
 /**
@@ -18,23 +16,6 @@ import org.driftpost.replay.report.SvgPlot.Series;
  */
 final class HtmlReport {
   private static final int VISIBLE_VILLAGE_COUNT = 15;
-
-  private static final Map<String, String> LABELS =
-      Map.ofEntries(
-          Map.entry("all", "All"),
-          Map.entry("same_village", "Within a village"),
-          Map.entry("same_area", "Within a district"),
-          Map.entry("other_area", "To another district"),
-          Map.entry("refused", "The sender's phone refused it"),
-          Map.entry("never_left", "It never left the sender's phone"),
-          Map.entry("in_transit", "It did not reach the recipient's village"),
-          Map.entry("evicted", "Full devices dropped every copy"),
-          Map.entry("not_fetched", "It reached the village, but not the recipient"),
-          Map.entry("recipient_away", "The recipient sleeps away from home"),
-          Map.entry("recipient_far", "The recipient lives far from a relay"),
-          Map.entry("sender_away", "The sender sleeps away from home"),
-          Map.entry("sender_far", "The sender lives far from a relay"),
-          Map.entry("both_near_relay", "Both are at home, near a relay"));
 
   private final JsonNode report;
   private final String lifetime;
@@ -151,11 +132,11 @@ final class HtmlReport {
 
   private void addRanges() {
     List<List<String>> rows = new ArrayList<>();
-    for (String range : TextSummary.RANGES) {
+    for (String range : Figures.RANGES) {
       JsonNode group = report.path("delivery").path(range);
       rows.add(
           List.of(
-              getLabel(range),
+              Figures.toPlainLabel(range),
               formatCount(group.path("offered")),
               formatPercent(group.path("within_24h")),
               formatPercent(group.path("within_ttl")),
@@ -170,12 +151,15 @@ final class HtmlReport {
 
   private void addDeliveryPlot() {
     List<Series> series = new ArrayList<>();
-    for (int index = 0; index < TextSummary.RANGES.size(); index++) {
-      String range = TextSummary.RANGES.get(index);
+    for (int index = 0; index < Figures.RANGES.size(); index++) {
+      String range = Figures.RANGES.get(index);
       String curve = "/" + range + "/within_hours";
       series.add(
           new Series(
-              getLabel(range), SvgPlot.toArray(report.at("/delivery" + curve)), index, false));
+              Figures.toPlainLabel(range),
+              SvgPlot.toArray(report.at("/delivery" + curve)),
+              index,
+              false));
       series.add(
           new Series("", SvgPlot.toArray(report.at("/flooding_bound" + curve)), index, true));
     }
@@ -199,7 +183,10 @@ final class HtmlReport {
             report
                 .at("/failures/share_of_offered")
                 .propertyStream()
-                .map(cause -> List.of(getLabel(cause.getKey()), formatShare(cause.getValue())))
+                .map(
+                    cause ->
+                        List.of(
+                            Figures.toPlainLabel(cause.getKey()), formatShare(cause.getValue())))
                 .toList()));
     page.addSection(
         "Whose messages were lost",
@@ -213,13 +200,9 @@ final class HtmlReport {
                 .map(
                     group ->
                         List.of(
-                            getLabel(group.getKey()),
+                            Figures.toPlainLabel(group.getKey()),
                             formatPercent(group.getValue().path("within_ttl")),
                             formatShare(group.getValue().path("undelivered_share_of_offered"))))
                 .toList()));
-  }
-
-  private static String getLabel(String key) {
-    return LABELS.getOrDefault(key, toLabel(key));
   }
 }

@@ -105,7 +105,7 @@ public final class ReplayResult {
    * Returns, by message, the first delivery time, {@link #REFUSED} or {@link #UNDELIVERED}.
    * Trailing undelivered messages are absent.
    */
-  synchronized int[] getOutcomes() {
+  public synchronized int[] getOutcomes() {
     int messageCount = 0;
     for (int i = 0; i < outcomes.size(); i += 2) {
       messageCount = Math.max(messageCount, outcomes.get(i) + 1);

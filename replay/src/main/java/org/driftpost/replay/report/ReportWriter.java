@@ -1,5 +1,6 @@
 package org.driftpost.replay.report;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -32,11 +33,34 @@ public final class ReportWriter {
       Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Path outputDirectory)
       throws IOException {
     Files.createDirectories(outputDirectory);
+    ObjectNode report;
+    try (Writer deliveries = Files.newBufferedWriter(outputDirectory.resolve("deliveries.csv"))) {
+      report = createReport(scenario, result, extraFields, deliveries);
+    }
+    writeFiles(report, HtmlReport.render(report), outputDirectory);
+    return TextSummary.format(report);
+  }
+
+  /** Returns the content of report.json. */
+  public static ObjectNode createReport(Scenario scenario, ReplayResult result) throws IOException {
+    return createReport(scenario, result, Map.of(), Writer.nullWriter());
+  }
+
+  public static void writeFiles(JsonNode report, String html, Path outputDirectory)
+      throws IOException {
+    MAPPER
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(outputDirectory.resolve("report.json").toFile(), report);
+    Files.writeString(outputDirectory.resolve("report.html"), html);
+  }
+
+  private static ObjectNode createReport(
+      Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Writer output)
+      throws IOException {
     DeliveryFigures delivery = new DeliveryFigures(scenario, result.getEnvelopeTrace());
     FloodingBound flooding = new FloodingBound(scenario);
     int[] outcomes = result.getOutcomes();
-    try (RowReader<MessageRow> messages = scenario.openMessages();
-        Writer output = Files.newBufferedWriter(outputDirectory.resolve("deliveries.csv"))) {
+    try (RowReader<MessageRow> messages = scenario.openMessages()) {
       output.write("message,status,delivered_s\n");
       for (MessageRow message; (message = messages.read()) != null; ) {
         int outcome =
@@ -64,11 +88,7 @@ public final class ReportWriter {
     delivery.addTo(report);
     report.set("flooding_bound", flooding.compute());
     ResourceFigures.addTo(report, scenario, result);
-    MAPPER
-        .writerWithDefaultPrettyPrinter()
-        .writeValue(outputDirectory.resolve("report.json").toFile(), report);
-    Files.writeString(outputDirectory.resolve("report.html"), HtmlReport.render(report));
-    return TextSummary.format(report);
+    return report;
   }
 
   static String toKey(Enum<?> value) {

@@ -33,6 +33,18 @@ final class ResourceFigures {
     }
     addAirtime(report.putObject("airtime_bytes"), totals);
     addPhoneFigures(report, scenario, result);
+    int[] gateways = scenario.listGateways();
+    if (gateways.length > 0) {
+      double bytesPerMicroDay =
+          scenario.getSettings().getLink(LinkType.INTERNET).bytesPerSecond()
+              / 1e6
+              * DAY_SECONDS
+              / scenario.getSettings().durationSeconds();
+      addDistribution(
+          report.putObject("gateway_bytes_per_day"),
+          gateways,
+          node -> result.getUsage(node, Usage.INTERNET_MICROS) * bytesPerMicroDay);
+    }
     addRelayStorage(report.putObject("relay_storage"), scenario, result);
     ObjectNode all = report.putObject("counters");
     ObjectNode relays = report.putObject("relay_counters");
@@ -65,15 +77,12 @@ final class ResourceFigures {
 
   private static void addPhoneFigures(ObjectNode report, Scenario scenario, ReplayResult result) {
     double dayCount = scenario.getSettings().durationSeconds() / DAY_SECONDS;
-    int[] phones =
-        IntStream.range(0, scenario.getNodeCount())
-            .filter(node -> !scenario.isRelay(node))
-            .toArray();
+    int[] phones = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isPhone).toArray();
     report.put(
         "reenrollments",
         Arrays.stream(phones).mapToLong(node -> result.getUsage(node, Usage.REENROLLMENTS)).sum());
     ObjectNode airtime = report.putObject("phone_airtime_s_per_day");
-    for (LinkType type : LinkType.values()) {
+    for (LinkType type : LinkType.LOCAL_TYPES) {
       LinkSettings link = scenario.getSettings().links().get(type);
       double beaconSeconds = link == null ? 0 : link.computeBeaconShare() * DAY_SECONDS;
       addDistribution(
@@ -109,8 +118,8 @@ final class ResourceFigures {
                             scenario.getContacts(node).length >= DeliveryFigures.MANY_CHANNELS)));
   }
 
-  private static void addDistribution(ObjectNode target, int[] phones, IntToDoubleFunction figure) {
-    double[] values = Arrays.stream(phones).mapToDouble(figure).sorted().toArray();
+  private static void addDistribution(ObjectNode target, int[] nodes, IntToDoubleFunction figure) {
+    double[] values = Arrays.stream(nodes).mapToDouble(figure).sorted().toArray();
     target.put("mean", Arrays.stream(values).average().orElse(0));
     target.put("p99", values.length == 0 ? 0 : values[(int) Math.ceil(0.99 * values.length) - 1]);
   }

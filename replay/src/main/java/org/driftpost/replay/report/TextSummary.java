@@ -5,7 +5,6 @@ import static org.driftpost.replay.report.Figures.formatShare;
 import static org.driftpost.replay.report.Figures.toLabel;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -13,7 +12,6 @@ import java.util.function.DoubleFunction;
 
 /** The headline figures of report.json, for a terminal. */
 final class TextSummary {
-  static final List<String> RANGES = List.of("all", "same_village", "same_area", "other_area");
 
   private TextSummary() {}
 
@@ -22,7 +20,7 @@ final class TextSummary {
     String row = "%-14s %10s %12s %12s %16s";
     lines.add(
         String.format(row, "Messages", "offered", "within 24 h", "within TTL", "flooding bound"));
-    for (String range : RANGES) {
+    for (String range : Figures.RANGES) {
       JsonNode group = report.path("delivery").path(range);
       lines.add(
           String.format(

@@ -8,12 +8,17 @@ public enum Usage {
   REENROLLMENTS,
   RADIO_MICROS,
   WIFI_MICROS,
+  INTERNET_MICROS,
   /** The frames that were sent, and those that arrived. */
   FRAME_BYTES,
   APPENDED_BYTES,
   FILE_SYNCS;
 
   public static Usage getAirtime(LinkType link) {
-    return link == LinkType.RADIO ? RADIO_MICROS : WIFI_MICROS;
+    return switch (link) {
+      case RADIO -> RADIO_MICROS;
+      case WIFI -> WIFI_MICROS;
+      case INTERNET -> INTERNET_MICROS;
+    };
   }
 }

@@ -1,7 +1,14 @@
 package org.driftpost.replay.scenario;
 
+import java.util.List;
+
 /** The kinds of link in a scenario. */
 public enum LinkType {
   RADIO,
-  WIFI
+  WIFI,
+  /** Between two gateways. */
+  INTERNET;
+
+  /** The links that a scenario's files may name. */
+  public static final List<LinkType> LOCAL_TYPES = List.of(RADIO, WIFI);
 }

@@ -8,4 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A row of nodes.csv. The position is the relay's, or the worker's home; {@code name} may be empty.
  */
 public record NodeRow(
-    Role role, long storageBytes, int area, @Nullable Position position, String name) {}
+    DeviceKind kind, long storageBytes, int area, @Nullable Position position, String name) {
+  public Role role() {
+    return kind == DeviceKind.RELAY ? Role.RELAY : Role.PHONE;
+  }
+}

@@ -3,10 +3,13 @@ package org.driftpost.replay.scenario;
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
@@ -19,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * line and the value.
  */
 public final class Scenario {
-  private static final LinkType[] LINK_TYPES = LinkType.values();
+  public static final long GATEWAY_DAILY_BYTES = 400_000_000;
+  public static final long GATEWAY_STORAGE_BYTES = 128_000_000;
+
+  private static final LinkType[] LINK_TYPES = LinkType.LOCAL_TYPES.toArray(LinkType[]::new);
+  private static final DeviceKind[] LISTED_KINDS = {
+    DeviceKind.PHONE, DeviceKind.RELAY, DeviceKind.COURIER
+  };
 
   private final Path directory;
   private final ScenarioSettings settings;
@@ -28,21 +37,25 @@ public final class Scenario {
   private final int[] nearestRelays;
   private final int[][] contacts;
 
-  private Scenario(Path directory, ScenarioSettings settings) {
+  private Scenario(
+      Path directory, ScenarioSettings settings, List<NodeRow> nodes, int[][] contacts) {
     this.directory = directory;
     this.settings = settings;
-    nodes = readNodes(directory.resolve("nodes.csv"));
+    this.nodes = nodes;
     relayLocator = new RelayLocator(nodes);
     nearestRelays = findNearestRelays(nodes, relayLocator);
-    contacts = readContacts(directory.resolve("channels.csv"), nodes.size());
+    this.contacts = contacts;
   }
 
   public static Scenario load(Path directory) {
     if (!Files.isDirectory(directory)) {
       throw new MalformedDataException(directory + ": no such scenario directory");
     }
+    ScenarioSettings settings =
+        ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
+    List<NodeRow> nodes = readNodes(directory.resolve("nodes.csv"));
     return new Scenario(
-        directory, ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME)));
+        directory, settings, nodes, readContacts(directory.resolve("channels.csv"), nodes.size()));
   }
 
   /** Returns the same scenario with other hardware for its radio link. */
@@ -51,7 +64,66 @@ public final class Scenario {
     return radio == null
         ? this
         : new Scenario(
-            directory, settings.withLink(LinkType.RADIO, preset.createSettings(radio.loss())));
+            directory,
+            settings.withLink(LinkType.RADIO, preset.createSettings(radio.loss())),
+            nodes,
+            contacts);
+  }
+
+  /**
+   * Returns the same scenario with a gateway beside each of {@code relays}, which have positions.
+   */
+  public Scenario withGateways(List<Integer> relays, long storageBytes, long dailyBytes) {
+    List<NodeRow> allNodes = new ArrayList<>(nodes);
+    relays.forEach(
+        relay ->
+            allNodes.add(
+                new NodeRow(
+                    DeviceKind.GATEWAY, storageBytes, getNode(relay).area(), getHome(relay), "")));
+    int[][] allContacts = Arrays.copyOf(contacts, allNodes.size());
+    Arrays.fill(allContacts, contacts.length, allContacts.length, new int[0]);
+    return new Scenario(
+        directory,
+        settings.withLink(LinkType.INTERNET, GatewayEncounters.createLink(dailyBytes)),
+        List.copyOf(allNodes),
+        allContacts);
+  }
+
+  /** Returns the relay of each area that is the nearest one for the most phones. */
+  public List<Integer> listTownRelays() {
+    int[] phoneCounts = countPhonesByRelay();
+    Map<Integer, Integer> townByArea = new TreeMap<>();
+    for (int node = 0; node < nodes.size(); node++) {
+      if (phoneCounts[node] > 0) {
+        townByArea.merge(
+            getNode(node).area(),
+            node,
+            (first, second) -> phoneCounts[first] >= phoneCounts[second] ? first : second);
+      }
+    }
+    return List.copyOf(townByArea.values());
+  }
+
+  /** Returns, by node, the number of phones whose nearest relay it is. */
+  public int[] countPhonesByRelay() {
+    int[] phoneCounts = new int[nodes.size()];
+    for (int node = 0; node < nodes.size(); node++) {
+      if (isPhone(node) && nearestRelays[node] >= 0) {
+        phoneCounts[nearestRelays[node]]++;
+      }
+    }
+    return phoneCounts;
+  }
+
+  public int[] listGateways() {
+    return IntStream.range(0, nodes.size())
+        .filter(node -> getNode(node).kind() == DeviceKind.GATEWAY)
+        .toArray();
+  }
+
+  /** Returns whether a worker carries the node, as a phone or as a courier. */
+  public boolean isPhone(int node) {
+    return !isRelay(node) && getNode(node).kind() != DeviceKind.GATEWAY;
   }
 
   public Path getDirectory() {
@@ -114,6 +186,12 @@ public final class Scenario {
   }
 
   public RowReader<EncounterRow> openEncounters() {
+    return listGateways().length == 0
+        ? openListedEncounters()
+        : new GatewayEncounters(this, openListedEncounters());
+  }
+
+  private RowReader<EncounterRow> openListedEncounters() {
     TableReader table =
         new TableReader(
             directory.resolve("encounters.csv"),
@@ -220,7 +298,7 @@ public final class Scenario {
       while (table.advance()) {
         NodeRow row =
             new NodeRow(
-                table.getEnum(1, Role.values()),
+                table.getEnum(1, LISTED_KINDS),
                 table.getLong(2, 1, Long.MAX_VALUE),
                 table.getText(3).isEmpty() ? 0 : table.getInt(3, 0, Integer.MAX_VALUE),
                 table.getPosition(4),

@@ -32,9 +32,7 @@ public final class ScenarioNetwork {
    */
   public static NetworkFile create(
       Scenario scenario, Design design, Map<Setting, Double> overrides) {
-    RandomSource keys = createKeySource();
-    NetworkBuilder builder =
-        new NetworkBuilder(keys.nextBytes(KEY_BYTES), keys.nextBytes(KEY_BYTES)).setDesign(design);
+    NetworkBuilder builder = createBuilder().setDesign(design);
     if (design == Design.BASELINE) {
       builder.set(Setting.RECEIPTS, 0);
     }
@@ -49,6 +47,7 @@ public final class ScenarioNetwork {
     }
     ZonePlanner planner = new ZonePlanner(builder);
     int[] relayIndexes = addRelays(scenario, planner);
+
     double dayCount = Math.max(1, scenario.getSettings().measureFromSeconds()) / DAY_SECONDS;
     countTrips(scenario)
         .forEach(
@@ -57,10 +56,20 @@ public final class ScenarioNetwork {
                     relayIndexes[(int) (pair >>> 32)],
                     relayIndexes[pair.intValue()],
                     (int) Math.ceil(tripCount / dayCount)));
-    return planner.planZones().build();
+    planner.planZones();
+    for (int gateway : scenario.listGateways()) {
+      builder.addGateway(relayIndexes[scenario.getNearestRelay(gateway)]);
+    }
+    return builder.build();
   }
 
-  /** Returns the issuer of enrollment codes for a result of {@link #create}. */
+  /** Returns a builder with the replay's keys. */
+  public static NetworkBuilder createBuilder() {
+    RandomSource keys = createKeySource();
+    return new NetworkBuilder(keys.nextBytes(KEY_BYTES), keys.nextBytes(KEY_BYTES));
+  }
+
+  /** Returns the issuer of enrollment codes for a network of {@link #createBuilder}. */
   public static KeyAuthority createKeyAuthority(NetworkFile network) {
     return new KeyAuthority(createKeySource().nextBytes(KEY_BYTES), network);
   }
@@ -85,12 +94,7 @@ public final class ScenarioNetwork {
 
   /** Returns the planner's index for each relay node. */
   private static int[] addRelays(Scenario scenario, ZonePlanner planner) {
-    int[] workerCounts = new int[scenario.getNodeCount()];
-    for (int node = 0; node < workerCounts.length; node++) {
-      if (!scenario.isRelay(node) && scenario.getNearestRelay(node) >= 0) {
-        workerCounts[scenario.getNearestRelay(node)]++;
-      }
-    }
+    int[] workerCounts = scenario.countPhonesByRelay();
     int[] relayIndexes = new int[workerCounts.length];
     int relayCount = 0;
     for (int node = 0; node < workerCounts.length; node++) {

@@ -62,7 +62,7 @@ public record ScenarioSettings(
       throw new UncheckedIOException(e);
     }
     Map<LinkType, LinkSettings> links = new EnumMap<>(LinkType.class);
-    for (LinkType type : LinkType.values()) {
+    for (LinkType type : LinkType.LOCAL_TYPES) {
       String table = "links." + type.name().toLowerCase(Locale.ROOT);
       if (!find(root, table).isMissingNode()) {
         links.put(type, readLink(file, root, table));

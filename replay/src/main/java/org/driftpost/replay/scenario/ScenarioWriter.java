@@ -75,7 +75,7 @@ public final class ScenarioWriter implements Closeable {
   public int writeNode(Role role, int area, @Nullable Position position) throws IOException {
     return writeNode(
         new NodeRow(
-            role,
+            DeviceKind.valueOf(role.name()),
             role == Role.PHONE ? PHONE_STORAGE_BYTES : RELAY_STORAGE_BYTES,
             area,
             position,
@@ -83,7 +83,7 @@ public final class ScenarioWriter implements Closeable {
   }
 
   public int writeNode(NodeRow row) throws IOException {
-    nodes.write(nodeCount + "," + toText(row.role()) + "," + row.storageBytes() + "," + row.area());
+    nodes.write(nodeCount + "," + toText(row.kind()) + "," + row.storageBytes() + "," + row.area());
     String name = '"' + row.name().replace("\"", "\"\"") + '"';
     nodes.write("," + toText(row.position()) + formatOptional(OptionalColumn.NAME, name) + "\n");
     return nodeCount++;
@@ -148,7 +148,7 @@ public final class ScenarioWriter implements Closeable {
                 settings.messageTtlSeconds(),
                 settings.measureFromSeconds(),
                 settings.measureToSeconds()));
-    for (LinkType type : LinkType.values()) {
+    for (LinkType type : LinkType.LOCAL_TYPES) {
       LinkSettings link = settings.getLink(type);
       toml.append(
           "\n[links.%s]\nbytes_per_s = %s\nmtu_bytes = %s\npacket_overhead_bytes = %s\nloss = %s\n"

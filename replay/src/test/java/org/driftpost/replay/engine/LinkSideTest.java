@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.replay.scenario.LinkSettings;
+import org.driftpost.replay.scenario.LinkType;
 import org.junit.jupiter.api.Test;
 
 /** A frame of 90 bytes takes 0.1 s. */
@@ -67,6 +68,7 @@ class LinkSideTest {
           new LinkSide(
               side,
               index == 0,
+              LinkType.RADIO,
               link,
               millis,
               side.clock,

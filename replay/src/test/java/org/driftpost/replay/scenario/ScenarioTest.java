@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.MalformedDataException;
@@ -20,6 +22,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioTest {
   @TempDir Path directory;
+
+  @Test
+  void gatewaysMeetTheirRelaysVisitorsAndEachOtherOnceAnHour() throws IOException {
+    Scenario listed =
+        ScenarioFiles.create(
+            directory,
+            "encounters.csv",
+            "start_s,end_s,node_a,node_b,link\n5,9,0,4,radio\n7100,7110,0,1,radio\n");
+    assertThat(listed.listTownRelays()).containsExactly(4, 6);
+
+    List<EncounterRow> rows =
+        ScenarioFiles.readAll(
+            listed.withGateways(List.of(4, 5, 6), 1_000_000, 1_000_000).openEncounters());
+
+    assertThat(rows)
+        .isSortedAccordingTo(Comparator.comparingInt(EncounterRow::startSeconds))
+        .contains(new EncounterRow(5, 9, 0, 7, LinkType.RADIO, null));
+    assertThat(rows)
+        .filteredOn(row -> row.link() == LinkType.INTERNET)
+        .extracting(row -> row.nodeA() + "-" + row.nodeB())
+        .containsExactlyInAnyOrder("7-8", "7-9", "8-9", "7-8", "7-9", "8-9");
+  }
 
   @Test
   void rangeFollowsNearestRelayThenArea() throws IOException {

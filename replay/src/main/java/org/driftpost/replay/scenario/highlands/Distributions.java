@@ -4,15 +4,23 @@ import static java.lang.StrictMath.cos;
 import static java.lang.StrictMath.exp;
 import static java.lang.StrictMath.sin;
 
+import com.carrotsearch.hppc.BitMixer;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** The generator's only source of randomness. */
 final class Distributions {
-  final SplittableRandom source;
+  private final long seed;
+  SplittableRandom source;
 
   Distributions(long seed) {
+    this.seed = seed;
     source = new SplittableRandom(seed);
+  }
+
+  /** Makes the following draws depend only on the seed and {@code key}. */
+  void restart(long key) {
+    source = new SplittableRandom(BitMixer.mix64(seed) + key);
   }
 
   int nextInt(int bound) {

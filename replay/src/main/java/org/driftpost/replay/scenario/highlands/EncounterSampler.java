@@ -91,7 +91,7 @@ final class EncounterSampler {
   }
 
   /** The radio is a two-state Markov chain, whose share of time on differs by phone. */
-  private void planPhonePower(Resident resident) {
+  void planPhonePower(Resident resident) {
     boolean worker = resident.occupation == Resident.Occupation.WORKER;
     boolean crew = resident.occupation == Resident.Occupation.CREW;
     resident.poweredSlots.set(0, SLOT_COUNT);
@@ -119,7 +119,7 @@ final class EncounterSampler {
   }
 
   /** Outside the towns, three relays in ten have power only by day. */
-  private void planRelayPower(Settlement village) {
+  void planRelayPower(Settlement village) {
     village.relayPoweredSlots.set(0, SLOT_COUNT);
     if (village != village.district.getTown() && random.nextBoolean(0.3)) {
       village.relayPoweredSlots.clear(0, toSlot(0, 7));

@@ -8,7 +8,7 @@ import static org.driftpost.replay.scenario.highlands.Slots.WEEK_SECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
-import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.NodeRow;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
@@ -22,8 +22,8 @@ public final class HighlandsGenerator {
   public static final double MIN_SCALE = 0.02;
   public static final double MAX_SCALE = 3;
 
-  static final int MEGABYTE = 1_000_000;
-  static final int RELAY_STORAGE_BYTES = 8 * MEGABYTE;
+  private static final int MEGABYTE = 1_000_000;
+  private static final int RELAY_STORAGE_BYTES = 8 * MEGABYTE;
 
   /** The profiles, which differ from {@code HIGHLANDS} in roads, moves and traffic. */
   public enum Variant {
@@ -51,7 +51,7 @@ public final class HighlandsGenerator {
       for (Settlement village : region.relayVillages) {
         out.writeNode(
             new NodeRow(
-                Role.RELAY,
+                DeviceKind.RELAY,
                 RELAY_STORAGE_BYTES,
                 village.district.index,
                 village.center.point().toPosition(),
@@ -75,7 +75,8 @@ public final class HighlandsGenerator {
   }
 
   /** A phone has one of {@code megabytes}, and a dispatcher the largest. */
-  static void writePhones(Region region, int[] megabytes, ScenarioWriter out) throws IOException {
+  private static void writePhones(Region region, int[] megabytes, ScenarioWriter out)
+      throws IOException {
     for (Resident resident : region.residents) {
       int index =
           resident.occupation == Resident.Occupation.DISPATCHER
@@ -83,7 +84,7 @@ public final class HighlandsGenerator {
               : region.random.nextInt(megabytes.length);
       out.writeNode(
           new NodeRow(
-              Role.PHONE,
+              DeviceKind.PHONE,
               (long) megabytes[index] * MEGABYTE,
               resident.getDistrict().index,
               resident.home.toPosition(),
@@ -97,6 +98,7 @@ public final class HighlandsGenerator {
     new TerrainBuilder(region).build(scale);
     PopulationBuilder population = new PopulationBuilder(region);
     population.addResidents(40_000 * scale);
+    population.numberRelays();
     region.districts.forEach(district -> population.assignOccupations(district, harvest ? 3 : 0));
     new VehiclePlanner(region).planVehicles(variant == Variant.MONSOON);
     region.villages.forEach(village -> Team.createAll(region, village, harvest ? 0.4 : 0));

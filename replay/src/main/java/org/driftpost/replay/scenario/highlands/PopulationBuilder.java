@@ -19,9 +19,7 @@ final class PopulationBuilder {
     random = region.random;
   }
 
-  /**
-   * Divides {@code phoneCount} by the villages' weights, and numbers the relays after the phones.
-   */
+  /** Divides {@code phoneCount} by the villages' weights. */
   void addResidents(double phoneCount) {
     double totalWeight = region.villages.stream().mapToDouble(village -> village.weight).sum();
     double cumulativeWeight = 0;
@@ -31,15 +29,23 @@ final class PopulationBuilder {
           village,
           (int) round(phoneCount * cumulativeWeight / totalWeight) - region.residents.size());
     }
+  }
+
+  /** Numbers the relays after the phones, once all phones exist. */
+  void numberRelays() {
     for (int index = 0; index < region.relayVillages.size(); index++) {
       region.relayVillages.get(index).relayNode = region.residents.size() + index;
     }
   }
 
-  void assignOccupations(District district, int campCount) {
+  void assignDispatchers(District district) {
     for (int count = max(2, district.residents.size() / 500); count > 0; count--) {
       region.assignOccupation(district.getTown(), Resident.Occupation.DISPATCHER);
     }
+  }
+
+  void assignOccupations(District district, int campCount) {
+    assignDispatchers(district);
     for (Settlement village : district.villages) {
       for (int count = village.marketDay >= 0 ? 3 : 0; count > 0; count--) {
         region.assignOccupation(village, Resident.Occupation.SUPERVISOR);
@@ -58,7 +64,9 @@ final class PopulationBuilder {
     Point center = village.center.point();
     while (village.hamlets.size() < 2 + population / 35) {
       double metres =
-          village.hamlets.isEmpty() ? 150 : min(4_000, random.sampleLogNormal(1_000, 0.7));
+          village.hamlets.isEmpty()
+              ? 150
+              : min(4 * village.hamletMetres, random.sampleLogNormal(village.hamletMetres, 0.7));
       village.hamlets.add(
           region.addVenue(
               Venue.VenueType.HAMLET, village, random.samplePoint(center, 0.8 * metres, metres)));
@@ -79,7 +87,7 @@ final class PopulationBuilder {
             center);
   }
 
-  private void addHousehold(Venue hamlet, int size) {
+  List<Resident> addHousehold(Venue hamlet, int size) {
     Point home = random.samplePoint(hamlet.point(), 0, 120);
     Settlement nearestRelay = Settlement.findNearest(region.relayVillages, home);
     List<Resident> household = new ArrayList<>();
@@ -92,6 +100,7 @@ final class PopulationBuilder {
     hamlet.village().residents.addAll(household);
     hamlet.village().district.residents.addAll(household);
     nearestRelay.catchment.addAll(household);
+    return household;
   }
 
   /** A camp lies over 6 km from every village if it can, and has one supplier. */

@@ -24,6 +24,9 @@ final class Region {
   /** The venue with index i is at i - 1. */
   final List<Venue> venues = new ArrayList<>();
 
+  /** Whether residents go to other villages of their own accord, for work and errands. */
+  boolean casualTravel = true;
+
   private int[][] nextHops = {};
   private double[][] pathMetres = {};
 
@@ -118,6 +121,9 @@ final class Region {
    * Returns another village of the district within {@code maxPathMetres}, or else {@code origin}.
    */
   Settlement sampleNearbyVillage(Settlement origin, double maxPathMetres) {
+    if (!casualTravel) {
+      return origin;
+    }
     List<Settlement> candidates =
         origin.district.villages.stream()
             .filter(village -> village != origin && getPathMetres(origin, village) <= maxPathMetres)

@@ -31,6 +31,9 @@ final class Settlement {
   /** The village's share of the population is in proportion to this. */
   double weight;
 
+  /** The median distance of a hamlet from the center. */
+  double hamletMetres = 1_000;
+
   /** -1 without a relay. */
   int relayNode = -1;
 

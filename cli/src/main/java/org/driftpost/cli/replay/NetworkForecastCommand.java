@@ -1,0 +1,168 @@
+package org.driftpost.cli.replay;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.driftpost.cli.TerminalText;
+import org.driftpost.cli.operator.DirectoryOptions;
+import org.driftpost.operator.directory.Courier;
+import org.driftpost.operator.directory.OperatorState;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelaySpreadsheet;
+import org.driftpost.replay.engine.LocalReplay;
+import org.driftpost.replay.forecast.Assumptions;
+import org.driftpost.replay.forecast.Deployment;
+import org.driftpost.replay.forecast.Forecast;
+import org.driftpost.replay.scenario.RadioPreset;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code driftpost network forecast}. */
+@Command(
+    name = "forecast",
+    description = {
+      "Estimate delivery by village, by replaying synthetic movement on the network's map.",
+      "Writes report.html and report.json. The --add options and --relays describe a variant to compare."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class NetworkForecastCommand implements Callable<Integer> {
+  private static final int MAX_DAILY_MESSAGES = 1_000;
+
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryOptions directory;
+  @Mixin private ResourceOptions resources;
+
+  @Option(names = "--out", required = true, paramLabel = "DIR", description = "Output directory.")
+  private Path outputDirectory;
+
+  @Option(names = "--quick", description = "Simulate a smaller sample, for a laptop.")
+  private boolean quick;
+
+  @Option(
+      names = "--daily-messages",
+      paramLabel = "N",
+      defaultValue = "37.5",
+      description = "The messages that a worker sends in a day (default: ${DEFAULT-VALUE}).")
+  private double dailyMessages;
+
+  @Option(
+      names = "--phone-storage",
+      paramLabel = "SIZE",
+      defaultValue = "32MB",
+      converter = ResourceOptions.StorageConverter.class,
+      description = "A phone's capacity (default: ${DEFAULT-VALUE}).")
+  private long phoneStorageBytes;
+
+  @Option(
+      names = "--links",
+      paramLabel = "lora-default|ble",
+      description = "The phones' radio (default: 2,700 bytes/s without a duty cycle).")
+  private @Nullable RadioPreset radio;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Seed of all randomness (default: ${DEFAULT-VALUE}).")
+  private long seed;
+
+  @Option(
+      names = "--add-courier",
+      paramLabel = "'VILLAGE;VILLAGE...'",
+      description =
+          "What if a courier drove through these villages and back every day? Repeatable.")
+  private List<String> addedCouriers = new ArrayList<>();
+
+  @Option(
+      names = "--add-gateway",
+      paramLabel = "VILLAGE",
+      description = "What if this village had a gateway? Repeatable.")
+  private List<String> addedGateways = new ArrayList<>();
+
+  @Option(
+      names = "--add-courier-share",
+      paramLabel = "SHARE",
+      converter = ConditionOptions.ShareConverter.class,
+      description =
+          "What if this share of the workers, those who travel most, were enrolled as couriers?")
+  private double courierShare;
+
+  @Option(
+      names = "--relays",
+      paramLabel = "FILE",
+      description = "What if the network had the relays and routes of this spreadsheet?")
+  private @Nullable Path spreadsheet;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!(dailyMessages >= 1 && dailyMessages <= MAX_DAILY_MESSAGES)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--daily-messages must be from 1 to " + MAX_DAILY_MESSAGES + ", but is " + dailyMessages);
+    }
+    OperatorState state = directory.readState();
+    Deployment current = new Deployment(state.createLayout(), state.network(), state.couriers(), 0);
+    Deployment changed = createVariant(current);
+    JsonNode report;
+    try (ProgressDisplay progress =
+        new ProgressDisplay(
+            spec.commandLine().getErr(), Forecast.computeTotalSeconds(changed != null))) {
+      report =
+          new Forecast(
+                  new Assumptions(dailyMessages, phoneStorageBytes, radio, quick, seed),
+                  new LocalReplay(
+                      resources.threadCount, resources.memoryBytes, outputDirectory, progress),
+                  outputDirectory)
+              .writeReport(current, changed);
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    Forecast.summarize(report).forEach(sentence -> out.println(TerminalText.escape(sentence)));
+    out.println("Report: " + outputDirectory.resolve("report.html"));
+    return report.path("promise_violations").asLong() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  /** Returns null without a what-if option. */
+  private @Nullable Deployment createVariant(Deployment current) {
+    if (addedCouriers.isEmpty()
+        && addedGateways.isEmpty()
+        && courierShare == 0
+        && spreadsheet == null) {
+      return null;
+    }
+    List<Courier> couriers = new ArrayList<>(current.couriers());
+    for (String route : addedCouriers) {
+      List<String> stops =
+          Arrays.stream(route.split(";", -1)).filter(stop -> !stop.isBlank()).toList();
+      if (stops.size() < 2) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--add-courier needs at least two villages, as in 'Market;Ford', but is '"
+                + route
+                + "'");
+      }
+      couriers.add(new Courier(route, 0, stops, false));
+    }
+    addedGateways.forEach(village -> couriers.add(new Courier(village, 0, List.of(village), true)));
+    if (!addedGateways.isEmpty() && couriers.stream().filter(Courier::gateway).count() < 2) {
+      throw new ParameterException(
+          spec.commandLine(), "a gateway needs another to link to; give --add-gateway twice");
+    }
+    RelayLayout layout =
+        spreadsheet == null
+            ? current.layout()
+            : new RelayLayout(
+                RelaySpreadsheet.readRows(spreadsheet), current.network().getProjection());
+    return new Deployment(layout, current.network(), couriers, courierShare);
+  }
+}

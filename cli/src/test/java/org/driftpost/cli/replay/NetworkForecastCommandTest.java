@@ -1,0 +1,95 @@
+package org.driftpost.cli.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.driftpost.cli.Main;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NetworkForecastCommandTest {
+  @TempDir Path directory;
+  private final StringWriter output = new StringWriter();
+
+  @BeforeEach
+  void createNetwork() throws IOException {
+    Path spreadsheet =
+        Files.writeString(
+            directory.resolve("relays.csv"),
+            """
+        name,latitude,longitude,workers,adjoining
+        Market,-3.370,36.680,6,Ford (12)
+        Ford,-3.350,36.700,6,
+        <Ridge>,-3.370,36.900,6,Ford (1)
+        """);
+    assertThat(
+            execute(
+                "network",
+                "create",
+                spreadsheet.toString(),
+                "--out=" + directory.resolve("net"),
+                "--no-encrypt",
+                "--set=min_zone_population=1"))
+        .isZero();
+  }
+
+  @Test
+  void forecastCoversEveryVillageAndAVariantWithTheSameMessages() throws IOException {
+    assertThat(
+            runForecast(
+                "--daily-messages=4",
+                "--add-courier=market;<ridge>",
+                "--add-gateway=Market",
+                "--add-gateway=<Ridge>"))
+        .as(output::toString)
+        .isZero();
+
+    JsonNode report = new ObjectMapper().readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.path("delivery_by_village").findValuesAsText("village"))
+        .containsExactlyInAnyOrder("Market", "Ford", "<Ridge>");
+    assertThat(report.at("/delivery/all/within_ttl").asDouble()).isGreaterThan(0.5);
+    assertThat(report.at("/what_if/delivery/all/offered"))
+        .isEqualTo(report.at("/delivery/all/offered"));
+
+    assertThat(directory.resolve("out/report.html"))
+        .content()
+        .contains("&lt;Ridge&gt;", "With changes", "synthetic")
+        .doesNotContain("<Ridge>");
+    assertThat(directory.resolve("out").toFile().list())
+        .containsExactlyInAnyOrder("report.html", "report.json");
+  }
+
+  @Test
+  void badVariantIsRefusedBeforeAnyReplay() {
+    assertThat(runForecast("--add-courier=Market;Mill")).isEqualTo(1);
+    assertThat(output.toString()).contains("no village called \"Mill\"");
+    assertThat(runForecast("--add-courier=Market")).isEqualTo(2);
+    assertThat(runForecast("--add-gateway=Market")).isEqualTo(2);
+    assertThat(directory.resolve("out")).doesNotExist();
+  }
+
+  private int runForecast(String... options) {
+    return execute(
+        Stream.concat(
+                Stream.of(
+                    "network",
+                    "forecast",
+                    "--network-dir=" + directory.resolve("net"),
+                    "--out=" + directory.resolve("out"),
+                    "--threads=2"),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private int execute(String... arguments) {
+    return Main.execute(new PrintWriter(output, true), new PrintWriter(output, true), arguments);
+  }
+}

@@ -1,0 +1,151 @@
+package org.driftpost.replay.forecast;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelayRow;
+import org.driftpost.operator.plan.SiteRoute;
+import org.driftpost.replay.report.Figures;
+import org.driftpost.replay.scenario.RadioPreset;
+import org.driftpost.replay.scenario.highlands.MapGenerator;
+import org.driftpost.replay.scenario.highlands.MapSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a forecast assumes beyond the spreadsheet, and how much of the network it simulates.
+ *
+ * @param dailyMessages the mean number of messages that a worker sends in a day
+ * @param radio the phones' slow link, or null for that of the generated scenarios
+ * @param quick whether to simulate a smaller sample
+ */
+public record Assumptions(
+    double dailyMessages,
+    long phoneStorageBytes,
+    @Nullable RadioPreset radio,
+    boolean quick,
+    long seed) {
+  /** The trips of a route that the spreadsheet does not list. */
+  static final double UNLISTED_DAILY_TRIPS = 1;
+
+  static final long RELAY_STORAGE_BYTES = 8_000_000;
+
+  /** A device's keys, channels and network file, which do not shrink with the load. */
+  private static final long FIXED_STORAGE_BYTES = 200_000;
+
+  /** Up to this many trips a day, every traveller is simulated, since each one matters. */
+  private static final double UNSAMPLED_DAILY_TRIPS = 20;
+
+  /** Returns the share of the workers that get a simulated phone. */
+  double computePhoneShare(Deployment deployment) {
+    return Math.min(1, (quick ? 2_000.0 : 8_000.0) / Math.max(1, deployment.countWorkers()));
+  }
+
+  /** Returns the share of the messages that are simulated. Storage shrinks in proportion. */
+  double computeMessageShare(Deployment deployment) {
+    return Math.min(
+        1, (quick ? 8_000 : 50_000) / (dailyMessages * Math.max(1, deployment.countWorkers())));
+  }
+
+  long scaleStorage(long storageBytes, Deployment deployment) {
+    return Math.min(
+        storageBytes,
+        FIXED_STORAGE_BYTES + (long) (computeMessageShare(deployment) * storageBytes));
+  }
+
+  /**
+   * Returns the sample of {@code deployment} with {@code tripFactor} times the trips on each route.
+   */
+  MapSpec createMap(Deployment deployment, double tripFactor) {
+    RelayLayout layout = deployment.layout();
+    double phoneShare = computePhoneShare(deployment);
+    int[] districts = Districts.assignVillages(layout);
+    List<MapSpec.MapVillage> villages = new ArrayList<>();
+    for (RelayRow row : layout.getRows()) {
+      int phoneCount =
+          Math.max(MapGenerator.MIN_PHONE_COUNT, (int) Math.round(phoneShare * row.workers()));
+      villages.add(
+          new MapSpec.MapVillage(
+              row.name(),
+              layout.getPositions().get(villages.size()),
+              phoneCount,
+              districts[villages.size()]));
+    }
+    List<MapSpec.MapRoute> routes = new ArrayList<>();
+    for (SiteRoute route : layout.connectSites()) {
+      int workerCount =
+          layout.getRows().get(route.first()).workers()
+              + layout.getRows().get(route.second()).workers();
+      double trips =
+          Math.min(tripFactor * getDailyTrips(route), Math.max(UNSAMPLED_DAILY_TRIPS, workerCount));
+      routes.add(
+          new MapSpec.MapRoute(
+              route.first(),
+              route.second(),
+              Math.max(Math.min(trips, UNSAMPLED_DAILY_TRIPS), phoneShare * trips)));
+    }
+    int messageCount =
+        (int)
+            Math.ceil(
+                dailyMessages
+                    * Math.max(1, deployment.countWorkers())
+                    * computeMessageShare(deployment));
+    return new MapSpec(
+        villages,
+        routes,
+        deployment.listCourierStops(),
+        messageCount,
+        scaleStorage(phoneStorageBytes, deployment),
+        scaleStorage(RELAY_STORAGE_BYTES, deployment));
+  }
+
+  static double getDailyTrips(SiteRoute route) {
+    return route.dailyTrips() > 0 ? route.dailyTrips() : UNLISTED_DAILY_TRIPS;
+  }
+
+  /** Returns the assumptions as sentences. */
+  List<String> describe(Deployment deployment) {
+    long unlistedCount =
+        deployment.layout().connectSites().stream()
+            .filter(route -> route.dailyTrips() == 0)
+            .count();
+    List<String> sentences =
+        new ArrayList<>(
+            List.of(
+                "Movement and traffic are synthetic estimates, not measurements of your region.",
+                "People travel between villages only on the routes, as often as the spreadsheet says, counting both directions. They return by the same way, on foot up to "
+                    + MapGenerator.MAX_WALK_METRES / 1_000
+                    + " km and otherwise by vehicle. A courier drives its route and back every day.",
+                "The range is from half of those trips to twice as many.",
+                "Workers live in hamlets around their relay, work in teams by day, and come to the relay on some days. Their radios are on about half of the day, and three relays in ten have no power at night.",
+                String.format(
+                    Locale.ROOT,
+                    "A worker sends %.1f messages a day: 40%% within the village, 40%% within a district of about %,d workers, and 20%% beyond it.",
+                    dailyMessages,
+                    Districts.WORKER_COUNT),
+                "A phone has "
+                    + Figures.formatBytes((double) phoneStorageBytes)
+                    + " for Driftpost, and a relay "
+                    + Figures.formatBytes(RELAY_STORAGE_BYTES)
+                    + ".",
+                "Most encounters with a relay use Wi-Fi. Most between phones use "
+                    + (radio == null
+                        ? "a radio of 2,700 bytes/s without a duty cycle"
+                        : radio.toString())
+                    + "."));
+    if (unlistedCount > 0) {
+      sentences.add(
+          unlistedCount
+              + " routes are not in the spreadsheet. They join near villages, with one trip a day.");
+    }
+    if (computeMessageShare(deployment) < 1 || computePhoneShare(deployment) < 1) {
+      sentences.add(
+          String.format(
+              Locale.ROOT,
+              "To save time, %.0f%% of the workers and %.1f%% of the messages are simulated, with storage reduced like the messages. Airtime is not reduced, which flatters a slow radio.",
+              100 * computePhoneShare(deployment),
+              100 * computeMessageShare(deployment)));
+    }
+    return sentences;
+  }
+}

@@ -1,0 +1,85 @@
+package org.driftpost.replay.forecast;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.operator.directory.Courier;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.operator.plan.RelayRow;
+import org.driftpost.operator.table.TableReader;
+import org.driftpost.replay.scenario.ScenarioNetwork;
+import org.driftpost.replay.scenario.highlands.MapGenerator;
+
+/**
+ * A network to forecast: the operator's own, or a variant of it.
+ *
+ * @param network supplies the design, the settings and the projection
+ * @param couriers the couriers and the gateways, whose stops are names of {@code layout}
+ * @param courierShare the share of the phones that are enrolled as couriers, without extra travel
+ */
+public record Deployment(
+    RelayLayout layout, NetworkFile network, List<Courier> couriers, double courierShare) {
+  /** A scenario's clock is local time, for which this setting's default is right. */
+  private static final String NIGHT_HOUR_SETTING = "night_hour_utc";
+
+  public Deployment {
+    int villageCount = layout.getRows().size();
+    if (villageCount > MapGenerator.MAX_VILLAGE_COUNT) {
+      throw new RefusedException(
+          "a forecast takes at most "
+              + MapGenerator.MAX_VILLAGE_COUNT
+              + " villages, but the network has "
+              + villageCount);
+    }
+    couriers.forEach(courier -> courier.stops().forEach(stop -> findVillage(layout, stop)));
+  }
+
+  int countWorkers() {
+    return layout.getRows().stream().mapToInt(RelayRow::workers).sum();
+  }
+
+  List<List<Integer>> listCourierStops() {
+    return couriers.stream()
+        .filter(courier -> !courier.gateway())
+        .map(courier -> courier.stops().stream().map(stop -> findVillage(layout, stop)).toList())
+        .toList();
+  }
+
+  List<Integer> listGatewayVillages() {
+    return couriers.stream()
+        .filter(Courier::gateway)
+        .map(courier -> findVillage(layout, courier.stops().get(0)))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the network file that {@code network create} would plan, with the replay's keys. */
+  NetworkFile createReplayNetwork() {
+    NetworkBuilder builder =
+        ScenarioNetwork.createBuilder()
+            .setDesign(network.getDesign())
+            .setProjection(network.getProjection());
+    Arrays.stream(Setting.values())
+        .filter(setting -> !setting.getName().equals(NIGHT_HOUR_SETTING))
+        .forEach(setting -> builder.set(setting, network.get(setting)));
+    layout.planZones(builder);
+    listGatewayVillages().forEach(builder::addGateway);
+    return builder.build();
+  }
+
+  private static int findVillage(RelayLayout layout, String name) {
+    List<RelayRow> rows = layout.getRows();
+    return IntStream.range(0, rows.size())
+        .filter(
+            index -> RelayRow.toNameKey(rows.get(index).name()).equals(RelayRow.toNameKey(name)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    "the network has no village called " + TableReader.quote(name)));
+  }
+}

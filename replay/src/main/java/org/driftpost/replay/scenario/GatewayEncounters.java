@@ -1,0 +1,101 @@
+package org.driftpost.replay.scenario;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the gateways' encounters to those of encounters.csv. A gateway meets every phone that meets
+ * its relay, and each other gateway once an hour.
+ */
+final class GatewayEncounters implements RowReader<EncounterRow> {
+  private static final int BYTES_PER_SECOND = 250_000;
+  private static final int CYCLE_SECONDS = 3_600;
+  private static final int MAX_ENCOUNTER_SECONDS = 60;
+
+  private final RowReader<EncounterRow> listedRows;
+  private final int[] gateways;
+  private final Map<Integer, Integer> gatewayByRelay = new HashMap<>();
+  private final ArrayDeque<EncounterRow> pendingRows = new ArrayDeque<>();
+
+  /** The rounds of a round-robin tournament, in each of which a gateway has at most one peer. */
+  private final int roundsPerCycle;
+
+  private final int roundSeconds;
+  private int roundCount;
+
+  GatewayEncounters(Scenario scenario, RowReader<EncounterRow> listedRows) {
+    this.listedRows = listedRows;
+    gateways = scenario.listGateways();
+    for (int gateway : gateways) {
+      gatewayByRelay.put(scenario.getNearestRelay(gateway), gateway);
+    }
+    roundsPerCycle = gateways.length;
+    roundSeconds = Math.max(1, CYCLE_SECONDS / roundsPerCycle);
+  }
+
+  /**
+   * Returns a link on which a gateway sends at most half of {@code dailyBytes}, evenly over the
+   * hours.
+   */
+  static LinkSettings createLink(long dailyBytes) {
+    return new LinkSettings(
+        BYTES_PER_SECOND,
+        1_200,
+        60,
+        0,
+        0,
+        0,
+        Math.min(1, dailyBytes / 2.0 / 86_400 / BYTES_PER_SECOND),
+        0,
+        0);
+  }
+
+  @Override
+  public @Nullable EncounterRow read() {
+    EncounterRow row = pendingRows.isEmpty() ? listedRows.read() : null;
+    if (row != null) {
+      while (roundCount * roundSeconds <= row.startSeconds()) {
+        addRound(roundCount++);
+      }
+      pendingRows.add(row);
+      addVisit(row, row.nodeA(), row.nodeB());
+      addVisit(row, row.nodeB(), row.nodeA());
+    }
+    return pendingRows.poll();
+  }
+
+  /** Pairs the gateways whose indexes add up to {@code round}, modulo their number. */
+  private void addRound(int round) {
+    int startSeconds = round * roundSeconds;
+    int endSeconds = startSeconds + Math.min(roundSeconds, MAX_ENCOUNTER_SECONDS);
+    for (int index = 0; index < gateways.length; index++) {
+      int peerIndex = Math.floorMod(round - index, roundsPerCycle);
+      if (index < peerIndex) {
+        pendingRows.add(
+            new EncounterRow(
+                startSeconds,
+                endSeconds,
+                gateways[index],
+                gateways[peerIndex],
+                LinkType.INTERNET,
+                null));
+      }
+    }
+  }
+
+  private void addVisit(EncounterRow row, int visitor, int host) {
+    Integer gateway = gatewayByRelay.get(host);
+    if (gateway != null) {
+      pendingRows.add(
+          new EncounterRow(
+              row.startSeconds(), row.endSeconds(), visitor, gateway, row.link(), row.position()));
+    }
+  }
+
+  @Override
+  public void close() {
+    listedRows.close();
+  }
+}

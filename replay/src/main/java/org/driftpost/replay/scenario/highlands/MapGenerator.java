@@ -1,0 +1,152 @@
+package org.driftpost.replay.scenario.highlands;
+
+import static org.driftpost.replay.scenario.highlands.Slots.DAY_SECONDS;
+import static org.driftpost.replay.scenario.highlands.Slots.SLOTS_PER_DAY;
+import static org.driftpost.replay.scenario.highlands.Slots.SLOT_COUNT;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.driftpost.replay.scenario.DeviceKind;
+import org.driftpost.replay.scenario.NodeRow;
+import org.driftpost.replay.scenario.ScenarioSettings;
+import org.driftpost.replay.scenario.ScenarioWriter;
+
+/**
+ * Writes a scenario for an operator's map. Life within a village, and the traffic, are those of the
+ * highlands profile; all travel between villages comes from the map's routes and couriers.
+ */
+public final class MapGenerator {
+  public static final int MIN_PHONE_COUNT = 6;
+
+  /** The shortest paths take cubic time. */
+  public static final int MAX_VILLAGE_COUNT = 1_500;
+
+  /** A longer journey is by vehicle. */
+  public static final int MAX_WALK_METRES = 10_000;
+
+  /** A hamlet's median distance from its relay, as a share of the distance to the next relay. */
+  private static final double HAMLET_SPREAD = 0.3;
+
+  private static final int WARM_UP_DAYS = 2;
+  private static final int TTL_DAYS = 3;
+  private static final int DURATION_DAYS = WARM_UP_DAYS + 1 + TTL_DAYS;
+
+  public static final int DURATION_SECONDS = DURATION_DAYS * DAY_SECONDS;
+
+  /** A dispatcher has about 500 channels. */
+  private static final int DISPATCHER_EXTRA_BYTES = 2_000_000;
+
+  private MapGenerator() {}
+
+  /** The relays are the last nodes, in the order of the villages. */
+  public static void generate(MapSpec map, long seed, Path directory) throws IOException {
+    Region region = createTerrain(map, seed);
+    PopulationBuilder population = new PopulationBuilder(region);
+    population.addResidents(map.villages().stream().mapToInt(MapSpec.MapVillage::phoneCount).sum());
+    region.villages.forEach(village -> village.market = village);
+    region.districts.forEach(population::assignDispatchers);
+    region.villages.forEach(village -> Team.createAll(region, village, 0));
+    region.residents.forEach(resident -> resident.poweredSlots.set(0, SLOT_COUNT));
+    ChannelGraph channels = new ChannelGraph(region);
+    MessageSampler messages = new MessageSampler(region, channels, map.dailyMessages());
+    messages.addBroadcasts(0.04);
+    messages.addConversations(false);
+    EncounterSampler encounters = planMovement(map, region);
+    population.numberRelays();
+    try (ScenarioWriter out = new ScenarioWriter(directory, ScenarioWriter.OptionalColumn.NAME)) {
+      for (Resident resident : region.residents) {
+        out.writeNode(
+            new NodeRow(
+                resident.occupation == Resident.Occupation.CREW
+                    ? DeviceKind.COURIER
+                    : DeviceKind.PHONE,
+                map.phoneStorageBytes()
+                    + (resident.occupation == Resident.Occupation.DISPATCHER
+                        ? DISPATCHER_EXTRA_BYTES
+                        : 0),
+                resident.getDistrict().index,
+                resident.home.toPosition(),
+                ""));
+      }
+      for (MapSpec.MapVillage village : map.villages()) {
+        out.writeNode(
+            new NodeRow(
+                DeviceKind.RELAY,
+                map.relayStorageBytes(),
+                village.area(),
+                village.position(),
+                village.name()));
+      }
+      out.writeFaults(encounters.listFaults());
+      channels.write(out);
+      messages.write(out);
+      encounters.writeEncounters(out, DURATION_DAYS * SLOTS_PER_DAY);
+      out.finish(
+          new ScenarioSettings(
+              "forecast",
+              DURATION_SECONDS,
+              TTL_DAYS * DAY_SECONDS,
+              WARM_UP_DAYS * DAY_SECONDS,
+              (WARM_UP_DAYS + 1) * DAY_SECONDS,
+              ScenarioWriter.createLinks()));
+    }
+  }
+
+  private static Region createTerrain(MapSpec map, long seed) {
+    Region region = new Region(seed);
+    region.casualTravel = false;
+    for (MapSpec.MapVillage village : map.villages()) {
+      while (region.districts.size() <= village.area()) {
+        region.districts.add(new District(region.districts.size(), null));
+      }
+      region.relayVillages.add(
+          region.addVillage(
+              region.districts.get(village.area()),
+              new Point(village.position().xMetres(), village.position().yMetres()),
+              village.phoneCount()));
+    }
+    for (Settlement village : region.villages) {
+      double spacingMetres =
+          region.villages.stream()
+              .filter(other -> other != village)
+              .mapToDouble(other -> other.getDistance(village.center.point()))
+              .min()
+              .orElse(village.hamletMetres / HAMLET_SPREAD);
+      village.hamletMetres = Math.max(300, Math.min(1_500, HAMLET_SPREAD * spacingMetres));
+    }
+    region.districts.forEach(
+        district -> district.villages.sort(Comparator.comparingDouble(village -> -village.weight)));
+    map.routes()
+        .forEach(
+            route ->
+                region.addTrail(
+                    region.villages.get(route.first()), region.villages.get(route.second())));
+    region.villages.forEach(
+        village -> village.trails.values().forEach(trail -> trail.paved = true));
+    region.computePaths();
+    return region;
+  }
+
+  /**
+   * Maps that differ only in trips or couriers get the same messages and the same daily lives, so
+   * that chance adds little to the difference between their results.
+   */
+  private static EncounterSampler planMovement(MapSpec map, Region region) {
+    RouteTravelPlanner travel = new RouteTravelPlanner(region);
+    travel.planRoutes(map.routes());
+    map.courierStops()
+        .forEach(stops -> travel.planCourier(stops.stream().map(region.villages::get).toList()));
+    EncounterSampler encounters = new EncounterSampler(region);
+    for (Resident resident : region.residents) {
+      region.random.restart(resident.node);
+      if (resident.venueIndexes.length == 0) {
+        new ResidentPlanner(region, resident).planWeek();
+      }
+      encounters.planPhonePower(resident);
+    }
+    region.random.restart(-1);
+    region.relayVillages.forEach(encounters::planRelayPower);
+    return encounters;
+  }
+}

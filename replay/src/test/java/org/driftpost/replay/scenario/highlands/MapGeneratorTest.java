@@ -1,0 +1,74 @@
+package org.driftpost.replay.scenario.highlands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Position;
+import org.driftpost.replay.scenario.DeviceKind;
+import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MapGeneratorTest {
+  @TempDir Path directory;
+
+  @Test
+  void phonesTravelOnlyOnTheRoutesAndAboutAsOftenAsTheMapSays() throws IOException {
+    int[] tripsByRoute = countTrips(List.of());
+    // A trip with the radio off is not seen.
+    assertThat(tripsByRoute[0] / 6.0).isBetween(12.0, 24.0);
+    assertThat(tripsByRoute[1]).isZero();
+  }
+
+  @Test
+  void courierDrivesItsRouteAndBackEveryDay() throws IOException {
+    assertThat(countTrips(List.of(List.of(0, 2)))[1]).isBetween(10, 12);
+    Scenario scenario = Scenario.load(directory);
+    assertThat(
+            IntStream.range(0, scenario.getNodeCount())
+                .filter(node -> scenario.getNode(node).kind() == DeviceKind.COURIER))
+        .hasSize(1);
+  }
+
+  /** Three villages lie in a row, with 20 trips a day on the first route and none on the second. */
+  private int[] countTrips(List<List<Integer>> courierStops) throws IOException {
+    List<MapSpec.MapVillage> villages =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    new MapSpec.MapVillage("v\"," + index, new Position(12_000 * index, 0), 30, 0))
+            .toList();
+    MapGenerator.generate(
+        new MapSpec(
+            villages,
+            List.of(new MapSpec.MapRoute(0, 1, 20), new MapSpec.MapRoute(1, 2, 0)),
+            courierStops,
+            100,
+            1_000_000,
+            1_000_000),
+        1,
+        directory);
+    Scenario scenario = Scenario.load(directory);
+    int firstRelay = scenario.getNodeCount() - villages.size();
+
+    int[] tripsByRoute = new int[2];
+    int[] lastRelays =
+        IntStream.range(0, scenario.getNodeCount()).map(scenario::getNearestRelay).toArray();
+    for (EncounterRow row : ScenarioFiles.readAll(scenario.openEncounters())) {
+      int relay = scenario.findNearestRelay(row.position());
+      for (int node : new int[] {row.nodeA(), row.nodeB()}) {
+        if (lastRelays[node] != relay) {
+          tripsByRoute[Math.min(relay, lastRelays[node]) - firstRelay]++;
+          lastRelays[node] = relay;
+        }
+      }
+    }
+    assertThat(scenario.getVillageName(firstRelay)).isEqualTo("v\",0");
+    return tripsByRoute;
+  }
+}
