@@ -48,6 +48,8 @@ class StoredDataTest {
         FixtureNode relay = openNode("relay")) {
       assertThat(plain.receiveTexts()).containsExactly("unread");
 
+      // The sender seals its pending message again, in the current envelope format.
+      runEncounter(encrypted.node, relay.node);
       // A request has a random size, and the box also holds a handshake for this phone.
       for (int visit = 0; visit < 4; visit++) {
         runEncounter(plain.node, relay.node);

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,29 @@ import org.jspecify.annotations.Nullable;
  * so that a node with few channels spends its spare budget on long runs of losses.
  */
 final class AddressRanking {
-  /** The baseline design tests this many addresses in each of a channel's four live epochs. */
-  static final int BASELINE_WINDOW = 16;
 
   /** How long an envelope may wait in the zone before an announcement shows it. */
   private static final int FETCH_SECONDS = 16 * Epochs.HOUR_SECONDS;
 
   private static final double UNKNOWN_DELAY_WEIGHT = 0.4;
   private static final double MIN_WEIGHT = 0.05;
+
+  /** How fast the value of a window's known gaps falls, per gap. */
+  private static final double GAP_DECAY = 0.1;
+
+  // With r envelopes per epoch, a window's next address is in use with probability
+  // (r + ACTIVE_PRIOR) / (r + TOTAL_PRIOR). The decay of later ones is MIN_DECAY + IDLE_DECAY / (r
+  // + DECAY_PRIOR).
+  private static final double ACTIVE_PRIOR = 0.6;
+  private static final double TOTAL_PRIOR = 3;
+  private static final double MIN_DECAY = 0.18;
+  private static final double IDLE_DECAY = 0.75;
+  private static final double DECAY_PRIOR = 1.5;
+
+  /** The factor for a chain that the contact has left, on which only late envelopes arrive. */
+  private static final double ENDED_FACTOR = 0.1;
+
+  private static final double UNEXPECTED_PROBABILITY = 1e-5;
   private static final int BUCKET_SHIFT = 20;
 
   /** No value exceeds 1. */
@@ -72,11 +88,11 @@ final class AddressRanking {
   /** The middle of the time for which the ranking is used. */
   private final long middleSeconds;
 
-  private final boolean baseline;
+  private final boolean byTraffic;
 
-  private AddressRanking(long middleSeconds, boolean baseline) {
+  private AddressRanking(long middleSeconds, boolean byTraffic) {
     this.middleSeconds = middleSeconds;
-    this.baseline = baseline;
+    this.byTraffic = byTraffic;
   }
 
   /**
@@ -84,19 +100,24 @@ final class AddressRanking {
    * none among them. The first {@code testedCount} become each window's tested range.
    */
   static AddressList rank(
-      Services services,
+      long nowSeconds,
+      AddressingPolicy policy,
+      ZoneResolver zones,
       List<Channel> channels,
       long untilSeconds,
       int testedCount,
       int rankedCount) {
-    long nowSeconds = services.getNowSeconds();
+
     AddressRanking ranking =
-        new AddressRanking((nowSeconds + untilSeconds) / 2, !services.hasZones());
+        new AddressRanking((nowSeconds + untilSeconds) / 2, policy.ranksByTraffic());
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (Channel channel : channels) {
-      for (int zone : services.getReceivingZones(channel).toArray()) {
-        for (ReceiveChain chain : channel.receiveChains) {
+      if (!channel.isOpen()) {
+        continue;
+      }
+      for (int zone : zones.getReceivingZones(channel).toArray()) {
+        for (ReceiveChain chain : channel.session.receiveChains) {
           for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
             ranking.addCursors(chain.getWindow(epoch, zone));
           }
@@ -113,10 +134,10 @@ final class AddressRanking {
     int knownCount = window.getKnownCount();
     window.testedStart = knownCount;
     window.testedEnd = knownCount;
-    double weight = baseline ? 1 : getArrivalWeight(window);
+    double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
     if (gap >= 0) {
-      cursors.add(new Cursor(window, true, gap, weight, baseline ? 1 : 0.1));
+      cursors.add(new Cursor(window, true, gap, weight, byTraffic ? GAP_DECAY : 1));
     }
     if (knownCount == SendChain.MAX_INDEX_COUNT) {
       return;
@@ -124,26 +145,30 @@ final class AddressRanking {
     ReceiveChain chain = window.chain;
     // Traffic comes in bursts, and an epoch that has begun shows that the contact is active.
     double rate = Math.max(chain.channel.envelopeRate, knownCount);
-    double probability = (rate + 0.6) / (rate + 3);
-    double decay = 0.18 + 0.75 / (rate + 1.5);
+    double probability = (rate + ACTIVE_PRIOR) / (rate + TOTAL_PRIOR);
+    double decay = MIN_DECAY + IDLE_DECAY / (rate + DECAY_PRIOR);
     if (isUnexpected(window)) {
-      probability = baseline && window.isComplete() ? 1 : 1e-5;
+      probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
       decay = 1;
-    } else if (baseline) {
+    } else if (!byTraffic) {
       probability = 1;
       decay = 1;
     } else if (chain.hasEnded()) {
-      probability *= 0.1;
+      probability *= ENDED_FACTOR;
     }
     cursors.add(new Cursor(window, false, knownCount, weight * probability, decay));
   }
 
-  /** Returns whether only a restore of the contact can add an envelope to {@code window}. */
+  /**
+   * Returns whether only a restore or a reused invitation can add an envelope to {@code window}.
+   */
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
+    Session session = chain.channel.session;
     return window.isComplete()
         || (chain.kind == ReceiveChain.Kind.RECOVERY
-            && chain.channel.findHandshake(ReceiveChain.Kind.RECOVERY) == null);
+            && session.findHandshake(ReceiveChain.Kind.RECOVERY) == null)
+        || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 
   /** Returns the share of the window's envelopes that reach this node's zone around now. */

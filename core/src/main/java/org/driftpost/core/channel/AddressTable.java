@@ -2,8 +2,9 @@ package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,22 +18,13 @@ final class AddressTable {
   /** Divides the day, so that a new epoch always starts a new ranking. */
   private static final int RANKING_PERIOD_SECONDS = 6 * Epochs.HOUR_SECONDS;
 
-  /** The tests per channel that override the settings' limit on a node with very many channels. */
-  private static final int MIN_TESTS_PER_CHANNEL = 4;
-
-  /** A box announces most of its zone's envelopes, so it is worth more tests than a phone. */
-  private static final int RELAY_FACTOR = 2;
-
-  /** The least budget against a box. Tests of deep indexes find what a run of losses hides. */
-  private static final int MIN_RELAY_TESTS_PER_CHANNEL = 24;
-
-  /** The budget of a node without channels; each channel adds to it, up to the settings. */
-  private static final int MIN_BUDGET = 256;
-
   /** The most indexes on each side of a match that become part of every test. */
   private static final int MAX_FOLLOWING_COUNT = 16;
 
-  private final Services services;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
   private final Channels channels;
   private AddressList ranked = new AddressList(0);
   private AddressList following = new AddressList(0);
@@ -50,8 +42,16 @@ final class AddressTable {
   private int frequentOffset;
   private int rareOffset;
 
-  AddressTable(Services services, Channels channels) {
-    this.services = services;
+  AddressTable(
+      NodeClock clock,
+      RandomSource random,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      Channels channels) {
+    this.clock = clock;
+    this.random = random;
+    this.policy = policy;
+    this.zones = zones;
     this.channels = channels;
   }
 
@@ -74,13 +74,12 @@ final class AddressTable {
 
   /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
   void checkRanking() {
-    outdated |=
-        rankingZones != services.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
+    outdated |= rankingZones != zones.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
   }
 
   private void rankIfOutdated() {
     if (outdated || rankingKeyVersion != channels.getKeyVersion() || rankingPeriod != getPeriod()) {
-      rank();
+      rankAddresses();
     }
   }
 
@@ -147,23 +146,25 @@ final class AddressTable {
 
   /** Returns the direct address of every chain, for each epoch that a contact may be in now. */
   AddressList getDirectAddresses() {
-    long period = services.getNowSeconds() / Epochs.CLOCK_SKEW_SECONDS;
+    long period = clock.getNowSeconds() / Epochs.CLOCK_SKEW_SECONDS;
     if (directPeriod != period || directKeyVersion != channels.getKeyVersion()) {
       directPeriod = period;
       directKeyVersion = channels.getKeyVersion();
       direct = new AddressList(2 * channels.getAll().size());
-      channels.getAll().forEach(channel -> addDirectAddresses(channel, direct));
+      channels.getAll().stream()
+          .filter(Channel::isOpen)
+          .forEach(channel -> addDirectAddresses(channel, direct));
     }
     return direct;
   }
 
   private void addDirectAddresses(Channel channel, AddressList list) {
-    long nowSeconds = services.getNowSeconds();
+    long nowSeconds = clock.getNowSeconds();
     int firstEpoch = Epochs.getEpoch(nowSeconds - Epochs.CLOCK_SKEW_SECONDS);
     int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
     // Any zone's window has the epoch's direct address; the home zone's is already cached.
-    int zone = services.hasZones() ? Zones.getHome(services.getOwnZones()) : 0;
-    for (ReceiveChain chain : channel.receiveChains) {
+    int zone = zones.getSpaceZone(Zones.getHome(zones.getOwnZones()));
+    for (ReceiveChain chain : channel.session.receiveChains) {
       for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
         ReceiveWindow window = chain.getWindow(epoch, zone);
         if (window != null) {
@@ -182,39 +183,29 @@ final class AddressTable {
     return match.window().isLive() && !match.window().isRetired(match.index()) ? match : null;
   }
 
-  private void rank() {
+  private void rankAddresses() {
     outdated = false;
     rankingPeriod = getPeriod();
     rankingKeyVersion = channels.getKeyVersion();
-    rankingZones = services.getOwnZones();
+    rankingZones = zones.getOwnZones();
     previousFollowing = following;
     following = new AddressList(0);
     ranked =
         AddressRanking.rank(
-            services,
+            clock.getNowSeconds(),
+            policy,
+            zones,
             channels.getAll(),
             (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1,
             getFixedCount(getBudget(Role.PHONE)),
             getBudget(Role.RELAY));
     // A random start keeps a node that restarts often from testing the same part each time.
-    frequentOffset = services.random().nextInt(ranked.size + 1);
+    frequentOffset = random.nextInt(ranked.size + 1);
     rareOffset = frequentOffset;
   }
 
   private int getBudget(Role announcer) {
-    NetworkFile network = services.network();
-    int channelCount = channels.getAll().size();
-    if (!services.hasZones()) {
-      return 4 * AddressRanking.BASELINE_WINDOW * channelCount;
-    }
-    long budget =
-        MIN_BUDGET + (long) channelCount * network.getInt(Setting.ADDRESS_TESTS_PER_CHANNEL);
-    int limit =
-        Math.max(network.getInt(Setting.MAX_ADDRESS_TESTS), MIN_TESTS_PER_CHANNEL * channelCount);
-    int phoneBudget = (int) Math.min(budget, limit);
-    return announcer == Role.PHONE
-        ? phoneBudget
-        : Math.max(RELAY_FACTOR * phoneBudget, MIN_RELAY_TESTS_PER_CHANNEL * channelCount);
+    return policy.getTestBudget(announcer, channels.getAll().size());
   }
 
   private static int getFixedCount(int budget) {
@@ -222,6 +213,6 @@ final class AddressTable {
   }
 
   private long getPeriod() {
-    return services.getNowSeconds() / RANKING_PERIOD_SECONDS;
+    return clock.getNowSeconds() / RANKING_PERIOD_SECONDS;
   }
 }

@@ -11,26 +11,33 @@ final class DirectRecords {
   static final byte OFFER = 0;
   static final byte RECEIPTS = 1;
   static final byte PACKETS = 2;
-
   static final int OFFER_ENTRY_COUNT = 12;
+  static final int OFFER_BYTES = 1 + OFFER_ENTRY_COUNT * Integer.BYTES;
 
-  /** Each handshake step adds chains, and with them an offer. Slots must fit in a byte. */
+  /** Each handshake step adds chains, and with them an offer. Entry numbers must fit in a byte. */
   static final int MAX_OFFER_COUNT = 8;
 
-  /**
-   * The address space and index of the envelope that carries the same message, before each packet.
-   */
-  static final int PACKET_PREFIX_BYTES = 4 + 4 + 1;
+  /** The type, the number of the offer's entry, and the tag. */
+  static final int SEALED_OVERHEAD_BYTES = 2 + Siv.OVERHEAD_BYTES;
+
+  /** The time that precedes a packet, in place of an envelope's expiry. */
+  static final int REFERENCE_BYTES = 4;
+
+  /** The address space and index of the message's envelope, a length, and the reference time. */
+  static final int ITEM_PREFIX_BYTES = 4 + 4 + 2 + REFERENCE_BYTES;
 
   static final int NO_INDEX = -1;
 
+  /** Set in an item's index if a copy of that envelope has left its author. */
+  static final int HAS_LEFT = 1 << 30;
+
   private DirectRecords() {}
 
-  static byte[] seal(byte type, int slot, byte[] key, ByteBuffer plaintext) {
+  static byte[] seal(byte type, int entry, byte[] key, ByteBuffer plaintext) {
     byte[] ciphertext = Siv.seal(key, new byte[] {type}, Fields.toArray(plaintext));
     return ByteBuffer.allocate(2 + ciphertext.length)
         .put(type)
-        .put((byte) slot)
+        .put((byte) entry)
         .put(ciphertext)
         .array();
   }
@@ -54,17 +61,23 @@ final class DirectRecords {
   }
 
   static void putPacket(ByteBuffer output, Packet packet) {
-    output.putInt((int) packet.getEndSeconds()).putShort((short) packet.getEncodedBytes());
-    packet.encode(output, packet.getEndSeconds());
+    packet.encode(output.putInt((int) packet.getEndSeconds()), packet.getEndSeconds());
   }
 
+  /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
   static @Nullable Packet getPacket(ByteBuffer input) {
-    try {
-      long endSeconds = Fields.getSeconds(input);
-      return Packet.decode(
-          ByteBuffer.wrap(Fields.getBytes(input, Fields.getUnsignedShort(input))), endSeconds);
-    } catch (java.nio.BufferUnderflowException e) {
+    if (input.remaining() < REFERENCE_BYTES) {
       return null;
     }
+    long referenceSeconds = Fields.getSeconds(input);
+    return Packet.decode(input, referenceSeconds);
+  }
+
+  /** Returns the bytes after a 16-bit length, or null if that is 0 or exceeds the input. */
+  static @Nullable ByteBuffer getFramed(ByteBuffer input) {
+    int length = input.remaining() < Short.BYTES ? 0 : Fields.getUnsignedShort(input);
+    return length == 0 || length > input.remaining()
+        ? null
+        : ByteBuffer.wrap(Fields.getBytes(input, length));
   }
 }

@@ -5,70 +5,48 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.driftpost.core.envelope.Envelope;
+import java.util.Objects;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** The sending role of a {@link DirectSession}. */
+/** The sending role of a {@link DirectSession}. Every method only stages. */
 final class DirectSender {
   private static final int ENTRY_COUNT = DirectRecords.OFFER_ENTRY_COUNT;
 
-  // Records start small, so that a short encounter commits something, and double to save syncs.
-  private static final int FIRST_RECORD_BYTES = 200;
-  private static final int MAX_RECORD_BYTES = 3200;
-
-  private static final int RECEIPTS_PER_PACKET = 4;
-
-  /** A send chain that this side offered. */
-  private static final class Offer {
-    final Channel channel;
-    final SendChain chain;
-    final long chainId;
-    final int epoch;
-
-    /** The Noise message that the chain carries; null for the chain of messages. */
-    final @Nullable PendingHandshake handshake;
-
-    /** Null until the peer has answered. */
-    @Nullable ArrayDeque<Outbox.Entry> unsent;
-
-    int slot;
-    int recordBytes = FIRST_RECORD_BYTES;
-
-    Offer(Channel channel, SendChain chain, int epoch, @Nullable PendingHandshake handshake) {
-      this.channel = channel;
-      this.chain = chain;
-      this.chainId = channel.sendChainId;
-      this.epoch = epoch;
-      this.handshake = handshake;
-    }
-
-    /** Returns false once the contact is removed, replaced or rekeyed during the encounter. */
-    boolean isLive() {
-      return epoch >= chain.keys.getFirstEpoch()
-          && (handshake == null
-              ? channel.hasSession(chainId)
-              : channel.handshakes.contains(handshake));
-    }
-  }
-
-  private final Components components;
-  private final Services services;
-  private final byte[] ownSalt;
-  private final byte[] peerSalt;
-  private final List<Offer> offers = new ArrayList<>(ENTRY_COUNT);
-  private final ArrayDeque<Offer> packetsDue = new ArrayDeque<>(0);
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final ZoneResolver zones;
+  private final Channels channels;
+  private final Outbox outbox;
+  private final Receiver receiver;
+  private final PacketBuilder packets;
+  private final DirectSalts salts;
+  private final List<DirectOffer> offers = new ArrayList<>(ENTRY_COUNT);
+  private final ArrayDeque<DirectOffer> packetsDue = new ArrayDeque<>(0);
   private final ArrayDeque<Channel> offersDue = new ArrayDeque<>(0);
   private int offerCount;
 
-  DirectSender(Components components, byte[] ownSalt, byte[] peerSalt) {
-    this.components = components;
-    this.services = components.services;
-    this.ownSalt = ownSalt;
-    this.peerSalt = peerSalt;
-  }
-
-  boolean hasOffered() {
-    return offerCount > 0;
+  DirectSender(
+      ChannelStore store,
+      NodeClock clock,
+      RandomSource random,
+      ZoneResolver zones,
+      Channels channels,
+      Outbox outbox,
+      Receiver receiver,
+      PacketBuilder packets,
+      DirectSalts salts) {
+    this.store = store;
+    this.clock = clock;
+    this.random = random;
+    this.zones = zones;
+    this.channels = channels;
+    this.outbox = outbox;
+    this.receiver = receiver;
+    this.packets = packets;
+    this.salts = salts;
   }
 
   /** Returns the offer that every round starts with; only padding unless {@code ready}. */
@@ -78,47 +56,75 @@ final class DirectSender {
 
   /** Queues an offer of the chains that a handshake on this link added to {@code channel}. */
   void requestOffer(Channel channel) {
-    offersDue.add(channel);
+    if (offerCount + offersDue.size() < DirectRecords.MAX_OFFER_COUNT
+        && !offersDue.contains(channel)) {
+      offersDue.add(channel);
+    }
   }
 
-  byte @Nullable [] pollRecord() {
-    if (!offersDue.isEmpty() && offerCount < DirectRecords.MAX_OFFER_COUNT) {
+  boolean hasDueRecord() {
+    return !offersDue.isEmpty() || !packetsDue.isEmpty();
+  }
+
+  /** Returns an offer or a packets record of at most {@code maxBytes}, or null. */
+  byte @Nullable [] pollRecord(int maxBytes) {
+    if (!offersDue.isEmpty() && maxBytes >= DirectRecords.OFFER_BYTES) {
       return createOffer(Collections.singletonList(offersDue.remove()));
     }
-    while (!packetsDue.isEmpty()) {
-      Offer offer = packetsDue.remove();
-      if (offer.isLive() && offer.unsent != null) {
-        return createPackets(offer, offer.unsent);
-      }
+    packetsDue.removeIf(offer -> !offer.isLive());
+    if (packetsDue.isEmpty() || maxBytes <= DirectRecords.SEALED_OVERHEAD_BYTES) {
+      return null;
     }
-    return null;
+    DirectOffer offer = packetsDue.getFirst();
+    ArrayDeque<OutboxEntry> unsent = Objects.requireNonNull(offer.unsent);
+    ByteBuffer plaintext = ByteBuffer.allocate(maxBytes - DirectRecords.SEALED_OVERHEAD_BYTES);
+    putMessages(offer, unsent, plaintext);
+    if (plaintext.position() == 0 && unsent.isEmpty()) {
+      Channel channel = offer.session.channel;
+      putItem(
+          offer,
+          offer.handshake == null
+              ? packets.createPacket(channel, Packet.Kind.RECEIPT)
+              : packets.createHandshake(channel, offer.handshake.message),
+          0,
+          DirectRecords.NO_INDEX,
+          plaintext);
+    }
+    if (plaintext.position() == 0) {
+      return null;
+    }
+    if (unsent.isEmpty()) {
+      packetsDue.remove();
+    }
+    return DirectRecords.seal(DirectRecords.PACKETS, offer.entry, deriveKey(offer), plaintext);
   }
 
-  void handleReceipts(int slot, byte[] ciphertext) {
-    for (Offer offer : offers) {
-      if (offer.slot == slot && offer.isLive()) {
+  /** Returns whether it staged a change. */
+  boolean handleReceipts(int entry, byte[] ciphertext) {
+    for (DirectOffer offer : offers) {
+      if (offer.entry == entry && offer.isLive()) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
         Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext);
-        if (packet != null) {
-          applyReceipts(offer, packet);
-        }
+        return packet != null && applyReceipts(offer, packet);
       }
     }
+    return false;
   }
 
-  private void applyReceipts(Offer offer, Packet packet) {
-    Channel channel = offer.channel;
-    if (offer.handshake == null && services.reserveSpace(0)) {
-      components.receiver.applyStatus(channel, packet);
-      components.channels.save(channel);
-      services.store().commit();
-    }
+  private boolean applyReceipts(DirectOffer offer, Packet packet) {
+    Channel channel = offer.session.channel;
     if (offer.unsent == null) {
       offer.unsent =
           offer.handshake == null ? new ArrayDeque<>(channel.pendingMessages) : new ArrayDeque<>();
       packetsDue.add(offer);
     }
+    if (offer.handshake != null || !store.reserveSpace(0)) {
+      return false;
+    }
+    receiver.applyStatus(channel, packet);
+    channels.save(channel);
+    return true;
   }
 
   /**
@@ -126,17 +132,17 @@ final class DirectSender {
    * contacts are the likeliest peers, then others. A random start gives each its turn.
    */
   private List<Channel> selectChannels() {
-    List<Channel> active = components.channels.active;
+    List<Channel> active = channels.active;
     List<Channel> selected = new ArrayList<>(ENTRY_COUNT);
     int olderCount = active.size();
     while (olderCount > 0 && selected.size() < ENTRY_COUNT / 4) {
       selected.add(active.get(--olderCount));
     }
-    int start = olderCount == 0 ? 0 : services.random().nextInt(olderCount);
-    int home = services.carrier().getHomeZone();
+    int start = olderCount == 0 ? 0 : random.nextInt(olderCount);
+    int home = Zones.getHome(zones.getOwnZones());
     for (int i = 0; i < olderCount && selected.size() < ENTRY_COUNT * 3 / 4; i++) {
       Channel channel = active.get((start + i) % olderCount);
-      if (Zones.getHome(channel.peerZones) == home) {
+      if (Zones.getHome(channel.zones.peer) == home) {
         selected.add(channel);
       }
     }
@@ -149,81 +155,104 @@ final class DirectSender {
     return selected;
   }
 
-  private byte[] createOffer(List<Channel> channels) {
+  private byte[] createOffer(List<Channel> selected) {
     int firstIndex = offers.size();
-    for (Channel channel : channels) {
-      for (PendingHandshake handshake : channel.handshakes) {
-        addOffer(firstIndex, channel, handshake.chain, handshake);
-      }
-      if (channel.sendChain != null) {
-        addOffer(firstIndex, channel, channel.sendChain, null);
+    for (Channel channel : selected) {
+      Session session = channel.session;
+      if (channel.isOpen() && session.sendChain != null) {
+        for (PendingHandshake handshake : session.handshakes) {
+          addOffer(firstIndex, session, handshake.chain, handshake);
+        }
+        addOffer(firstIndex, session, session.sendChain, null);
       }
     }
     long[] addresses = new long[ENTRY_COUNT];
     for (int i = 0; i < ENTRY_COUNT; i++) {
-      Offer offer = firstIndex + i < offers.size() ? offers.get(firstIndex + i) : null;
-      addresses[i] =
-          offer == null ? services.random().nextLong() : offer.chain.getDirectAddress(offer.epoch);
+      DirectOffer offer = firstIndex + i < offers.size() ? offers.get(firstIndex + i) : null;
+      addresses[i] = offer == null ? random.nextLong() : offer.chain.getDirectAddress(offer.epoch);
     }
     offerCount++;
-    ByteBuffer output =
-        ByteBuffer.allocate(1 + ENTRY_COUNT * Integer.BYTES).put(DirectRecords.OFFER);
-    for (long entry : DirectRecords.computeEntries(ownSalt, addresses, ENTRY_COUNT)) {
+    ByteBuffer output = ByteBuffer.allocate(DirectRecords.OFFER_BYTES).put(DirectRecords.OFFER);
+    for (long entry : DirectRecords.computeEntries(salts.own(), addresses, ENTRY_COUNT)) {
       output.putInt((int) entry);
     }
     return output.array();
   }
 
   private void addOffer(
-      int firstIndex, Channel channel, SendChain chain, @Nullable PendingHandshake handshake) {
+      int firstIndex, Session session, SendChain chain, @Nullable PendingHandshake handshake) {
     for (int i = 0; i < firstIndex; i++) {
-      if (offers.get(i).chain.equals(chain)) {
+      if (offers.get(i).chain.equals(chain) && Objects.equals(offers.get(i).handshake, handshake)) {
         return;
       }
     }
-    if (offers.size() - firstIndex < ENTRY_COUNT) {
-      Offer offer = new Offer(channel, chain, chain.getEpoch(services.getNowSeconds()), handshake);
-      offer.slot = offerCount * ENTRY_COUNT + offers.size() - firstIndex;
-      offers.add(offer);
+    int position = offers.size() - firstIndex;
+    if (position < ENTRY_COUNT) {
+      offers.add(
+          new DirectOffer(
+              session,
+              chain,
+              chain.getEpoch(clock.getNowSeconds()),
+              handshake,
+              offerCount * ENTRY_COUNT + position));
     }
   }
 
-  private byte[] createPackets(Offer offer, ArrayDeque<Outbox.Entry> unsent) {
-    ByteBuffer plaintext = ByteBuffer.allocate(offer.recordBytes + 2 * Envelope.MAX_BYTES);
-    while (!unsent.isEmpty() && plaintext.position() < offer.recordBytes) {
-      Outbox.Entry entry = unsent.remove();
-      if (entry.isPending(services.clock().getWallSeconds())) {
-        int index = entry.chainId == offer.chainId ? entry.index : DirectRecords.NO_INDEX;
-        plaintext.putInt(entry.space).putInt(index).put((byte) (Outbox.hasLeft(entry) ? 1 : 0));
-        appendPacket(offer, components.outbox.readPacket(entry), plaintext);
+  /** Moves the pending messages that fit from {@code unsent} to {@code plaintext}, in order. */
+  private void putMessages(
+      DirectOffer offer, ArrayDeque<OutboxEntry> unsent, ByteBuffer plaintext) {
+    for (; !unsent.isEmpty(); unsent.remove()) {
+      OutboxEntry entry = unsent.getFirst();
+      if (!entry.isPending(clock.getWallSeconds())) {
+        continue;
       }
+      Transmission transmission = entry.getTransmission();
+      outbox.startOverIfUnsent(entry);
+      int space = 0;
+      int index = DirectRecords.NO_INDEX;
+      if (offer.hasEnvelopeOf(transmission)) {
+        space = transmission.getSpace(transmission.getEnvelopeCount() - 1);
+        index =
+            transmission.index | (entry.hasAnyFlag(OutboxEntry.SENT) ? DirectRecords.HAS_LEFT : 0);
+      }
+      if (!putItem(
+          offer, packets.createMessage(entry, entry.readText(store)), space, index, plaintext)) {
+        return;
+      }
+      outbox.setFlags(entry, OutboxEntry.SENT_DIRECTLY);
     }
-    if (plaintext.position() == 0) {
-      Packet packet =
-          offer.handshake == null
-              ? new Packet(Packet.Kind.RECEIPT)
-              : offer.handshake.createPacket();
-      appendPacket(offer, packet, plaintext.putInt(0).putInt(DirectRecords.NO_INDEX).put((byte) 0));
-    }
-    if (!unsent.isEmpty()) {
-      offer.recordBytes = Math.min(2 * offer.recordBytes, MAX_RECORD_BYTES);
-      packetsDue.add(offer);
-    }
-    return DirectRecords.seal(DirectRecords.PACKETS, offer.slot, deriveKey(offer), plaintext);
   }
 
-  private void appendPacket(Offer offer, Packet packet, ByteBuffer plaintext) {
-    components.transmitter.stamp(offer.channel, packet);
+  /** Returns false, with nothing changed, if the packet does not fit. */
+  private boolean putItem(
+      DirectOffer offer, Packet packet, int space, int index, ByteBuffer plaintext) {
+    Channel channel = offer.session.channel;
     // The receiver's answer on this link serves as the reply.
     packet.replyRequested = false;
-    if (offer.handshake == null && offer.chainId == offer.channel.sendChainId) {
-      packet.acknowledgments = components.inbox.takeReceipts(offer.channel, RECEIPTS_PER_PACKET);
-      offer.channel.replyPending = false;
+    int maxBytes = plaintext.remaining() - DirectRecords.ITEM_PREFIX_BYTES;
+    if (packet.getEncodedBytes() > maxBytes) {
+      return false;
     }
+    if (offer.isCurrent() && plaintext.position() == 0 && store.reserveSpace(0)) {
+      int preferredBytes =
+          packets.getPreferredBytes(channel, packet, true)
+              + packet.getStatusBytes()
+              + (offer.session.keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
+      packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
+      if (packet.keyShare != null) {
+        channels.save(channel);
+      }
+    }
+    plaintext
+        .putInt(space)
+        .putInt(index)
+        .putShort((short) (DirectRecords.REFERENCE_BYTES + packet.getEncodedBytes()));
     DirectRecords.putPacket(plaintext, packet);
+    return true;
   }
 
-  private byte[] deriveKey(Offer offer) {
-    return DirectRecords.deriveKey(offer.chain.keys.deriveEpochKey(offer.epoch), ownSalt, peerSalt);
+  private byte[] deriveKey(DirectOffer offer) {
+    return DirectRecords.deriveKey(
+        offer.chain.keys.deriveEpochKey(offer.epoch), salts.own(), salts.peer());
   }
 }

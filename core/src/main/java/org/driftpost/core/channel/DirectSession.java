@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Direct delivery over one link. Both sides play both roles:
+ * Direct delivery over one link, in {@link DirectSlots}. Both sides play both roles:
  *
  * <ol>
  *   <li>The sender offers salted direct addresses of its send chains, padded to a fixed count.
@@ -13,53 +13,98 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class DirectSession implements DirectExchange {
-  private final Components components;
+  private final ChannelStore store;
+  private final Maintenance maintenance;
+  private final DirectSlots slots;
   private final DirectSender sender;
   private final DirectReceiver receiver;
+  private int sentCount;
+  private int receivedCount;
 
-  DirectSession(Components components, byte[] ownSalt, byte[] peerSalt) {
-    this.components = components;
-    sender = new DirectSender(components, ownSalt, peerSalt);
-    receiver = new DirectReceiver(components, ownSalt, peerSalt, sender::requestOffer);
+  DirectSession(
+      ChannelStore store,
+      Maintenance maintenance,
+      DirectSlots slots,
+      DirectSender sender,
+      DirectReceiver receiver) {
+    this.store = store;
+    this.maintenance = maintenance;
+    this.slots = slots;
+    this.sender = sender;
+    this.receiver = receiver;
   }
 
   @Override
   public byte @Nullable [] pollRecord() {
-    boolean ready = components.maintenance.finishRestore();
-    if (!sender.hasOffered()) {
-      return sender.createFirstOffer(ready);
-    }
-    if (!ready) {
+    if (!slots.isDue(sentCount, receivedCount)) {
       return null;
     }
-    byte[] record = receiver.pollRecord();
-    if (record == null) {
-      record = sender.pollRecord();
+    maintenance.catchUp();
+    boolean hasContent =
+        maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
+    if (sentCount > 0 && !hasContent && !slots.isPadded()) {
+      return null;
     }
-    if (record != null) {
+    ByteBuffer slot = ByteBuffer.allocate(slots.getBytes(sentCount));
+    if (sentCount == 0) {
+      putRecord(slot, sender.createFirstOffer(maintenance.isReady()));
+    } else if (hasContent) {
+      fillSlot(slot);
       // A record must not vouch for state that a crash could undo.
-      components.services.store().commit();
+      store.commit();
     }
-    return record;
+    if (slot.position() == 0 && !slots.isPadded()) {
+      return null;
+    }
+    sentCount++;
+    return slots.isPadded() ? slot.array() : Fields.toArray(slot);
   }
 
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
-    if (length < 2 || !components.maintenance.finishRestore()) {
-      return;
+    receivedCount++;
+    maintenance.catchUp();
+    ByteBuffer slot = ByteBuffer.wrap(buffer, offset, length);
+    boolean changed = false;
+    for (ByteBuffer record;
+        maintenance.isReady() && (record = DirectRecords.getFramed(slot)) != null; ) {
+      changed |= record.remaining() > 1 && applyRecord(record);
     }
-    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
-    byte type = input.get();
+    if (changed) {
+      store.commit();
+    }
+  }
+
+  private void fillSlot(ByteBuffer slot) {
+    while (true) {
+      int maxBytes = slot.remaining() - Short.BYTES;
+      byte[] record = receiver.pollRecord(maxBytes);
+      if (record == null) {
+        record = sender.pollRecord(maxBytes);
+      }
+      if (record == null) {
+        return;
+      }
+      putRecord(slot, record);
+    }
+  }
+
+  /** Returns whether it staged a change. */
+  private boolean applyRecord(ByteBuffer record) {
+    byte type = record.get();
     if (type == DirectRecords.OFFER) {
-      receiver.handleOffer(input);
-      return;
+      receiver.handleOffer(record);
+      return false;
     }
-    int slot = Fields.getUnsignedByte(input);
-    byte[] ciphertext = Fields.getBytes(input, input.remaining());
-    if (type == DirectRecords.RECEIPTS) {
-      sender.handleReceipts(slot, ciphertext);
-    } else if (type == DirectRecords.PACKETS) {
-      receiver.handlePackets(slot, ciphertext);
-    }
+    int entry = Fields.getUnsignedByte(record);
+    byte[] ciphertext = Fields.getBytes(record, record.remaining());
+    return type == DirectRecords.RECEIPTS
+        ? sender.handleReceipts(entry, ciphertext)
+        : type == DirectRecords.PACKETS
+            && receiver.handlePackets(entry, ciphertext, sender::requestOffer);
+  }
+
+  private static void putRecord(ByteBuffer slot, byte[] record) {
+    slot.putShort((short) record.length).put(record);
   }
 }

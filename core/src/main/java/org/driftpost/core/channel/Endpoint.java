@@ -6,28 +6,121 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 
 /** The end-to-end layer, as the node and its encounters see it. Not thread-safe. */
 public final class Endpoint {
-  private final Components components;
+  final Channels channels;
+  final PacketBuilder packets;
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Carrier carrier;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
+  private final Outbox outbox;
+  private final Receipts receipts;
+  private final AddressTable addresses;
+  private final Receiver receiver;
+  private final Scheduler scheduler;
+  private final Maintenance maintenance;
   private final Messenger messenger;
 
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
   public Endpoint(
       boolean create,
       NetworkFile network,
-      RecordStore store,
+      RecordStore records,
       NodeClock clock,
       RandomSource random,
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-    components =
-        new Components(
-            new Services(network, store, clock, random, listener, counters, carrier), create);
-    messenger = new StoredMessenger(components);
+    this.clock = clock;
+    this.random = random;
+    this.carrier = carrier;
+    store = new ChannelStore(records, carrier);
+    policy = AddressingPolicy.create(network);
+    zones = new ZoneResolver(policy, network.getZoneMap(), carrier);
+    Timeouts timeouts = new Timeouts(policy, clock, random, zones);
+
+    channels = new Channels(store, random, listener);
+    Identity identity = new Identity(store, random, create, channels);
+    Inbox inbox = new Inbox(store, clock, identity, channels);
+    outbox = new Outbox(store, clock, carrier, identity, channels);
+    Drafts drafts = new Drafts(store, identity, channels);
+
+    Handshaker handshaker = new Handshaker(clock, random, identity, channels);
+    KeyUpdater keyUpdater = new KeyUpdater(clock, random, identity, channels, handshaker);
+    receipts = new Receipts(store, channels, timeouts);
+    packets = new PacketBuilder(clock, zones, receipts, keyUpdater);
+    Transmitter transmitter =
+        new Transmitter(
+            store, clock, random, listener, counters, carrier, policy, zones, channels, outbox,
+            packets);
+    ZoneUpdater zoneUpdater =
+        new ZoneUpdater(clock, zones, timeouts, channels, transmitter, receipts);
+
+    addresses = new AddressTable(clock, random, policy, zones, channels);
+    receiver =
+        new Receiver(
+            store, clock, carrier, channels, addresses, outbox, receipts, zoneUpdater, keyUpdater);
+    MessageHandler messages =
+        new MessageHandler(clock, listener, identity, channels, inbox, receipts);
+    // A receipt has only options, which the receiver applies for every kind.
+    receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
+    receiver.setHandler(Packet.Kind.MESSAGE, messages);
+    receiver.setHandler(
+        Packet.Kind.NOTICE,
+        new NoticeHandler(store, counters, identity, channels, inbox, outbox, messages));
+    receiver.setHandler(
+        Packet.Kind.HANDSHAKE,
+        new HandshakeHandler(
+            clock, random, identity, channels, outbox, handshaker, transmitter, receipts));
+
+    Resender resender = new Resender(store, clock, counters, policy, zones, timeouts, transmitter);
+    scheduler =
+        new Scheduler(
+            store,
+            clock,
+            policy,
+            zones,
+            timeouts,
+            channels,
+            transmitter,
+            handshaker,
+            zoneUpdater,
+            resender);
+    maintenance =
+        new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
+    MessageComposer composer = new MessageComposer(store, clock, random, outbox, transmitter);
+    ContactManager contacts =
+        new ContactManager(
+            store,
+            random,
+            zones,
+            identity,
+            channels,
+            outbox,
+            drafts,
+            handshaker,
+            scheduler,
+            composer,
+            network);
+    messenger =
+        new StoredMessenger(
+            store,
+            clock,
+            identity,
+            channels,
+            inbox,
+            outbox,
+            drafts,
+            maintenance,
+            contacts,
+            composer);
   }
 
   public Messenger getMessenger() {
@@ -35,47 +128,72 @@ public final class Endpoint {
   }
 
   /** Appends the addresses to test against one announcement, the likeliest first. */
-  public void collectExpectedAddresses(Role announcer, LongArrayList addresses) {
-    if (components.maintenance.finishRestore()) {
-      components.addresses.collectExpected(announcer, addresses);
+  public void collectExpectedAddresses(Role announcer, LongArrayList expected) {
+    maintenance.catchUp();
+    if (maintenance.isReady()) {
+      addresses.collectExpected(announcer, expected);
     }
   }
 
   /** Appends the further addresses that are worth a test because {@code address} matched. */
-  public void collectFollowingAddresses(long address, LongArrayList addresses) {
-    components.addresses.collectFollowing(address, addresses);
+  public void collectFollowingAddresses(long address, LongArrayList following) {
+    addresses.collectFollowing(address, following);
   }
 
   /** Stages the delivery of an envelope, and returns whether it was authentic and stored. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
-    return components.maintenance.finishRestore()
-        && components.receiver.acceptEnvelope(buffer, offset);
+    maintenance.catchUp();
+    return maintenance.isReady() && receiver.acceptEnvelope(buffer, offset);
   }
 
-  /** Stages that another device took or fetched this node's envelope at {@code address}. */
+  /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
-    components.outbox.markSent(address);
+    outbox.handleEnvelopeSent(address);
   }
 
   /** Stages a receipt: a valid vaccine matched this node's envelope at {@code address}. */
   public void handleVaccine(long address) {
-    components.outbox.handleVaccine(address);
+    outbox.handleVaccine(address);
   }
 
   /** Stages new envelopes for all unacknowledged messages and handshakes, after an erasure. */
   public void resealPending() {
-    for (Channel channel : components.channels.getAll()) {
-      channel.pendingMessages.forEach(entry -> entry.chainId = 0);
-      channel.handshakes.forEach(handshake -> handshake.dueSeconds = 0);
-      channel.resendDueSeconds = 0;
+    for (Channel channel : channels.getAll()) {
+      outbox.withdrawEnvelopes(channel);
+      channel.session.handshakes.forEach(handshake -> handshake.dueSeconds = 0);
     }
-    components.channels.setNextDueSeconds(0);
+    channels.setNextDueSeconds(0);
     runDueTasks();
   }
 
-  /** The salts are secret to the link and the round; the peer passes them swapped. */
+  /** As {@link #startDirectExchange(byte[], byte[], long)}, on a link of unlimited rate. */
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt) {
-    return new DirectSession(components, ownSalt, peerSalt);
+    return startDirectExchange(ownSalt, peerSalt, Long.MAX_VALUE);
+  }
+
+  /**
+   * The salts are secret to the link and the round; the peer passes them swapped. The link's rate
+   * selects the number and size of the padded slots.
+   */
+  public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, long bytesPerSecond) {
+    DirectSalts salts = new DirectSalts(ownSalt, peerSalt);
+    return new DirectSession(
+        store,
+        maintenance,
+        policy.padsDirectDelivery()
+            ? DirectSlots.createPadded(bytesPerSecond)
+            : DirectSlots.UNPADDED,
+        new DirectSender(store, clock, random, zones, channels, outbox, receiver, packets, salts),
+        new DirectReceiver(
+            carrier,
+            zones,
+            channels,
+            addresses,
+            receiver,
+            packets,
+            receipts,
+            salts,
+            clock.getNowSeconds()));
   }
 
   /**
@@ -83,20 +201,21 @@ public final class Endpoint {
    * day it erases old keys, which commits.
    */
   public void runDueTasks() {
-    if (components.maintenance.finishRestore()) {
-      components.maintenance.runDailyTasks();
-      components.scheduler.runDueTasks();
-      components.addresses.checkRanking();
+    maintenance.catchUp();
+    if (maintenance.isReady()) {
+      maintenance.runDailyTasks();
+      scheduler.runDueTasks();
+      addresses.checkRanking();
     }
   }
 
-  /** Stages the recovery from an old or damaged disk. */
+  /** Starts the recovery from an old or damaged disk. Commits only if the disk has free space. */
   public void handleRestore() {
-    components.maintenance.handleRestore();
+    maintenance.handleRestore();
   }
 
   public int getChannelCount() {
-    return components.channels.getAll().size();
+    return channels.getAll().size();
   }
 
   /**
@@ -104,6 +223,6 @@ public final class Endpoint {
    * before the change may hold further envelopes for this node.
    */
   public int getKeyVersion() {
-    return components.channels.getKeyVersion();
+    return channels.getKeyVersion();
   }
 }

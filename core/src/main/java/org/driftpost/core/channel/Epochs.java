@@ -13,8 +13,8 @@ final class Epochs {
   /** How far ahead of this node's clock a contact's clock may be without delaying delivery. */
   static final int CLOCK_SKEW_SECONDS = 3 * HOUR_SECONDS;
 
-  /** How long the inbox and the outbox keep a message, unless their quota is reached first. */
-  static final int RETENTION_SECONDS = 30 * EPOCH_SECONDS;
+  /** A packet that is dated further ahead than this is ignored. */
+  static final int MAX_FUTURE_SECONDS = 2 * EPOCH_SECONDS;
 
   private Epochs() {}
 

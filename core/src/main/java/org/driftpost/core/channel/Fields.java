@@ -6,12 +6,15 @@ import java.nio.Buffer;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** The big-endian fields that the channel layer's packets and records share. */
 final class Fields {
   static final int KEY_BYTES = 32;
+  static final int MAX_VARINT_BYTES = 5;
 
   private Fields() {}
 
@@ -78,7 +81,7 @@ final class Fields {
   }
 
   static int[] getInts(ByteBuffer input, int count) {
-    int[] values = new int[count];
+    int[] values = count == 0 ? Packet.NO_IDS : new int[count];
     for (int i = 0; i < count; i++) {
       values[i] = input.getInt();
     }
@@ -108,5 +111,45 @@ final class Fields {
       }
     }
     return value;
+  }
+
+  static void putVarints(ByteBuffer output, int... values) {
+    for (int value : values) {
+      putVarint(output, value);
+    }
+  }
+
+  /** Writes at most 255 values after their count. */
+  static void putIntList(ByteBuffer output, int[] values) {
+    output.put((byte) values.length);
+    for (int value : values) {
+      output.putInt(value);
+    }
+  }
+
+  static int[] getIntList(ByteBuffer input) {
+    return getInts(input, getUnsignedByte(input));
+  }
+
+  /** Writes at most 255 values after their count. */
+  static void putLongList(ByteBuffer output, long[] values) {
+    output.put((byte) values.length).put(Pack.longToBigEndian(values));
+  }
+
+  static long[] getLongList(ByteBuffer input) {
+    int count = getUnsignedByte(input);
+    long[] values = count == 0 ? Channel.NO_HASHES : new long[count];
+    Arrays.setAll(values, index -> input.getLong());
+    return values;
+  }
+
+  /** Reads the first byte of a record, whose versions 1 to {@code latestVersion} are known. */
+  static int getVersion(ByteBuffer input, int latestVersion) {
+    int version = getUnsignedByte(input);
+    if (version < 1 || version > latestVersion) {
+      throw new MalformedDataException(
+          "the record has version " + version + ", expected 1 to " + latestVersion);
+    }
+    return version;
   }
 }

@@ -2,70 +2,96 @@ package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.driftpost.core.channel.ReceiveChain.Kind;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
-import org.driftpost.core.crypto.NoiseHandshake.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the keys, identifiers and Noise states of a channel's handshakes. */
 final class HandshakeKeys {
   private static final byte[] PROLOGUE = "driftpost channel 1".getBytes(UTF_8);
 
+  /** The ephemeral key, the encrypted static key and the payload's tag. */
+  private static final int MESSAGE_1_OVERHEAD_BYTES = 32 + 48 + 16;
+
   private HandshakeKeys() {}
 
-  static void setRecoveryKey(Channel channel, byte[] secret, boolean initiator) {
-    byte[] recoveryKey = Kdf.derive(secret, "driftpost recovery");
-    channel.recoveryKey = recoveryKey;
-    channel.recoverySendChain = null;
-    channel.firstInitiator = initiator;
-    channel.receiveChains.removeIf(chain -> chain.kind == Kind.RECOVERY);
-    channel.addReceiveChain(Kind.RECOVERY, 0, createRecoveryChain(recoveryKey, !initiator));
+  static void setRootKey(Session session, byte[] secret, boolean initiator) {
+    byte[] rootKey = Kdf.derive(secret, "driftpost recovery");
+    session.rootKey = rootKey;
+    session.recoverySendChain = null;
+    session.firstInitiator = initiator;
+    session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.RECOVERY);
+    session.addReceiveChain(
+        ReceiveChain.Kind.RECOVERY, 0, createRecoveryChain(rootKey, !initiator));
   }
 
-  static byte @Nullable [] getPresharedKey(ReceiveChain chain) {
-    byte[] recoveryKey = chain.channel.recoveryKey;
-    return chain.kind == Kind.RECOVERY && recoveryKey != null
-        ? deriveRecoverySecret(recoveryKey)
-        : chain.channel.invitationSecret;
+  /** Noise forbids any other use of a pre-shared key, and the secret also keys chains. */
+  static byte[] deriveInvitationPresharedKey(byte[] invitationSecret) {
+    return Kdf.derive(invitationSecret, "driftpost invitation psk");
+  }
+
+  /** Release 0.1.0 used the secret itself, and its pending handshakes are repeated as they were. */
+  static byte[] selectInvitationPresharedKey(byte[] invitationSecret, byte[] message) {
+    return message.length == MESSAGE_1_OVERHEAD_BYTES + Initiation.VERSION_1_BYTES
+        ? invitationSecret
+        : deriveInvitationPresharedKey(invitationSecret);
   }
 
   /** {@code secrets} holds the ephemeral private key, the pre-shared key and the payload. */
-  static NoiseHandshake createInitiator(Channel channel, byte[] secrets) {
+  static NoiseHandshake createInitiator(Session session, byte[] secrets) {
     return new NoiseHandshake(
-        Pattern.IK_PSK1,
+        NoiseHandshake.Pattern.IK_PSK1,
         true,
         PROLOGUE,
         Arrays.copyOf(secrets, Fields.KEY_BYTES),
-        StaticKeys.getPrivateKey(channel),
-        StaticKeys.getPeerKey(channel),
+        StaticKeys.getPrivateKey(session),
+        StaticKeys.getPeerKey(session),
         Arrays.copyOfRange(secrets, Fields.KEY_BYTES, 2 * Fields.KEY_BYTES));
   }
 
-  static Initiation getInitiation(PendingHandshake handshake) {
-    byte[] secrets = handshake.initiatorSecrets;
-    return Initiation.decode(Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length));
+  static NoiseHandshake createResponder(Session session, byte[] ephemeralKey, byte[] presharedKey) {
+    return new NoiseHandshake(
+        NoiseHandshake.Pattern.IK_PSK1,
+        false,
+        PROLOGUE,
+        ephemeralKey,
+        StaticKeys.getPrivateKey(session),
+        null,
+        presharedKey);
   }
 
-  /** Returns a nonzero even number; a chain ID uses bit 0. */
+  static byte[] getPayload(PendingHandshake handshake) {
+    byte[] secrets = handshake.initiatorSecrets;
+    return Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
+  }
+
+  /** Returns a nonzero even number. */
   static long getSessionId(byte[] message) {
     return (Fields.hash64(message) | 2) & ~1L;
   }
 
-  static byte[] deriveRecoverySecret(byte[] recoveryKey) {
-    return Kdf.derive(recoveryKey, "driftpost recovery psk");
-  }
-
-  static KeyChain createRecoveryChain(byte[] recoveryKey, boolean fromInitiator) {
+  static KeyChain createRecoveryChain(byte[] rootKey, boolean fromInitiator) {
     return KeyChain.createPermanent(
-        recoveryKey,
-        fromInitiator ? "driftpost recovery initiator" : "driftpost recovery responder");
+        rootKey, fromInitiator ? "driftpost recovery initiator" : "driftpost recovery responder");
   }
 
-  static NoiseHandshake createResponder(Channel channel, byte[] ephemeralKey, byte[] presharedKey) {
-    byte[] privateKey = StaticKeys.getPrivateKey(channel);
-    return new NoiseHandshake(
-        Pattern.IK_PSK1, false, PROLOGUE, ephemeralKey, privateKey, null, presharedKey);
+  static KeyChain createFinalChain(byte[] transportKey, int firstEpoch) {
+    return KeyChain.createRatcheted(transportKey, "driftpost final", firstEpoch);
+  }
+
+  /** Returns the ID that a message has unless its packet states another. */
+  static long deriveMessageId(
+      Session session, boolean outgoing, int stream, int sequence, long createdSeconds) {
+    byte[] position =
+        ByteBuffer.allocate(1 + 2 + 4 + 4)
+            .put((byte) (outgoing == session.firstInitiator ? 1 : 0))
+            .putShort((short) stream)
+            .putInt(sequence)
+            .putInt((int) createdSeconds)
+            .array();
+    return Pack.bigEndianToLong(
+        Kdf.derive(session.getRootKey(), "driftpost message id", position), 0);
   }
 }

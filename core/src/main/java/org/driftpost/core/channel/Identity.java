@@ -2,18 +2,21 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.store.RecordBody;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
-/** The node's static key and the channel layer's node-wide times, in one record. */
+/** The node's static key and the channel layer's node-wide values, in one record. */
 final class Identity {
-  private static final int VERSION = 1;
-  private static final int ENCODED_BYTES = 1 + Fields.KEY_BYTES + 4;
+  private static final int VERSION = 2;
+  private static final int ENCODED_BYTES = 1 + Fields.KEY_BYTES + 4 + 8 + 2;
   private static final int RESTORE_PENDING = 1;
   private static final int ERASURE_PENDING = 2;
 
-  private final Services services;
+  /** No node lists more than 2 to this power messages a second, on average. */
+  private static final int LIST_NUMBER_RATE_BITS = 10;
+
+  private final ChannelStore store;
   private int recordId = -1;
   private byte[] privateKey = new byte[0];
   private byte @Nullable [] publicKey;
@@ -21,8 +24,13 @@ final class Identity {
   /** A message that expires at or before this time may have left the deduplication record. */
   long deduplicationFloorSeconds;
 
-  /** A message created at or before this time may have been delivered by a lost disk. */
+  /** When the latest restore took effect, or 0. */
   private long restoreSeconds;
+
+  /** The highest number of an inbox or outbox entry so far. */
+  private long lastListNumber;
+
+  private int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
 
   /** The keys before this epoch are erased. */
   int erasedEpoch;
@@ -33,22 +41,21 @@ final class Identity {
   /** Whether a secret was dropped since old records were last erased from disk. */
   boolean erasurePending;
 
-  Identity(Services services, boolean create, Channels channels) {
-    this.services = services;
-    services.store().forEach(RecordType.IDENTITY, this::decode);
+  Identity(ChannelStore store, RandomSource random, boolean create, Channels channels) {
+    this.store = store;
+    store.records.forEach(RecordType.IDENTITY, this::decode);
     if (recordId >= 0) {
       return;
     }
     // The record is new or damaged. Every channel that depends on the key holds a copy of it.
-    privateKey = services.random().nextBytes(Fields.KEY_BYTES);
+    privateKey = random.nextBytes(Fields.KEY_BYTES);
     for (Channel channel : channels.getAll()) {
-      if (channel.staticPrivateKey != null) {
-        privateKey = channel.staticPrivateKey;
+      if (channel.session.staticPrivateKey != null) {
+        privateKey = channel.session.staticPrivateKey;
       }
     }
     restorePending = !create;
-    recordId =
-        services.store().insert(RecordType.IDENTITY, encodeBody(), 0, ENCODED_BYTES, encodeState());
+    saveBody();
   }
 
   byte[] getPrivateKey() {
@@ -65,43 +72,83 @@ final class Identity {
   void requestErasure() {
     if (!erasurePending) {
       erasurePending = true;
-      save();
+      saveState();
     }
   }
 
   /** Stages the state word: the deduplication floor, the erased epoch and the flags. */
-  void save() {
-    services.store().setState(recordId, encodeState());
+  void saveState() {
+    store.records.setState(recordId, encodeState());
   }
 
   long getRestoreSeconds() {
     return restoreSeconds;
   }
 
-  /** Stages the end of a restore, and the refusal of every message created so far. */
+  /** Skips every list number that the state before the restore can have used. */
+  void startRestore(long nowSeconds) {
+    restoreSeconds = nowSeconds;
+    raiseListNumber(nowSeconds << LIST_NUMBER_RATE_BITS);
+  }
+
   void finishRestore() {
-    restoreSeconds = services.getNowSeconds();
     restorePending = false;
-    services.store().replace(recordId, encodeBody());
-    save();
+    saveBody();
   }
 
   /**
    * A restore under a clock that was ahead would otherwise refuse messages until that date. Returns
    * whether it staged a change.
    */
-  boolean handleClockCorrection() {
-    if (restoreSeconds <= services.getNowSeconds()) {
+  boolean handleClockCorrection(long nowSeconds) {
+    if (restoreSeconds <= nowSeconds) {
       return false;
     }
-    restoreSeconds = services.getNowSeconds();
-    services.store().replace(recordId, encodeBody());
+    restoreSeconds = nowSeconds;
+    saveBodyIfPossible();
     return true;
   }
 
+  long takeListNumber() {
+    return ++lastListNumber;
+  }
+
+  void raiseListNumber(long number) {
+    lastListNumber = Math.max(lastListNumber, number);
+  }
+
+  /** Keeps the newest entry's number from being used again after its record is removed. */
+  void handleEntryRemoval(long listNumber) {
+    if (listNumber == lastListNumber) {
+      saveBodyIfPossible();
+    }
+  }
+
+  int getRetentionDays() {
+    return retentionDays;
+  }
+
+  void setRetentionDays(int days) {
+    retentionDays = days;
+    saveBody();
+  }
+
+  private void saveBody() {
+    recordId = store.put(recordId, RecordType.IDENTITY, encodeBody(), encodeState());
+  }
+
+  private void saveBodyIfPossible() {
+    recordId = store.records.tryPut(recordId, RecordType.IDENTITY, encodeBody());
+  }
+
   private byte[] encodeBody() {
-    ByteBuffer output = ByteBuffer.allocate(ENCODED_BYTES).put((byte) VERSION).put(privateKey);
-    return output.putInt((int) restoreSeconds).array();
+    return ByteBuffer.allocate(ENCODED_BYTES)
+        .put((byte) VERSION)
+        .put(privateKey)
+        .putInt((int) restoreSeconds)
+        .putLong(lastListNumber)
+        .putShort((short) retentionDays)
+        .array();
   }
 
   private long encodeState() {
@@ -112,11 +159,16 @@ final class Identity {
   }
 
   private void decode(int id, byte[] buffer, int offset, int length) {
-    ByteBuffer input = RecordBody.open(buffer, offset, length, VERSION);
+    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
+    int version = Fields.getVersion(input, VERSION);
     recordId = id;
     privateKey = Fields.getBytes(input, Fields.KEY_BYTES);
     restoreSeconds = Fields.getSeconds(input);
-    long state = services.store().getState(id);
+    if (version > 1) {
+      lastListNumber = input.getLong();
+      retentionDays = Fields.getUnsignedShort(input);
+    }
+    long state = store.records.getState(id);
     deduplicationFloorSeconds = state >>> 32;
     erasedEpoch = (int) (state >>> 16) & 0xffff;
     restorePending = (state & RESTORE_PENDING) != 0;

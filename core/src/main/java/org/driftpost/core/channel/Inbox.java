@@ -8,340 +8,336 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import org.driftpost.core.store.RecordBody;
+import java.util.function.Predicate;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivered messages. One record is both the message and its deduplication entry, so the two are
- * always committed together. Texts stay on disk.
- *
- * <p>A message moves from {@code unread} to {@code read} when it is handed out or expires. When the
- * quota is reached, a read message that has not expired loses its text and moves to {@code hidden}.
+ * always committed together. A message that is deleted before its expiry loses only its text.
  */
 final class Inbox {
-  private static final int VERSION = 1;
-  private static final int FIXED_BYTES = 1 + 8 + 8 + 3 * 4;
-
-  // The state word: a sequence number above these flags.
-  private static final int READ = 1;
-  private static final int HIDDEN = 2;
-  private static final int RECEIPT_PENDING = 4;
-  private static final int FLAG_BITS = 8;
+  /**
+   * How far ahead of this node's clock a message may be dated and still be shown. A restored node
+   * can therefore tell which messages its earlier state may have shown.
+   */
+  static final int MAX_LEAD_SECONDS = 15 * 60;
 
   /** The inbox's share of the store, and one contact's share of the inbox. */
   private static final double STORE_SHARE = 0.5;
 
   private static final double CHANNEL_SHARE = 0.75;
-  private static final int MAX_RECENT_RECEIPTS = 16;
 
-  /** The in-memory part of one record. */
-  static final class Entry implements MessageIndex.Entry {
-    /** Null if the contact was removed before the store was opened. */
-    @Nullable Channel channel;
+  /** A full inbox frees one part in this many at once, so that scans are rare. */
+  private static final int FREED_QUOTA_DIVISOR = 16;
 
-    String from = "";
-    long messageId;
-    long state;
-    long expirySeconds;
-
-    /** Unsigned. */
-    int createdSeconds;
-
-    int recordId;
-    boolean removed;
-
-    @Override
-    public long getSequenceNumber() {
-      return (state >>> FLAG_BITS) + 1;
-    }
-
-    @Override
-    public String getContactName() {
-      return from;
-    }
-
-    @Override
-    public boolean isListed() {
-      return !removed && (state & HIDDEN) == 0;
-    }
-  }
-
-  private final Services services;
+  private final ChannelStore store;
+  private final NodeClock clock;
   private final Identity identity;
-  private final ArrayDeque<Entry> unread = new ArrayDeque<>();
-  private final ArrayDeque<Entry> read = new ArrayDeque<>();
-  private final ArrayDeque<Entry> hidden = new ArrayDeque<>();
-  private final MessageIndex<Entry> listed = new MessageIndex<>();
+  private final Channels channels;
+
+  /** Every entry that is not held. */
+  final MessageIndex<InboxEntry> entries = new MessageIndex<>();
+
+  private final List<InboxEntry> held = new ArrayList<>(0);
+
+  /** The entries that {@code receive} may hand out. Others are removed lazily. */
+  private final ArrayDeque<InboxEntry> receivable = new ArrayDeque<>();
+
+  private boolean receivableSorted;
 
   /** Keyed by message ID xor channel ID, which the contact does not know. Never iterated. */
-  private final LongObjectHashMap<Entry> delivered = new LongObjectHashMap<>();
+  private final LongObjectHashMap<InboxEntry> delivered = new LongObjectHashMap<>();
 
-  private long nextSequence;
   private long usedBytes;
 
-  Inbox(Services services, Identity identity, Map<Long, Channel> channelsById) {
-    this.services = services;
+  Inbox(ChannelStore store, NodeClock clock, Identity identity, Channels channels) {
+    this.store = store;
+    this.clock = clock;
     this.identity = identity;
-    List<Entry> entries = new ArrayList<>();
-    services
-        .store()
-        .forEach(
-            RecordType.INBOX,
-            (recordId, buffer, offset, length) -> {
-              ByteBuffer input = RecordBody.open(buffer, offset, length, VERSION);
-              Entry entry = new Entry();
-              entry.recordId = recordId;
-              entry.state = services.store().getState(recordId);
-              entry.channel = channelsById.get(input.getLong());
-              entry.messageId = input.getLong();
-              entry.expirySeconds = Fields.getSeconds(input);
-              entry.createdSeconds = input.getInt();
-              input.getInt();
-              String from = Fields.getString(input);
-              entry.from = entry.channel != null ? entry.channel.name : from;
-              // Skipping the text finds a truncated record now, not in a later listing.
-              Fields.skipVariable(input);
-              entries.add(entry);
-            });
-    entries.sort(Comparator.comparingLong(entry -> entry.state));
-    for (Entry entry : entries) {
+    this.channels = channels;
+    List<InboxEntry> loaded = new ArrayList<>();
+    store.records.forEach(
+        RecordType.INBOX,
+        (recordId, buffer, offset, length) -> {
+          InboxEntry entry = InboxEntry.decode(ByteBuffer.wrap(buffer, offset, length), channels);
+          entry.recordId = recordId;
+          entry.state = store.records.getState(recordId);
+          loaded.add(entry);
+        });
+    loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
+    for (InboxEntry entry : loaded) {
       index(entry);
-      if (entry.channel != null && entry.expirySeconds > services.getNowSeconds()) {
-        int[] receipts =
-            org.bouncycastle.util.Arrays.prepend(
-                entry.channel.recentReceipts, (int) entry.messageId);
-        entry.channel.recentReceipts = truncate(receipts, MAX_RECENT_RECEIPTS);
+      if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
+        entry.channel.pendingReceipts.add(entry);
+      } else if (entry.getExpirySeconds() > clock.getNowSeconds()) {
+        Receipts.addRecent(entry.channel, new int[] {(int) entry.messageId});
       }
     }
   }
 
   /** Returns the entry of an already delivered message, or null. */
-  @Nullable Entry find(Channel channel, long messageId) {
+  @Nullable InboxEntry find(Channel channel, long messageId) {
     return delivered.get(messageId ^ channel.id);
   }
 
-  /** Stages a message, or returns null if the inbox or the contact's share of it is full. */
-  @Nullable Entry add(Channel channel, Packet packet) {
-    boolean visible = packet.kind == Packet.Kind.MESSAGE;
-    ByteBuffer output =
-        ByteBuffer.allocate(FIXED_BYTES + 2 + Channels.MAX_NAME_BYTES + packet.body.length);
-    output.put((byte) VERSION).putLong(channel.id).putLong(packet.messageId);
-    output.putInt((int) packet.expirySeconds).putInt((int) packet.createdSeconds);
-    output.putInt((int) services.getNowSeconds());
-    Fields.putString(output, visible ? channel.name : "");
-    Fields.putVariable(output, visible ? packet.body : new byte[0]);
-    if (!makeRoom(channel, output.position())) {
+  /** Returns whether a stored message has this position and text, as after a manual resend. */
+  boolean hasOriginal(Channel channel, long orderKey, byte[] text) {
+    for (InboxEntry entry :
+        entries.select(
+            candidate -> candidate.orderKey == orderKey && candidate.channel.equals(channel))) {
+      if (entry.isListed() && Arrays.equals(entry.readText(store), text)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Stages a message, or only its deduplication entry unless {@code visible}. Returns null if the
+   * inbox or the contact's share of it is full.
+   */
+  @Nullable InboxEntry add(Channel channel, Packet packet, long orderKey, boolean visible) {
+    InboxEntry entry = new InboxEntry(channel, packet, clock.getNowSeconds());
+    entry.orderKey = orderKey;
+    byte[] body = entry.encode(visible ? packet.body : null);
+    if (!reserveSpace(channel, body.length)) {
       return null;
     }
-    Entry entry = new Entry();
-    entry.channel = channel;
-    entry.from = channel.name;
-    entry.messageId = packet.messageId;
-    entry.expirySeconds = packet.expirySeconds;
-    entry.createdSeconds = (int) packet.createdSeconds;
-    entry.state = nextSequence << FLAG_BITS | (visible ? 0 : READ | HIDDEN);
-    entry.recordId =
-        services
-            .store()
-            .insert(RecordType.INBOX, output.array(), 0, output.position(), entry.state);
+    entry.state =
+        !visible
+            ? InboxEntry.HANDED_OUT | InboxEntry.HIDDEN
+            : InboxEntry.UNREAD
+                | (orderKey < channel.readOrderKey ? InboxEntry.LATE : 0)
+                | (isTooEarly(entry) ? InboxEntry.HELD : 0);
+    entry.setListNumber(identity.takeListNumber());
+    entry.recordId = store.put(-1, RecordType.INBOX, body, entry.state);
     index(entry);
     return entry;
   }
 
-  /** Stages that an acknowledgment of {@code entry} is pending. */
-  void requestReceipt(Channel channel, Entry entry) {
-    if ((entry.state & RECEIPT_PENDING) == 0) {
-      setState(entry, entry.state | RECEIPT_PENDING);
-      channel.pendingReceipts.add(entry);
+  /**
+   * Stages the listing of the held messages whose time has come; returns whether there were any.
+   */
+  boolean releaseHeld() {
+    if (held.isEmpty()) {
+      return false;
     }
+    int heldCount = held.size();
+    for (Iterator<InboxEntry> iterator = held.iterator(); iterator.hasNext(); ) {
+      InboxEntry entry = iterator.next();
+      if (!isTooEarly(entry)) {
+        iterator.remove();
+        release(entry);
+        channels.markChanged(entry.channel);
+      }
+    }
+    return held.size() < heldCount;
   }
 
-  /**
-   * Returns up to {@code maxCount} acknowledgments and stages them as sent. Room that the pending
-   * ones leave repeats recent ones, in case their packet was lost.
-   */
-  int[] takeReceipts(Channel channel, int maxCount) {
-    List<Entry> pending = channel.pendingReceipts;
-    int newCount = Math.min(maxCount, pending.size());
-    int[] receipts = new int[newCount + channel.recentReceipts.length];
-    for (int i = 0; i < newCount; i++) {
-      Entry entry = pending.remove(pending.size() - 1);
-      setState(entry, entry.state & ~RECEIPT_PENDING);
-      receipts[i] = (int) entry.messageId;
-    }
-    System.arraycopy(channel.recentReceipts, 0, receipts, newCount, channel.recentReceipts.length);
-    channel.recentReceipts = truncate(receipts, MAX_RECENT_RECEIPTS);
-    return truncate(receipts, maxCount);
+  /** Returns the listed and the held messages that match. */
+  List<InboxEntry> selectMessages(Predicate<InboxEntry> filter) {
+    List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
+    held.stream().filter(filter).forEach(selected::add);
+    return selected;
   }
 
-  /**
-   * Stages up to {@code maxCount} unexpired messages as handed out, and returns them. A message
-   * from a clock that is ahead waits until its creation time, so that a later restore refuses it.
-   */
-  List<ReceivedMessage> takeUnread(int maxCount) {
+  /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
+  List<ReceivedMessage> takeReceivable(int maxCount) {
     retireExpired();
+    if (!receivableSorted && receivable.size() > 1) {
+      receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
+      List<InboxEntry> sorted =
+          ReceiveOrder.sortWithinContacts(
+              receivable, entry -> entry.channel.id, entry -> entry.orderKey);
+      receivable.clear();
+      receivable.addAll(sorted);
+      receivableSorted = true;
+    }
     List<ReceivedMessage> messages = new ArrayList<>();
-    long nowSeconds = services.getNowSeconds();
-    for (Iterator<Entry> entries = unread.iterator();
-        entries.hasNext() && messages.size() < maxCount; ) {
-      Entry entry = entries.next();
-      if (entry.expirySeconds > nowSeconds
-          && Integer.toUnsignedLong(entry.createdSeconds) <= nowSeconds) {
-        messages.add(readMessage(entry));
-        entries.remove();
-        markRead(entry);
+    for (Iterator<InboxEntry> iterator = receivable.iterator();
+        iterator.hasNext() && messages.size() < maxCount; ) {
+      InboxEntry entry = iterator.next();
+      if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)
+          && entry.getDeadlineSeconds() > clock.getNowSeconds()) {
+        messages.add(entry.readMessage(store));
+        iterator.remove();
+        markHandedOut(entry);
+        entry.channel.readOrderKey = Math.max(entry.channel.readOrderKey, entry.orderKey);
       }
     }
     return messages;
   }
 
   /** Stages that no present message is ever handed out. */
-  void markAllRead() {
-    while (!unread.isEmpty()) {
-      markRead(unread.remove());
+  void markAllHandedOut() {
+    held.forEach(this::markHandedOut);
+    receivable.forEach(this::markHandedOut);
+    receivable.clear();
+  }
+
+  void markRead(InboxEntry entry) {
+    if (entry.hasAnyFlag(InboxEntry.UNREAD)) {
+      entry.changeFlags(store, 0, InboxEntry.UNREAD);
+      entry.channel.readOrderKey = Math.max(entry.channel.readOrderKey, entry.orderKey);
     }
   }
 
-  List<ReceivedMessage> list(MessageQuery query) {
-    return listed.listMessages(query, this::readMessage);
+  /** Stages the deletion of every message that matches, and returns whether there was any. */
+  boolean deleteMessages(Predicate<InboxEntry> filter) {
+    for (InboxEntry entry : new ArrayList<>(held)) {
+      if (filter.test(entry)) {
+        held.remove(entry);
+        release(entry);
+      }
+    }
+    List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
+    for (InboxEntry entry : selected) {
+      store.commitIfStagingIsFull();
+      delete(entry);
+    }
+    return !selected.isEmpty();
   }
 
-  /** Stages the removal of the records past their retention. */
-  void removeOld() {
+  /** Stages the removal of expired deduplication entries, and of messages past the retention. */
+  void removeOld(long storedBeforeSeconds) {
+    removeExpiredHidden();
+    for (InboxEntry entry :
+        entries.select(
+            candidate ->
+                candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
+      store.commitIfStagingIsFull();
+      delete(entry);
+      entry.channel.receiveOrder.forgetMissingBefore(entry.orderKey);
+      identity.requestErasure();
+    }
+  }
+
+  private boolean reserveSpace(Channel channel, int bodyLength) {
     retireExpired();
-    long confirmedSeconds = services.clock().getConfirmedSeconds();
-    while (isHeadExpired(hidden, confirmedSeconds)) {
-      Entry entry = hidden.remove();
-      countPinned(entry, -1);
-      remove(entry);
-    }
-    while (isHeadExpired(read, confirmedSeconds - Epochs.RETENTION_SECONDS)) {
-      remove(read.remove());
-    }
-  }
-
-  private boolean makeRoom(Channel channel, int bodyLength) {
-    removeOld();
     int recordBytes = RecordStore.getRecordBytes(bodyLength);
-    long quotaBytes = (long) (services.store().getLiveLimitBytes() * STORE_SHARE);
+    long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
+        || usedBytes + recordBytes > quotaBytes) {
+      removeExpiredHidden();
+    }
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
       return false;
     }
     // Only the quota drops history: a full disk or a full commit is no reason to lose it.
-    while (usedBytes + recordBytes > quotaBytes) {
-      if (read.isEmpty() || !services.store().canStage(recordBytes)) {
-        return false;
-      }
-      if (isHeadExpired(read, services.clock().getConfirmedSeconds())) {
-        remove(read.remove());
-      } else {
-        hide(read.remove());
+    if (usedBytes + recordBytes > quotaBytes) {
+      long targetBytes = quotaBytes - recordBytes - quotaBytes / FREED_QUOTA_DIVISOR;
+      for (InboxEntry entry : entries.select(candidate -> !isPinned(candidate))) {
+        if (usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
+          break;
+        }
+        delete(entry);
       }
     }
-    return services.reserveSpace(bodyLength);
+    return usedBytes + recordBytes <= quotaBytes && store.reserveSpace(bodyLength);
   }
 
-  private void index(Entry entry) {
-    nextSequence = entry.getSequenceNumber();
-    listed.addEntry(entry);
-    usedBytes += getRecordBytes(entry);
-    if ((entry.state & (READ | HIDDEN)) == READ) {
-      read.add(entry);
+  private void index(InboxEntry entry) {
+    identity.raiseListNumber(entry.getListNumber());
+    delivered.put(entry.messageId ^ entry.channel.id, entry);
+    countBytes(entry, 1);
+    if (entry.hasAnyFlag(InboxEntry.HELD)) {
+      held.add(entry);
     } else {
-      ((entry.state & HIDDEN) != 0 ? hidden : unread).add(entry);
-      countPinned(entry, 1);
+      list(entry);
     }
-    Channel channel = entry.channel;
-    if (channel != null) {
-      delivered.put(entry.messageId ^ channel.id, entry);
-      if ((entry.state & RECEIPT_PENDING) != 0) {
-        channel.pendingReceipts.add(entry);
-      }
+  }
+
+  private void list(InboxEntry entry) {
+    entries.addEntry(entry);
+    if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
+      receivable.add(entry);
+      receivableSorted = false;
     }
+    if (entry.isListed()
+        && (entry.hasAnyFlag(InboxEntry.HANDED_OUT) || !entry.hasAnyFlag(InboxEntry.UNREAD))) {
+      entry.channel.readOrderKey = Math.max(entry.channel.readOrderKey, entry.orderKey);
+    }
+  }
+
+  /** A new list number puts the message after every cursor that a client may hold. */
+  private void release(InboxEntry entry) {
+    entry.setListNumber(identity.takeListNumber());
+    entry.changeFlags(store, 0, InboxEntry.HELD);
+    list(entry);
+  }
+
+  private boolean isTooEarly(InboxEntry entry) {
+    return entry.getCreatedSeconds() > clock.getNowSeconds() + MAX_LEAD_SECONDS;
   }
 
   private void retireExpired() {
-    while (isHeadExpired(unread, services.clock().getConfirmedSeconds())) {
-      markRead(unread.remove());
+    while (!receivable.isEmpty()
+        && (isExpired(receivable.getFirst())
+            || receivable.getFirst().hasAnyFlag(InboxEntry.HANDED_OUT))) {
+      markHandedOut(receivable.remove());
     }
   }
 
-  private void markRead(Entry entry) {
-    setState(entry, entry.state | READ);
-    countPinned(entry, -1);
-    read.add(entry);
+  private void removeExpiredHidden() {
+    entries
+        .select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isExpired(entry))
+        .forEach(this::remove);
   }
 
-  /** Reduces a record to its deduplication entry, with an empty name and text. */
-  private void hide(Entry entry) {
-    byte[] body = services.readRecord(entry.recordId, VERSION).array();
-    usedBytes -= getRecordBytes(entry);
-    Arrays.fill(body, FIXED_BYTES, FIXED_BYTES + 2, (byte) 0);
-    services.store().replace(entry.recordId, Arrays.copyOf(body, FIXED_BYTES + 2));
-    setState(entry, entry.state | HIDDEN);
-    usedBytes += getRecordBytes(entry);
-    countPinned(entry, 1);
-    hidden.add(entry);
-    listed.handleUnlisting();
-  }
-
-  private void remove(Entry entry) {
-    usedBytes -= getRecordBytes(entry);
-    services.store().remove(entry.recordId);
-    entry.removed = true;
-    listed.handleUnlisting();
-    if (entry.channel != null) {
-      delivered.remove(entry.messageId ^ entry.channel.id);
-      if ((entry.state & RECEIPT_PENDING) != 0) {
-        entry.channel.pendingReceipts.remove(entry);
-      }
-    }
-    if (entry.expirySeconds > identity.deduplicationFloorSeconds) {
-      identity.deduplicationFloorSeconds = entry.expirySeconds;
-      identity.save();
+  private void markHandedOut(InboxEntry entry) {
+    if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
+      countBytes(entry, -1);
+      entry.changeFlags(store, InboxEntry.HANDED_OUT, 0);
+      countBytes(entry, 1);
     }
   }
 
-  private ReceivedMessage readMessage(Entry entry) {
-    ByteBuffer input = services.readRecord(entry.recordId, VERSION);
-    Fields.getBytes(input, 8 + 8 + 4);
-    long createdSeconds = Fields.getSeconds(input);
-    long deliveredSeconds = Fields.getSeconds(input);
-    Fields.skipVariable(input);
-    byte[] text = Fields.getVariable(input);
-    return new ReceivedMessage(
-        entry.messageId,
-        entry.from,
-        text,
-        createdSeconds,
-        deliveredSeconds,
-        entry.expirySeconds,
-        entry.getSequenceNumber());
+  private void delete(InboxEntry entry) {
+    markHandedOut(entry);
+    if (isExpired(entry)) {
+      remove(entry);
+    } else {
+      int oldBytes = store.getRecordBytes(entry.recordId);
+      store.records.replace(entry.recordId, entry.encode(null));
+      entry.changeFlags(store, InboxEntry.HIDDEN, InboxEntry.UNREAD);
+      usedBytes -= oldBytes;
+      countBytes(entry, 1);
+    }
+    channels.markChanged(entry.channel);
   }
 
-  private void setState(Entry entry, long state) {
-    entry.state = state;
-    services.store().setState(entry.recordId, state);
-  }
-
-  private void countPinned(Entry entry, int sign) {
-    if (entry.channel != null) {
-      entry.channel.pinnedInboxBytes += (long) sign * getRecordBytes(entry);
+  private void remove(InboxEntry entry) {
+    countBytes(entry, -1);
+    store.records.remove(entry.recordId);
+    entry.recordId = -1;
+    entries.handleRemoval();
+    delivered.remove(entry.messageId ^ entry.channel.id);
+    if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
+      entry.channel.pendingReceipts.remove(entry);
+    }
+    identity.handleEntryRemoval(entry.getListNumber());
+    if (entry.getExpirySeconds() > identity.deduplicationFloorSeconds) {
+      identity.deduplicationFloorSeconds = entry.getExpirySeconds();
+      identity.saveState();
     }
   }
 
-  private int getRecordBytes(Entry entry) {
-    return RecordStore.getRecordBytes(services.store().getLength(entry.recordId));
+  private void countBytes(InboxEntry entry, int sign) {
+    int bytes = sign * store.getRecordBytes(entry.recordId);
+    usedBytes += bytes;
+    entry.channel.pinnedInboxBytes += isPinned(entry) ? bytes : 0;
+    assert usedBytes >= 0 && entry.channel.pinnedInboxBytes >= 0 : "an inbox size is negative";
   }
 
-  private static boolean isHeadExpired(ArrayDeque<Entry> queue, long seconds) {
-    return !queue.isEmpty() && queue.getFirst().expirySeconds <= seconds;
+  /** Returns whether the quota cannot free any of the entry's bytes. */
+  private static boolean isPinned(InboxEntry entry) {
+    return entry.hasAnyFlag(InboxEntry.HIDDEN) || !entry.hasAnyFlag(InboxEntry.HANDED_OUT);
   }
 
-  private static int[] truncate(int[] values, int maxLength) {
-    return values.length <= maxLength ? values : Arrays.copyOf(values, maxLength);
+  private boolean isExpired(InboxEntry entry) {
+    return entry.getExpirySeconds() <= clock.getConfirmedSeconds();
   }
 }

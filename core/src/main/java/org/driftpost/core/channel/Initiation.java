@@ -2,36 +2,40 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 
-/** The payload of handshake message 1. */
-final class Initiation {
-  static final int ENCODED_BYTES = Fields.KEY_BYTES + 2 + 8;
-
-  /** Keys the initiator's packets until message 2 arrives. */
-  final byte[] earlySecret;
-
-  /** The first epoch of the session's chains. */
-  final int firstEpoch;
-
-  /** The contact's crossed handshake that this one replaces, or 0. */
-  final long supersededSessionId;
-
-  Initiation(byte[] earlySecret, int firstEpoch, long supersededSessionId) {
-    this.earlySecret = earlySecret;
-    this.firstEpoch = firstEpoch;
-    this.supersededSessionId = supersededSessionId;
-  }
+/**
+ * The payload of handshake message 1.
+ *
+ * @param earlySecret keys the initiator's packets until message 2 arrives
+ * @param firstEpoch the first epoch of the session's chains
+ * @param supersededSessionId the contact's handshake that this one responds to, or 0
+ * @param addressedInstance the instance that sent that handshake; see {@link RestoreState}
+ */
+record Initiation(
+    byte[] earlySecret,
+    int firstEpoch,
+    long supersededSessionId,
+    DeviceStatus status,
+    int addressedInstance) {
+  /** Release 0.1.0 sent only the first three fields. */
+  static final int VERSION_1_BYTES = Fields.KEY_BYTES + 2 + 8;
 
   static Initiation decode(byte[] payload) {
     ByteBuffer input = ByteBuffer.wrap(payload);
     return new Initiation(
-        Fields.getBytes(input, Fields.KEY_BYTES), Fields.getUnsignedShort(input), input.getLong());
+        Fields.getBytes(input, Fields.KEY_BYTES),
+        Fields.getUnsignedShort(input),
+        input.getLong(),
+        DeviceStatus.decode(input),
+        input.remaining() < Integer.BYTES ? RestoreState.UNKNOWN_INSTANCE : input.getInt());
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(ENCODED_BYTES)
+    return ByteBuffer.allocate(VERSION_1_BYTES + DeviceStatus.ENCODED_BYTES + Integer.BYTES)
         .put(earlySecret)
         .putShort((short) firstEpoch)
         .putLong(supersededSessionId)
+        .put(status.encode())
+        .putInt(addressedInstance)
         .array();
   }
 

@@ -1,29 +1,33 @@
 package org.driftpost.core.channel;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkFile;
 
-/** What an initiator needs to reach a responder: the content of a {@code driftpost:} URI. */
-final class Invitation {
-  static final int ENCODED_BYTES = 1 + 2 * Fields.KEY_BYTES + 2 + 2;
+/**
+ * What an initiator needs to reach a responder: the content of a {@code driftpost:} URI.
+ *
+ * @param networkId identifies the inviter's network; 0 in version 1, which does not state it
+ */
+record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpoch, int networkId) {
+  static final int ENCODED_BYTES = 1 + 2 * Fields.KEY_BYTES + 2 + 2 + 4;
 
   private static final String SCHEME = "driftpost:";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int CHECKSUM_BYTES = 4;
 
-  final byte[] staticKey;
-  final byte[] secret;
-  final int zone;
-  final int firstEpoch;
-
-  Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpoch) {
-    this.staticKey = staticKey;
-    this.secret = secret;
-    this.zone = zone;
-    this.firstEpoch = firstEpoch;
+  static int computeNetworkId(NetworkFile network) {
+    return (int)
+            (Fields.hash64(Kdf.derive(network.getSignerKey(), "driftpost network id"))
+                >>> Integer.SIZE)
+        | 1;
   }
 
   /** Returns the chain that carries handshake message 1. */
@@ -31,21 +35,38 @@ final class Invitation {
     return KeyChain.createRatcheted(secret, "driftpost invitation", firstEpoch);
   }
 
+  /** Returns the chain on which the inviter reports that the invitation is used. */
+  static KeyChain createRejectionChain(byte[] secret) {
+    return KeyChain.createPermanent(secret, "driftpost rejection");
+  }
+
+  /** Returns false if the static key has low order. */
+  boolean hasValidKey() {
+    try {
+      X25519.agree(secret, staticKey);
+      return true;
+    } catch (MalformedDataException lowOrderKey) {
+      return false;
+    }
+  }
+
   void encode(ByteBuffer output) {
     output.put((byte) VERSION).put(staticKey).put(secret);
-    output.putShort((short) zone).putShort((short) firstEpoch);
+    output.putShort((short) zone).putShort((short) firstEpoch).putInt(networkId);
   }
 
   static Invitation decode(ByteBuffer input) {
     int version = Fields.getUnsignedByte(input);
-    if (version != VERSION) {
-      throw new RefusedException(
-          "the invitation has version " + version + ", but this program reads version " + VERSION);
+    if (version < 1 || version > VERSION) {
+      throw createRefusal(
+          "the invitation has version " + version + ", but this program reads up to " + VERSION);
     }
-    byte[] staticKey = Fields.getBytes(input, Fields.KEY_BYTES);
-    byte[] secret = Fields.getBytes(input, Fields.KEY_BYTES);
-    int zone = Fields.getUnsignedShort(input);
-    return new Invitation(staticKey, secret, zone, Fields.getUnsignedShort(input));
+    return new Invitation(
+        Fields.getBytes(input, Fields.KEY_BYTES),
+        Fields.getBytes(input, Fields.KEY_BYTES),
+        Fields.getUnsignedShort(input),
+        Fields.getUnsignedShort(input),
+        version == 1 ? 0 : input.getInt());
   }
 
   String toUri() {
@@ -59,20 +80,22 @@ final class Invitation {
   static Invitation parse(String uri) {
     String compact = uri.replaceAll("\\s", "");
     if (!compact.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      throw new RefusedException("an invitation must start with '" + SCHEME + "'");
+      throw createRefusal("an invitation must start with '" + SCHEME + "'");
     }
-    byte[] bytes;
     try {
-      bytes = Base64.getUrlDecoder().decode(compact.substring(SCHEME.length()));
-    } catch (IllegalArgumentException e) {
-      bytes = new byte[0];
+      byte[] bytes = Base64.getUrlDecoder().decode(compact.substring(SCHEME.length()));
+      int length = bytes.length - CHECKSUM_BYTES;
+      if (length > 0 && Pack.bigEndianToInt(bytes, length) == computeChecksum(bytes, length)) {
+        return decode(ByteBuffer.wrap(bytes, 0, length));
+      }
+    } catch (IllegalArgumentException | BufferUnderflowException malformed) {
+      // Refused below, like any other mistyped text.
     }
-    int length = bytes.length - CHECKSUM_BYTES;
-    if (length < ENCODED_BYTES
-        || Pack.bigEndianToInt(bytes, length) != computeChecksum(bytes, length)) {
-      throw new RefusedException("the invitation is incomplete or mistyped: its checksum is wrong");
-    }
-    return decode(ByteBuffer.wrap(bytes));
+    throw createRefusal("the invitation is incomplete or mistyped: its checksum is wrong");
+  }
+
+  static RefusedException createRefusal(String message) {
+    return new RefusedException("invitation_invalid", message);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -4,51 +4,52 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** The listed entries of the inbox or the outbox in sequence order, to find a page by bisection. */
-final class MessageIndex<E extends MessageIndex.Entry> {
-  /** Unlisted entries are dropped together, once there is one for this many entries. */
-  private static final int ENTRIES_PER_UNLISTED_ENTRY = 8;
-
-  /** What the index needs of a message. */
-  interface Entry {
-    /** At least 1, and constant. */
-    long getSequenceNumber();
-
-    String getContactName();
-
-    /** Once false, it stays false. */
-    boolean isListed();
-  }
+/** The entries of the inbox or the outbox by list number, to find a page by bisection. */
+final class MessageIndex<E extends MessageEntry> {
+  /** Removed entries are dropped together, once there is one for this many entries. */
+  private static final int ENTRIES_PER_REMOVED_ENTRY = 8;
 
   private final List<E> entries = new ArrayList<>();
-  private int unlistedCount;
+  private int removedCount;
 
-  /** Adds {@code entry}, which has the highest sequence number so far, unless it is unlisted. */
+  /** Adds {@code entry}, which has the highest list number so far. */
   void addEntry(E entry) {
-    if (entry.isListed()) {
-      entries.add(entry);
+    assert entries.isEmpty()
+            || entries.get(entries.size() - 1).getListNumber() <= entry.getListNumber()
+        : "list numbers must ascend";
+    entries.add(entry);
+  }
+
+  /** Call it after an entry's record is removed. */
+  void handleRemoval() {
+    if (++removedCount > entries.size() / ENTRIES_PER_REMOVED_ENTRY) {
+      entries.removeIf(entry -> entry.recordId < 0);
+      removedCount = 0;
     }
   }
 
-  /** Call it after an entry has become unlisted. */
-  void handleUnlisting() {
-    if (++unlistedCount > entries.size() / ENTRIES_PER_UNLISTED_ENTRY) {
-      entries.removeIf(entry -> !entry.isListed());
-      unlistedCount = 0;
+  /** Returns a copy of the list of stored entries that match {@code filter}, oldest first. */
+  List<E> select(Predicate<E> filter) {
+    List<E> selected = new ArrayList<>();
+    for (E entry : entries) {
+      if (entry.recordId >= 0 && filter.test(entry)) {
+        selected.add(entry);
+      }
     }
+    return selected;
   }
 
-  /** Returns the messages that {@code query} selects, oldest first. */
-  <T> List<T> listMessages(MessageQuery query, Function<E, T> reader) {
+  /** Returns the page of {@code query} among the listed entries that match, oldest first. */
+  <T> List<T> listMessages(MessageQuery query, Predicate<E> filter, Function<E, T> reader) {
     List<T> messages = new ArrayList<>();
-    String contactName = query.contactName();
     int step = query.forward() ? 1 : -1;
     for (int index = findStartIndex(query);
         index >= 0 && index < entries.size() && messages.size() < query.maxCount();
         index += step) {
       E entry = entries.get(index);
-      if (entry.isListed() && (contactName == null || contactName.equals(entry.getContactName()))) {
+      if (entry.isListed() && filter.test(entry)) {
         messages.add(reader.apply(entry));
       }
     }
@@ -64,8 +65,8 @@ final class MessageIndex<E extends MessageIndex.Entry> {
     int high = entries.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      long sequenceNumber = entries.get(middle).getSequenceNumber();
-      if (query.forward() ? sequenceNumber <= query.cursor() : sequenceNumber < query.cursor()) {
+      long listNumber = entries.get(middle).getListNumber();
+      if (query.forward() ? listNumber <= query.cursor() : listNumber < query.cursor()) {
         low = middle + 1;
       } else {
         high = middle;

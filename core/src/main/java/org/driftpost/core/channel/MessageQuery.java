@@ -1,8 +1,5 @@
 package org.driftpost.core.channel;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +22,5 @@ public record MessageQuery(
   public static MessageQuery selectAfter(
       @Nullable String contactName, long sequenceNumber, int maxCount) {
     return new MessageQuery(contactName, sequenceNumber, true, maxCount);
-  }
-
-  /** Returns this page of {@code messages}, which are all of the contact's, oldest first. */
-  <T> List<T> filterMessages(List<T> messages, ToLongFunction<T> sequenceNumbers) {
-    List<T> matches = new ArrayList<>();
-    for (T message : messages) {
-      long sequenceNumber = sequenceNumbers.applyAsLong(message);
-      if (forward ? sequenceNumber > cursor : sequenceNumber < cursor) {
-        matches.add(message);
-      }
-    }
-    int count = Math.max(0, Math.min(maxCount, matches.size()));
-    int startIndex = forward ? 0 : matches.size() - count;
-    return matches.subList(startIndex, startIndex + count);
   }
 }

@@ -1,19 +1,31 @@
 package org.driftpost.core.channel;
 
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's contacts and messages. Each change is on disk when its method returns, except in
  * {@link #runBatch}. A refusal is a {@link RefusedException}, a disk failure a {@link
  * StorageException}. Not thread-safe.
+ *
+ * <p>A contact is its ID. A name is a label, and two names that look the same count as equal.
  */
 public interface Messenger {
   int MAX_MESSAGE_BYTES = 230;
+  int MAX_DRAFT_BYTES = 4608;
+
+  /** The default retention: 30 days beyond the longest TTL. */
+  int DEFAULT_RETENTION_DAYS = 33;
 
   /** Returns a single-use {@code driftpost:} URI; whoever accepts it becomes {@code name}. */
   String createInvitation(String name);
 
+  /** Returns the URI of a contact's unanswered invitation again, or null if there is none. */
+  @Nullable String findInvitation(long contactId);
+
+  /** Adds the inviter as a new contact. Refuses a {@code name} that is in use. */
   void acceptInvitation(String name, String uri);
 
   /**
@@ -26,16 +38,51 @@ public interface Messenger {
   void importChannel(
       String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds);
 
+  /** Returns the contacts by name, with pending introductions and without removed contacts. */
   List<Contact> listContacts();
 
-  /** Erases the contact's keys. Its messages stay in the inbox and the outbox. */
+  @Nullable Contact findContact(String name);
+
+  /** Also finds a removed contact whose messages remain. */
+  @Nullable Contact findContact(long contactId);
+
+  void renameContact(long contactId, String newName);
+
+  /**
+   * Erases the contact's keys and draft, cancels its messages that have not left, and declines its
+   * pending introductions. Its history stays under its ID until {@link #deleteConversation}.
+   */
   void removeContact(String name);
 
-  /** Invites a new device for {@code name}, whose pending messages follow. Returns the URI. */
+  /** Returns the contacts that this one introduced, directly or through others, for removal. */
+  List<Contact> listIntroducedContacts(long contactId);
+
+  /**
+   * Invites a new device for {@code name}, and returns the URI. Pending messages follow, and the
+   * old device gets none that has not left.
+   */
   String replaceContact(String name);
 
-  /** Gives two contacts a channel to each other, over their channels to this node. */
+  /**
+   * Tells a contact that the device of {@code replacedContactId} has been replaced, which stops its
+   * sending to the old device. {@link #introduceContacts} later gives it the new one.
+   */
+  void reportReplacement(long replacedContactId, long recipientContactId);
+
+  /**
+   * Offers two contacts a channel to each other, which each must accept. One that knows an earlier
+   * device of the other is offered a replacement instead of a second contact.
+   */
   void introduceContacts(String firstName, String secondName);
+
+  /**
+   * Accepts a contact's pending introduction, or resolves its problem {@code REPLACEMENT_OFFERED},
+   * {@code RESTORE_UNCONFIRMED} or {@code SUPERSEDED} as described there.
+   */
+  void confirmContact(long contactId);
+
+  /** Discards a pending introduction, a replacement or an unconfirmed restore. */
+  void declineContact(long contactId);
 
   /**
    * Stores a message and returns its ID. A repeated {@code idempotencyKey} returns the first ID
@@ -44,37 +91,94 @@ public interface Messenger {
   long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey);
 
   /**
-   * Hands out up to {@code maxCount} unexpired messages, each at most once, oldest first. A message
-   * is held until this node's clock reaches its creation time.
+   * Sends an unconfirmed, refused or cancelled message again, and returns the new message's ID; a
+   * repeated call returns the same ID. A recipient that still has the original shows no second one.
+   */
+  long resendMessage(long messageId);
+
+  /** Resends each refused message to the contact, and returns their number. */
+  int resendRefusedMessages(long contactId);
+
+  /** Withdraws a queued message. Refuses one of which a copy has left. */
+  void cancelMessage(long messageId);
+
+  /** Erases a sent or received message from the disk. A pending one is not sent any further. */
+  void deleteMessage(long messageId);
+
+  /** Erases the messages and the draft of a contact, who may have been removed. */
+  void deleteConversation(long contactId);
+
+  /**
+   * Hands out up to {@code maxCount} unexpired messages, each at most once, and each contact's in
+   * the order of writing.
    */
   List<ReceivedMessage> receive(int maxCount);
 
-  /** Returns the newest {@code maxCount} delivered messages, oldest first. Changes nothing. */
-  List<ReceivedMessage> listInbox(@Nullable String contactName, int maxCount);
-
-  /** Returns one page of the delivered messages, oldest first. Changes nothing. */
-  default List<ReceivedMessage> listInbox(MessageQuery query) {
-    return query.filterMessages(
-        listInbox(query.contactName(), Integer.MAX_VALUE), ReceivedMessage::sequenceNumber);
+  /**
+   * Returns the {@code maxCount} latest delivered messages, oldest first, and each contact's in the
+   * order of writing.
+   */
+  default List<ReceivedMessage> listInbox(@Nullable String contactName, int maxCount) {
+    return ReceivedMessage.sortByWriting(
+        listInbox(MessageQuery.selectNewest(contactName, maxCount)));
   }
 
+  /** Returns one page in the order of delivery; see {@link ReceivedMessage#sortByWriting}. */
+  List<ReceivedMessage> listInbox(MessageQuery query);
+
   /** Returns the newest {@code maxCount} sent messages, oldest first. */
-  List<SentMessage> listOutbox(@Nullable String contactName, int maxCount);
+  default List<SentMessage> listOutbox(@Nullable String contactName, int maxCount) {
+    return listOutbox(MessageQuery.selectNewest(contactName, maxCount));
+  }
 
   /** Returns one page of the sent messages, oldest first. */
   default List<SentMessage> listOutbox(MessageQuery query) {
-    return query.filterMessages(
-        listOutbox(query.contactName(), Integer.MAX_VALUE), SentMessage::sequenceNumber);
+    return listOutbox(query, EnumSet.allOf(SentMessage.State.class));
   }
+
+  /** Returns one page of the sent messages that are in one of {@code states}. */
+  List<SentMessage> listOutbox(MessageQuery query, Set<SentMessage.State> states);
+
+  @Nullable SentMessage findSentMessage(long messageId);
+
+  @Nullable SentMessage findSentMessage(String idempotencyKey);
+
+  /** Returns the conversations that changed after {@code sinceRevision}; pass 0 for all. */
+  Conversation.Listing listConversations(long sinceRevision);
+
+  /**
+   * Returns the {@code maxCount} items nearest to {@code cursor}, after it if {@code forward} and
+   * otherwise before it. Without a cursor, they are the first or the last items.
+   */
+  Conversation.Page listConversation(
+      long contactId, @Nullable String cursor, boolean forward, int maxCount);
+
+  /** Marks received messages as read by the owner: those listed, or all if the list is null. */
+  void markRead(long contactId, long @Nullable [] messageIds);
+
+  /** Returns the number of received messages without a read mark. */
+  int getUnreadCount();
+
+  /** Returns the latest delivered message without a read mark, or null. */
+  @Nullable ReceivedMessage findNewestUnread();
+
+  /** Returns the bytes last saved for the contact; empty if there are none. */
+  byte[] getDraft(long contactId);
+
+  /** Saves up to {@link #MAX_DRAFT_BYTES} opaque bytes. An empty array deletes the draft. */
+  void setDraft(long contactId, byte[] draft);
+
+  int getRetentionDays();
+
+  /** Erases each message that is not pending {@code days} after it was sent or received. */
+  void setRetentionDays(int days);
 
   /**
    * Runs {@code action}, whose sends, invitations and imports share a commit. They are on disk only
    * when this method ends without a {@link StorageException}, so the caller must report no result
    * before. A crash keeps a prefix of them. {@code action} must not drive an encounter.
    */
-  default void runBatch(Runnable action) {
-    action.run();
-  }
+  void runBatch(Runnable action);
 
   /** Returns the share of the outbox that pending messages fill. Near 1, sends are refused. */
   double getOutboxUsedShare();

@@ -3,407 +3,346 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Sent messages. One stays until it is acknowledged or expires, and then as history. */
 final class Outbox {
-  private static final int VERSION = 2;
-
-  /** The version, the identifiers, the times, and the fields of the latest envelope. */
-  private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4 + (8 + 8 + 4 + 4 + 4 + 4 + 1);
-
-  // The state word: a sequence number above these flags.
-  private static final int SENT = 1;
-  private static final int DELIVERED = 2;
-  private static final int INTRODUCTION = 4;
-  private static final int FLAG_BITS = 8;
-  private static final long[] NO_ENVELOPES = new long[0];
-
   /** The outbox's share of the store. The node's own envelopes take about as much again. */
   private static final double STORE_SHARE = 0.25;
 
-  /** The in-memory part of one record. */
-  static final class Entry implements MessageIndex.Entry {
-    /** Null if the contact was removed before the store was opened. */
-    @Nullable Channel channel;
+  /** A full outbox frees one part in this many at once, so that scans are rare. */
+  private static final int FREED_QUOTA_DIVISOR = 16;
 
-    String to = "";
-    long messageId;
-    long idempotencyHash;
-    long expirySeconds;
-    long state;
-    int recordId;
-
-    // The latest envelope. The chain ID is 0 while there is none.
-    long chainId;
-
-    /** For each envelope of a pending message, its address space and its secret. */
-    long[] envelopes = NO_ENVELOPES;
-
-    long sealedSeconds;
-    int zones;
-    int space;
-    int index;
-    int timeoutCount;
-
-    boolean isPending(long nowSeconds) {
-      return recordId >= 0 && (state & DELIVERED) == 0 && expirySeconds > nowSeconds;
-    }
-
-    @Override
-    public long getSequenceNumber() {
-      return (state >>> FLAG_BITS) + 1;
-    }
-
-    @Override
-    public String getContactName() {
-      return to;
-    }
-
-    @Override
-    public boolean isListed() {
-      return recordId >= 0 && (state & INTRODUCTION) == 0;
-    }
-  }
-
-  private final Services services;
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final MessageIndex<Entry> listed = new MessageIndex<>();
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Carrier carrier;
+  private final Identity identity;
+  private final Channels channels;
+  final MessageIndex<OutboxEntry> entries = new MessageIndex<>();
 
   // None of these maps is iterated.
-  private final IntObjectHashMap<Entry> byAcknowledgment = new IntObjectHashMap<>();
-  private final LongObjectHashMap<Entry> byAddress = new LongObjectHashMap<>();
-  private final LongObjectHashMap<Entry> byIdempotencyHash = new LongObjectHashMap<>();
+  private final IntObjectHashMap<OutboxEntry> byAcknowledgment = new IntObjectHashMap<>();
+  private final LongObjectHashMap<OutboxEntry> pendingByAddress = new LongObjectHashMap<>();
+  private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
 
-  private long nextSequence;
+  private final LongArrayList obsoleteAddresses = new LongArrayList(0);
   private long usedBytes;
 
-  Outbox(Services services, Map<Long, Channel> channelsById) {
-    this.services = services;
-    List<Entry> loaded = new ArrayList<>();
-    services
-        .store()
-        .forEach(
-            RecordType.OUTBOX,
-            (recordId, buffer, offset, length) -> {
-              Entry entry = decode(ByteBuffer.wrap(buffer, offset, length), channelsById);
-              entry.recordId = recordId;
-              entry.state = services.store().getState(recordId);
-              loaded.add(entry);
-            });
-    loaded.sort(Comparator.comparingLong(entry -> entry.state));
-    loaded.forEach(this::index);
+  Outbox(
+      ChannelStore store, NodeClock clock, Carrier carrier, Identity identity, Channels channels) {
+    this.store = store;
+    this.clock = clock;
+    this.carrier = carrier;
+    this.identity = identity;
+    this.channels = channels;
+    List<OutboxEntry> loaded = new ArrayList<>();
+    store.records.forEach(
+        RecordType.OUTBOX,
+        (recordId, buffer, offset, length) -> {
+          OutboxEntry entry =
+              OutboxEntry.decode(
+                  ByteBuffer.wrap(buffer, offset, length), channels, obsoleteAddresses);
+          entry.recordId = recordId;
+          entry.state = store.records.getState(recordId);
+          loaded.add(entry);
+        });
+    loaded.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
+    for (OutboxEntry entry : loaded) {
+      if (entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT) || entry.channel.removed) {
+        entry.transmission = null;
+      }
+      index(entry);
+      for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+        pendingByAddress.put(entry.getTransmission().computeAddress(envelope), entry);
+      }
+    }
   }
 
-  /** Returns the entry stored under {@code idempotencyKey}, or null. */
-  @Nullable Entry findByKey(@Nullable String idempotencyKey) {
+  @Nullable OutboxEntry findById(long messageId) {
+    OutboxEntry entry = byAcknowledgment.get((int) messageId);
+    return entry != null && entry.messageId == messageId && entry.isListed() ? entry : null;
+  }
+
+  @Nullable OutboxEntry findByKey(@Nullable String idempotencyKey) {
     return idempotencyKey == null ? null : byIdempotencyHash.get(hashKey(idempotencyKey));
   }
 
-  /** Makes room for messages with {@code bodyLength} bytes in all, or refuses. */
+  static long hashKey(String idempotencyKey) {
+    return Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
+  }
+
+  /** Returns whether no entry has the acknowledgment of {@code messageId}. */
+  boolean isIdAvailable(long messageId) {
+    return !byAcknowledgment.containsKey((int) messageId);
+  }
+
+  /** Frees space for messages with {@code bodyLength} bytes in all, or refuses. */
   void requireSpace(int messageCount, int bodyLength) {
     int bytes =
-        messageCount * RecordStore.getRecordBytes(FIXED_BYTES + 2 + Channels.MAX_NAME_BYTES)
+        messageCount
+                * RecordStore.getRecordBytes(
+                    OutboxEntry.TYPICAL_OVERHEAD_BYTES + ContactNames.MAX_CHARACTERS)
             + bodyLength;
     long quotaBytes = getQuotaBytes();
     if (usedBytes + bytes > quotaBytes) {
-      removeFinished(quotaBytes - bytes - quotaBytes / 16);
+      long targetBytes = quotaBytes - bytes - quotaBytes / FREED_QUOTA_DIVISOR;
+      for (OutboxEntry entry : entries.select(candidate -> !isPending(candidate))) {
+        if (usedBytes > targetBytes) {
+          remove(entry);
+        }
+      }
     }
     if (usedBytes + bytes > quotaBytes) {
       throw new RefusedException(
+          "store_full",
           "the store is full: "
-              + entries.size()
+              + entries.select(this::isPending).size()
               + " messages await a receipt and fill the outbox's "
               + quotaBytes
               + " bytes");
     }
-    services.requireSpace(
-        bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+    store.requireSpace(bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
-  /** Returns an entry that exists once it is saved. No other entry has its acknowledgment. */
-  Entry create(Channel channel, Packet.Kind kind, int ttlSeconds, @Nullable String idempotencyKey) {
-    Entry entry = new Entry();
-    do {
-      entry.messageId = services.random().nextLong();
-    } while (byAcknowledgment.containsKey((int) entry.messageId));
-    entry.channel = channel;
-    entry.to = channel.name;
-    entry.idempotencyHash = idempotencyKey == null ? 0 : hashKey(idempotencyKey);
-    entry.expirySeconds = services.clock().getWallSeconds() + ttlSeconds;
-    entry.state = nextSequence << FLAG_BITS | (kind == Packet.Kind.NOTICE ? INTRODUCTION : 0);
-    entry.recordId = -1;
-    return entry;
-  }
-
-  /** Stages a new entry, or its latest envelope. */
-  void save(Channel channel, Entry entry, Packet packet) {
-    ByteBuffer output =
-        ByteBuffer.allocate(
-            FIXED_BYTES
-                + 2
-                + Channels.MAX_NAME_BYTES
-                + packet.body.length
-                + 1
-                + 6 * entry.envelopes.length);
-    output.put((byte) VERSION).putLong(channel.id).putLong(entry.messageId);
-    output.putLong(entry.idempotencyHash).putInt((int) entry.expirySeconds);
-    output.putLong(entry.chainId).putLong(0).putInt((int) entry.sealedSeconds);
-    output.putInt(entry.zones).putInt(entry.space).putInt(entry.index);
-    output.put((byte) entry.timeoutCount).putInt((int) packet.createdSeconds);
-    Fields.putString(output, entry.to);
-    Fields.putVariable(output, packet.body);
-    output.put((byte) (entry.envelopes.length / 2));
-    for (int i = 0; i < entry.envelopes.length; i += 2) {
-      output.putInt((int) entry.envelopes[i]).putLong(entry.envelopes[i + 1]);
+  /** Stages a new entry, or the latest envelopes of a pending one. */
+  void save(OutboxEntry entry, byte[] text) {
+    boolean isNew = entry.recordId < 0;
+    int oldBytes = isNew ? 0 : store.getRecordBytes(entry.recordId);
+    if (isNew) {
+      entry.setListNumber(identity.takeListNumber());
     }
-    byte[] body = Fields.toArray(output);
-    if (entry.recordId < 0) {
-      entry.recordId =
-          services.store().insert(RecordType.OUTBOX, body, 0, body.length, entry.state);
+    entry.recordId = store.put(entry.recordId, RecordType.OUTBOX, entry.encode(text), entry.state);
+    if (isNew) {
       index(entry);
     } else {
-      usedBytes -= getRecordBytes(entry);
-      services.store().replace(entry.recordId, body);
-      usedBytes += getRecordBytes(entry);
-      indexAddress(entry);
+      usedBytes += store.getRecordBytes(entry.recordId) - oldBytes;
     }
   }
 
-  /** Returns a packet with the message fields of {@code entry}. */
-  Packet readPacket(Entry entry) {
-    ByteBuffer input = ByteBuffer.allocate(services.store().getLength(entry.recordId));
-    services.store().read(entry.recordId, input.array(), 0);
-    Fields.getBytes(input, FIXED_BYTES - 4);
-    Packet packet = createPacket(entry, Fields.getSeconds(input));
-    Fields.getVariable(input);
-    packet.body = Fields.getVariable(input);
-    return packet;
+  /** Remembers a new envelope of a pending entry. The caller saves the entry. */
+  void addEnvelope(OutboxEntry entry, int space, long secret) {
+    Transmission transmission = entry.getTransmission();
+    if (transmission.getEnvelopeCount() == Transmission.MAX_ENVELOPE_COUNT) {
+      carrier.removeOwnEnvelope(transmission.computeAddress(0));
+      pendingByAddress.remove(transmission.computeAddress(0));
+      transmission.removeOldestEnvelope();
+    }
+    transmission.addEnvelope(space, secret);
+    pendingByAddress.put(AddressSpace.computeAddress(space, secret), entry);
   }
 
-  static Packet createPacket(Entry entry, long createdSeconds) {
-    boolean introduction = (entry.state & INTRODUCTION) != 0;
-    Packet packet = new Packet(introduction ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
-    packet.messageId = entry.messageId;
-    packet.hasExplicitId = true;
-    packet.createdSeconds = createdSeconds;
-    packet.expirySeconds = entry.expirySeconds;
-    return packet;
+  /** Stages that this node gives away no further copy of the entry's envelopes. */
+  void withdrawEnvelopes(OutboxEntry entry) {
+    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+      carrier.removeOwnEnvelope(entry.getTransmission().computeAddress(envelope));
+    }
   }
 
-  void markSent(long address) {
-    Entry entry = byAddress.get(address);
-    if (entry != null && entry.recordId >= 0) {
-      setFlags(entry, SENT);
+  /** Withdraws the channel's envelopes; its messages are sealed again when it can send. */
+  void withdrawEnvelopes(Channel channel) {
+    channel.pendingMessages.removeIf(entry -> entry.transmission == null);
+    for (OutboxEntry entry : channel.pendingMessages) {
+      withdrawEnvelopes(entry);
+      entry.getTransmission().sessionId = 0;
+    }
+    channel.resendDueSeconds = 0;
+  }
+
+  /**
+   * Lets a message of which no copy has left state which instance of the contact it is new to. The
+   * caller seals it again.
+   */
+  void startOverIfUnsent(OutboxEntry entry) {
+    Transmission transmission = entry.getTransmission();
+    if (!transmission.loaded && !entry.hasAnyFlag(OutboxEntry.LEFT)) {
+      if (!entry.channel.session.sendsOn(transmission.sessionId)) {
+        withdrawEnvelopes(entry);
+      }
+      transmission.recipientInstance = entry.channel.session.restores.peerInstance;
+    }
+  }
+
+  /** Stages the removal of the envelopes that release 0.1.0 sealed. */
+  void withdrawObsoleteEnvelopes() {
+    for (int i = 0; i < obsoleteAddresses.size(); i++) {
+      carrier.removeOwnEnvelope(obsoleteAddresses.get(i));
+    }
+    obsoleteAddresses.release();
+  }
+
+  void handleEnvelopeSent(long address) {
+    OutboxEntry entry = pendingByAddress.get(address);
+    if (entry != null) {
+      setFlags(entry, OutboxEntry.SENT);
     }
   }
 
   /** Stages an authenticated receipt from {@code channel}, also if the message has expired. */
-  void markDelivered(Channel channel, int acknowledgment) {
-    Entry entry = byAcknowledgment.get(acknowledgment);
+  void handleAcknowledgment(Channel channel, int acknowledgment) {
+    OutboxEntry entry = byAcknowledgment.get(acknowledgment);
     if (entry != null && channel.equals(entry.channel)) {
-      finishDelivery(entry, 0);
+      markDelivered(entry, 0);
     }
   }
 
   void handleVaccine(long address) {
-    Entry entry = byAddress.get(address);
+    OutboxEntry entry = pendingByAddress.get(address);
     if (entry != null) {
-      finishDelivery(entry, address);
+      entry.channel.unansweredSinceSeconds = 0;
+      markDelivered(entry, address);
     }
   }
 
-  /** Withdraws the envelopes of a delivered message, by vaccine if copies have left. */
-  private void finishDelivery(Entry entry, long vaccinatedAddress) {
-    for (int i = 0; i < entry.envelopes.length; i += 2) {
-      int space = (int) entry.envelopes[i];
-      long address = AddressSpace.computeAddress(space, entry.envelopes[i + 1]);
-      byAddress.remove(address);
-      if (address == vaccinatedAddress) {
-        continue;
+  void handleRefusal(Channel channel, int refusal) {
+    OutboxEntry entry = byAcknowledgment.get(refusal);
+    if (entry != null && channel.equals(entry.channel) && !entry.hasAnyFlag(OutboxEntry.FINISHED)) {
+      finish(entry, OutboxEntry.REFUSED);
+    }
+  }
+
+  /** Stages the end of the entry's sending, with {@code flags} as the reason. */
+  void finish(OutboxEntry entry, int flags) {
+    withdrawEnvelopes(entry);
+    dropTransmission(entry);
+    setFlags(entry, flags);
+  }
+
+  void setFlags(OutboxEntry entry, int flags) {
+    if ((entry.state & flags) != flags) {
+      entry.changeFlags(store, flags, 0);
+      channels.markChanged(entry.channel);
+    }
+  }
+
+  /** Stages the removal of the messages past the retention, and of notices that have ended. */
+  void removeOld(long storedBeforeSeconds) {
+    for (OutboxEntry entry : entries.select(candidate -> !isPending(candidate))) {
+      if (entry.getStoredSeconds() < storedBeforeSeconds || !entry.isListed()) {
+        remove(entry);
+        identity.requestErasure();
+      } else if (entry.getExpirySeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS
+          < clock.getConfirmedWallSeconds()) {
+        dropTransmission(entry);
       }
-      if ((entry.state & SENT) == 0 && vaccinatedAddress == 0) {
-        services.carrier().removeOwnEnvelope(address);
-      } else if (entry.expirySeconds > services.getNowSeconds()) {
-        services
-            .carrier()
-            .addOwnVaccine(
-                AddressSpace.createVaccine(space, entry.envelopes[i + 1]),
-                entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS);
-      }
     }
-    entry.envelopes = NO_ENVELOPES;
-    setFlags(entry, SENT | DELIVERED);
   }
 
-  static boolean hasLeft(Entry entry) {
-    return (entry.state & SENT) != 0;
-  }
-
-  /** Remembers a new envelope of {@code entry}, and forgets the oldest beyond 8. */
-  static void addEnvelope(Entry entry, int space, long secret) {
-    long[] envelopes =
-        java.util.Arrays.copyOfRange(
-            entry.envelopes, entry.envelopes.length < 16 ? 0 : 2, entry.envelopes.length + 2);
-    envelopes[envelopes.length - 2] = space;
-    envelopes[envelopes.length - 1] = secret;
-    entry.envelopes = envelopes;
-  }
-
-  List<SentMessage> list(MessageQuery query) {
-    return listed.listMessages(query, this::readMessage);
-  }
-
-  /** Stages the removal of the records past their retention. */
-  void removeOld() {
-    long limitSeconds = services.clock().getConfirmedSeconds() - Epochs.RETENTION_SECONDS;
-    while (!entries.isEmpty() && entries.getFirst().expirySeconds <= limitSeconds) {
-      removeRecord(entries.remove());
-    }
+  void remove(OutboxEntry entry) {
+    withdrawEnvelopes(entry);
+    dropTransmission(entry);
+    usedBytes -= store.getRecordBytes(entry.recordId);
+    store.records.remove(entry.recordId);
+    entry.recordId = -1;
+    entries.handleRemoval();
+    byAcknowledgment.remove((int) entry.messageId);
+    byIdempotencyHash.remove(entry.idempotencyHash);
+    identity.handleEntryRemoval(entry.getListNumber());
+    channels.markChanged(entry.channel);
   }
 
   /** Returns the share of the quota that cannot be freed for a new message. */
   double getPendingShare() {
-    long confirmedSeconds = services.getConfirmedWallSeconds();
     long pendingBytes = 0;
-    for (Entry entry : entries) {
-      pendingBytes += entry.isPending(confirmedSeconds) ? getRecordBytes(entry) : 0;
+    for (OutboxEntry entry : entries.select(this::isPending)) {
+      pendingBytes += store.getRecordBytes(entry.recordId);
     }
     return (double) pendingBytes / getQuotaBytes();
   }
 
-  private long getQuotaBytes() {
-    return (long) (services.store().getLiveLimitBytes() * STORE_SHARE);
+  /** A wall clock that is ahead must not end a message for good. */
+  boolean isPending(OutboxEntry entry) {
+    return entry.isPending(clock.getConfirmedWallSeconds());
   }
 
-  /** Removes the oldest acknowledged or expired messages until {@code targetBytes} remain. */
-  private void removeFinished(long targetBytes) {
-    long confirmedSeconds = services.getConfirmedWallSeconds();
-    for (int remaining = entries.size(); remaining > 0; remaining--) {
-      Entry entry = entries.remove();
-      if (usedBytes > targetBytes && !entry.isPending(confirmedSeconds)) {
-        removeRecord(entry);
-      } else {
-        entries.add(entry);
-      }
-    }
-  }
-
-  private void removeRecord(Entry entry) {
-    usedBytes -= getRecordBytes(entry);
-    services.store().remove(entry.recordId);
-    entry.recordId = -1;
-    listed.handleUnlisting();
-    byAcknowledgment.remove((int) entry.messageId);
-    for (int i = 0; i < entry.envelopes.length; i += 2) {
-      byAddress.remove(
-          AddressSpace.computeAddress((int) entry.envelopes[i], entry.envelopes[i + 1]));
-    }
-    byIdempotencyHash.remove(entry.idempotencyHash);
-  }
-
-  private SentMessage readMessage(Entry entry) {
-    Packet packet = readPacket(entry);
+  SentMessage readMessage(OutboxEntry entry) {
+    SentMessage.State state = entry.getState(clock.getWallSeconds());
     return new SentMessage(
         entry.messageId,
-        entry.to,
-        packet.body,
-        packet.createdSeconds,
-        entry.expirySeconds,
-        getState(entry),
-        entry.getSequenceNumber());
+        entry.channel.name,
+        entry.readText(store),
+        entry.getCreatedSeconds(),
+        entry.getExpirySeconds(),
+        state,
+        entry.getListNumber(),
+        entry.channel.id,
+        state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
+        entry.hasAnyFlag(OutboxEntry.RESENT));
   }
 
-  private SentMessage.State getState(Entry entry) {
-    if ((entry.state & DELIVERED) != 0) {
-      return SentMessage.State.DELIVERED;
+  private SentMessage.QueuedReason getQueuedReason(OutboxEntry entry) {
+    Session session = entry.channel.session;
+    if (!entry.channel.isOpen() || entry.transmission == null) {
+      return SentMessage.QueuedReason.CONTACT_BLOCKED;
     }
-    if (entry.expirySeconds <= services.clock().getWallSeconds()) {
-      return SentMessage.State.UNCONFIRMED;
+    if (!clock.isTrusted()) {
+      return SentMessage.QueuedReason.CLOCK_UNTRUSTED;
     }
-    return (entry.state & SENT) != 0 ? SentMessage.State.SENT : SentMessage.State.QUEUED;
+    if (session.getState() == Session.State.INVITED) {
+      return SentMessage.QueuedReason.NOT_CONNECTED;
+    }
+    return store.records.hasDiskSpace() && session.sendChain != null
+        ? SentMessage.QueuedReason.NO_PEER
+        : SentMessage.QueuedReason.STORE_FULL;
   }
 
-  private void setFlags(Entry entry, int flags) {
-    if ((entry.state & flags) != flags) {
-      entry.state |= flags;
-      services.store().setState(entry.recordId, entry.state);
-      services.listener().onMessengerChanged();
+  /** Vaccinates the message's other envelopes if copies have left, and else only withdraws them. */
+  private void markDelivered(OutboxEntry entry, long vaccinatedAddress) {
+    boolean vaccinates =
+        entry.getExpirySeconds() > clock.getNowSeconds()
+            && (vaccinatedAddress != 0 || entry.hasAnyFlag(OutboxEntry.SENT));
+    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+      long address = entry.getTransmission().computeAddress(envelope);
+      if (address == vaccinatedAddress) {
+        continue;
+      }
+      if (vaccinates) {
+        carrier.addOwnVaccine(
+            entry.getTransmission().createVaccine(envelope),
+            entry.getExpirySeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+      } else {
+        carrier.removeOwnEnvelope(address);
+      }
     }
+    dropTransmission(entry);
+    setFlags(entry, OutboxEntry.DELIVERED);
   }
 
-  private void index(Entry entry) {
-    nextSequence = entry.getSequenceNumber();
-    listed.addEntry(entry);
-    usedBytes += getRecordBytes(entry);
-    entries.add(entry);
+  private void dropTransmission(OutboxEntry entry) {
+    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+      pendingByAddress.remove(entry.getTransmission().computeAddress(envelope));
+    }
+    entry.transmission = null;
+  }
+
+  private static int getEnvelopeCount(OutboxEntry entry) {
+    return entry.transmission == null ? 0 : entry.transmission.getEnvelopeCount();
+  }
+
+  private long getQuotaBytes() {
+    return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+  }
+
+  private void index(OutboxEntry entry) {
+    identity.raiseListNumber(entry.getListNumber());
+    entries.addEntry(entry);
+    usedBytes += store.getRecordBytes(entry.recordId);
     byAcknowledgment.put((int) entry.messageId, entry);
-    indexAddress(entry);
     if (entry.idempotencyHash != 0) {
       byIdempotencyHash.put(entry.idempotencyHash, entry);
     }
-    if (entry.channel != null && (entry.state & DELIVERED) == 0) {
+    if (entry.transmission != null) {
       entry.channel.pendingMessages.add(entry);
     }
-  }
-
-  private void indexAddress(Entry entry) {
-    if ((entry.state & DELIVERED) != 0) {
-      entry.envelopes = NO_ENVELOPES;
-    }
-    for (int i = 0; i < entry.envelopes.length; i += 2) {
-      byAddress.put(
-          AddressSpace.computeAddress((int) entry.envelopes[i], entry.envelopes[i + 1]), entry);
-    }
-  }
-
-  private int getRecordBytes(Entry entry) {
-    return RecordStore.getRecordBytes(services.store().getLength(entry.recordId));
-  }
-
-  private static Entry decode(ByteBuffer input, Map<Long, Channel> channelsById) {
-    int version = input.get();
-    if (version < 1 || version > VERSION) {
-      throw new org.driftpost.core.model.MalformedDataException(
-          "the record has version " + version + ", expected " + VERSION);
-    }
-    Entry entry = new Entry();
-    entry.channel = channelsById.get(input.getLong());
-    entry.messageId = input.getLong();
-    entry.idempotencyHash = input.getLong();
-    entry.expirySeconds = Fields.getSeconds(input);
-    entry.chainId = input.getLong();
-    input.getLong();
-    entry.sealedSeconds = Fields.getSeconds(input);
-    entry.zones = input.getInt();
-    entry.space = input.getInt();
-    entry.index = input.getInt();
-    entry.timeoutCount = input.get();
-    input.getInt();
-    String to = Fields.getString(input);
-    entry.to = entry.channel != null ? entry.channel.name : to;
-    Fields.skipVariable(input);
-    if (version == 1) {
-      entry.chainId = 0;
-    }
-    for (int remaining = version == 1 ? 0 : input.get(); remaining > 0; remaining--) {
-      addEnvelope(entry, input.getInt(), input.getLong());
-    }
-    return entry;
-  }
-
-  private static long hashKey(String idempotencyKey) {
-    return Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
   }
 }

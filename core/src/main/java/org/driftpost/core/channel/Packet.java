@@ -30,6 +30,9 @@ final class Packet {
   /** The largest {@link #sequence}, which takes 3 bytes. */
   static final int MAX_SEQUENCE = (1 << 21) - 1;
 
+  /** What the largest envelope holds. */
+  static final int MAX_BYTES = Envelope.MAX_BYTES - Transmitter.ENVELOPE_OVERHEAD_BYTES;
+
   static final int[] NO_IDS = new int[0];
 
   private static final int SLACK_BITS = 14;
@@ -43,6 +46,7 @@ final class Packet {
   private static final int TAG_MESSAGE_ID = 6;
   private static final int TAG_STREAM = 7;
   private static final int TAG_KEY_SHARE = 8;
+  private static final int TAG_RECIPIENT_INSTANCE = 9;
 
   // The low 6 bits of these tags count the IDs that follow.
   private static final int TAG_ACKNOWLEDGMENTS = 0x80;
@@ -72,6 +76,12 @@ final class Packet {
 
   /** The message's position in the order of writing, from 1; 0 if it has none. */
   int sequence;
+
+  /** The recipient's instance that the sender knew before any copy left, or 0. */
+  int recipientInstance;
+
+  /** Not transmitted: the most by which the sender's clock is ahead, as far as that matters. */
+  long maxSenderLeadSeconds = Inbox.MAX_LEAD_SECONDS;
 
   long createdSeconds;
   long expirySeconds;
@@ -114,11 +124,12 @@ final class Packet {
       bytes += sealedSeconds != createdSeconds ? 1 + 4 : 0;
       bytes += hasExplicitId ? 1 + 8 : 0;
       bytes += stream != 0 ? 1 + 2 : 0;
+      bytes += recipientInstance != 0 ? 1 + 4 : 0;
     }
     return bytes
         + (hasStatus ? getStatusBytes() : 0)
         + (replyRequested ? 1 : 0)
-        + (keyShare != null ? 1 + KeyShare.ENCODED_BYTES : 0)
+        + (keyShare != null ? KeyShare.OPTION_BYTES : 0)
         + getIdListBytes(acknowledgments.length)
         + getIdListBytes(refusals.length);
   }
@@ -193,6 +204,9 @@ final class Packet {
     if (stream != 0) {
       output.put((byte) TAG_STREAM).putShort((short) stream);
     }
+    if (recipientInstance != 0) {
+      output.put((byte) TAG_RECIPIENT_INSTANCE).putInt(recipientInstance);
+    }
   }
 
   /** Stops at the padding's first zero, or at a tag of a later release. */
@@ -227,6 +241,7 @@ final class Packet {
         messageId = input.getLong();
       }
       case TAG_STREAM -> stream = Fields.getUnsignedShort(input);
+      case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
       case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
       case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);
       case TAG_REFUSALS -> refusals = Fields.getInts(input, tag & MAX_ID_COUNT);

@@ -17,6 +17,9 @@ final class PendingHandshake {
   long dueSeconds;
   int sendCount;
 
+  /** The contact's newest instance when this handshake began; see {@link RestoreState}. */
+  int newestPeerInstance;
+
   PendingHandshake(
       ReceiveChain.Kind kind,
       long sessionId,
@@ -30,27 +33,28 @@ final class PendingHandshake {
     this.initiatorSecrets = initiatorSecrets;
   }
 
-  Packet createPacket() {
-    Packet packet = new Packet(Packet.Kind.HANDSHAKE);
-    packet.body = message;
-    return packet;
-  }
-
   int getEncodedBytes() {
-    return 1 + 8 + chain.getEncodedBytes() + 2 + message.length + initiatorSecrets.length + 4 + 1;
+    return 1
+        + 8
+        + chain.getEncodedBytes()
+        + 2
+        + message.length
+        + initiatorSecrets.length
+        + 4
+        + 1
+        + 4;
   }
 
-  @SuppressWarnings("EnumOrdinal") // Kind documents that its order is stored.
   void encode(ByteBuffer output) {
     output.put((byte) kind.ordinal()).putLong(sessionId);
     chain.encode(output);
     Fields.putVariable(output, message);
     Fields.putVariable(output, initiatorSecrets);
     output.putInt((int) dueSeconds).put((byte) Math.min(sendCount, Byte.MAX_VALUE));
+    output.putInt(newestPeerInstance);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  static PendingHandshake decode(ByteBuffer input) {
+  static PendingHandshake decode(ByteBuffer input, int version) {
     PendingHandshake handshake =
         new PendingHandshake(
             ReceiveChain.Kind.values()[input.get()],
@@ -60,6 +64,7 @@ final class PendingHandshake {
             Fields.getVariable(input));
     handshake.dueSeconds = Fields.getSeconds(input);
     handshake.sendCount = input.get();
+    handshake.newestPeerInstance = version == 1 ? 0 : input.getInt();
     return handshake;
   }
 }

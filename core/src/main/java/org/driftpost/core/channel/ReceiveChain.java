@@ -13,14 +13,20 @@ final class ReceiveChain {
   enum Kind {
     /** Message 1 of the first handshake, under the invitation's secret. */
     INVITATION,
-    /** Message 1 of a later handshake, under the channel's recovery key. */
+    /** Message 1 of a later handshake, under the session's root key. */
     RECOVERY,
     /** Message 2 of a handshake, under the early secret. */
     REPLY,
     /** The initiator's packets before message 2, under the early secret. */
     EARLY,
     /** Packets under the keys of a completed handshake. */
-    FINAL;
+    FINAL,
+    /** The inviter's report that its invitation is used, under the invitation's secret. */
+    REJECTION;
+
+    boolean carriesInitiations() {
+      return this == INVITATION || this == RECOVERY;
+    }
 
     boolean carriesMessages() {
       return this == EARLY || this == FINAL;
@@ -33,11 +39,16 @@ final class ReceiveChain {
   final Channel channel;
   final Kind kind;
   final long sessionId;
+
+  /** The key updates since the handshake {@link #sessionId}. */
+  final int generation;
+
   final KeyChain keys;
   private final List<ReceiveWindow> windows = new ArrayList<>(5);
   private int lastEpoch = UNLIMITED_EPOCH;
 
-  ReceiveChain(Channel channel, Kind kind, long sessionId, KeyChain keys) {
+  ReceiveChain(Channel channel, Kind kind, long sessionId, int generation, KeyChain keys) {
+    this.generation = generation;
     this.channel = channel;
     this.kind = kind;
     this.sessionId = sessionId;
@@ -84,7 +95,7 @@ final class ReceiveChain {
 
   /** Returns whether the channel still holds this chain; a cached address can outlive it. */
   boolean isLive() {
-    return channel.receiveChains.contains(this);
+    return channel.session.receiveChains.contains(this);
   }
 
   /** Erases the keys and windows before {@code epoch}; returns whether there were any keys. */
@@ -93,17 +104,21 @@ final class ReceiveChain {
     return keys.eraseBefore(epoch);
   }
 
+  void clearWindows() {
+    windows.clear();
+  }
+
   int getMaxEncodedBytes() {
-    int bytes = 1 + 8 + KeyChain.ENCODED_BYTES + 2 + 4;
+    int bytes = 1 + 8 + Fields.MAX_VARINT_BYTES + KeyChain.ENCODED_BYTES + 2 + 4;
     for (ReceiveWindow window : windows) {
       bytes += window.getMaxEncodedBytes();
     }
     return bytes;
   }
 
-  @SuppressWarnings("EnumOrdinal") // Kind documents that its order is stored.
   void encode(ByteBuffer output) {
     output.put((byte) kind.ordinal()).putLong(sessionId);
+    Fields.putVarint(output, generation);
     keys.encode(output);
     output.putShort((short) lastEpoch);
     for (ReceiveWindow window : windows) {
@@ -115,10 +130,15 @@ final class ReceiveChain {
     output.putInt(END_OF_WINDOWS);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  static ReceiveChain decode(ByteBuffer input, Channel channel) {
+  static ReceiveChain decode(ByteBuffer input, Channel channel, int version) {
     Kind kind = Kind.values()[input.get()];
-    ReceiveChain chain = new ReceiveChain(channel, kind, input.getLong(), KeyChain.decode(input));
+    ReceiveChain chain =
+        new ReceiveChain(
+            channel,
+            kind,
+            input.getLong(),
+            version == 1 ? 0 : Fields.getVarint(input),
+            KeyChain.decode(input));
     chain.lastEpoch = Fields.getUnsignedShort(input);
     int space;
     while ((space = input.getInt()) != END_OF_WINDOWS) {

@@ -1,8 +1,16 @@
 package org.driftpost.core.channel;
 
+import java.util.List;
+
 /**
- * A message in the inbox. Times are Unix seconds. {@code sequenceNumber} grows in the order of
- * delivery, and is the cursor of a {@link MessageQuery}.
+ * A message in the inbox. Times are Unix seconds.
+ *
+ * @param sequenceNumber grows in the order of delivery, also across restarts, deletions and
+ *     restores, and is the cursor of a {@link MessageQuery}
+ * @param orderKey grows in the order in which the contact wrote its messages
+ * @param missingBeforeCount how many messages written just before this one have not arrived
+ * @param late whether it arrived after a later message had been read or handed out
+ * @param unread whether it lacks a read mark
  */
 public record ReceivedMessage(
     long id,
@@ -11,15 +19,15 @@ public record ReceivedMessage(
     long createdSeconds,
     long deliveredSeconds,
     long expirySeconds,
-    long sequenceNumber) {
-  /** Creates a message that is in no inbox, with a {@code sequenceNumber} of 0. */
-  public ReceivedMessage(
-      long id,
-      String from,
-      byte[] text,
-      long createdSeconds,
-      long deliveredSeconds,
-      long expirySeconds) {
-    this(id, from, text, createdSeconds, deliveredSeconds, expirySeconds, 0);
+    long sequenceNumber,
+    long contactId,
+    long orderKey,
+    long missingBeforeCount,
+    boolean late,
+    boolean unread) {
+  /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
+  public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
+    return ReceiveOrder.sortWithinContacts(
+        messages, ReceivedMessage::contactId, ReceivedMessage::orderKey);
   }
 }

@@ -2,46 +2,63 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.network.Setting;
+import org.driftpost.core.time.NodeClock;
 
-/** Opens envelopes and applies authentic packets. Every method only stages. */
+/** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 final class Receiver {
-  private final Services services;
-  private final Identity identity;
+  /** The weight of one envelope in the moving average of a channel's delay is 1 in this many. */
+  private static final int DELAY_AVERAGE_COUNT = 4;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Carrier carrier;
   private final Channels channels;
   private final AddressTable addresses;
-  private final Inbox inbox;
   private final Outbox outbox;
-  private final Handshaker handshaker;
-  private final Introductions introductions;
+  private final Receipts receipts;
+  private final ZoneUpdater zoneUpdater;
+  private final KeyUpdater keyUpdater;
+  private final Map<Packet.Kind, PacketHandler> handlers = new EnumMap<>(Packet.Kind.class);
 
   Receiver(
-      Services services,
-      Identity identity,
+      ChannelStore store,
+      NodeClock clock,
+      Carrier carrier,
       Channels channels,
       AddressTable addresses,
-      Inbox inbox,
       Outbox outbox,
-      Handshaker handshaker,
-      Introductions introductions) {
-    this.services = services;
-    this.identity = identity;
+      Receipts receipts,
+      ZoneUpdater zoneUpdater,
+      KeyUpdater keyUpdater) {
+    this.store = store;
+    this.clock = clock;
+    this.carrier = carrier;
     this.channels = channels;
     this.addresses = addresses;
-    this.inbox = inbox;
     this.outbox = outbox;
-    this.handshaker = handshaker;
-    this.introductions = introductions;
+    this.receipts = receipts;
+    this.zoneUpdater = zoneUpdater;
+    this.keyUpdater = keyUpdater;
+  }
+
+  void setHandler(Packet.Kind kind, PacketHandler handler) {
+    handlers.put(kind, handler);
   }
 
   /** Returns whether the envelope was authentic and its address is retired. */
   boolean acceptEnvelope(byte[] buffer, int offset) {
     AddressTable.Match match = addresses.find(Envelope.getAddress(buffer, offset));
-    if (match == null || !Envelope.isCurrentVersion(buffer[offset])) {
-      return false;
-    }
+    return match != null
+        && Envelope.isCurrentVersion(buffer[offset])
+        && acceptMatch(match, buffer, offset);
+  }
+
+  private boolean acceptMatch(AddressTable.Match match, byte[] buffer, int offset) {
     ReceiveWindow window = match.window();
     int bodyOffset = offset + Envelope.HEADER_BYTES;
     byte[] plaintext =
@@ -52,164 +69,86 @@ final class Receiver {
     long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
     Packet packet =
         plaintext == null ? null : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
-    if (packet == null || !applyPacket(window.chain, packet)) {
+    if (packet == null) {
+      return false;
+    }
+    PacketHandler.Outcome outcome = applyPacket(window.chain, packet);
+    if (outcome == PacketHandler.Outcome.DEFERRED) {
       return false;
     }
     Channel channel = window.chain.channel;
-    if (window.chain.kind.carriesMessages() && services.hasZones() && services.hasReceipts()) {
-      checkDestination(window, packet);
-    }
     addresses.retire(window, match.index());
-    if (!isRefused(channel, packet)) {
-      services.carrier().addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
-    }
     applyPreviousEpochCount(window, packet);
-    int delaySeconds = (int) Math.max(1, services.getNowSeconds() - packet.sealedSeconds);
-    channel.delaySeconds =
-        channel.delaySeconds == 0 ? delaySeconds : (3 * channel.delaySeconds + delaySeconds) / 4;
+    if (window.chain.kind.carriesMessages()) {
+      zoneUpdater.handleEnvelope(channel, AddressSpace.getZone(window.space), packet);
+    }
+    // A second device may listen for message 1 too, and must learn that it is not the addressee.
+    if (outcome == PacketHandler.Outcome.APPLIED && !window.chain.kind.carriesInitiations()) {
+      carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+    }
+    int delaySeconds =
+        (int)
+            Math.max(
+                1,
+                Math.min(
+                    Envelope.MAX_REMAINING_SECONDS, clock.getNowSeconds() - packet.sealedSeconds));
+    channel.delaySeconds +=
+        (delaySeconds - channel.delaySeconds)
+            / (channel.delaySeconds == 0 ? 1 : DELAY_AVERAGE_COUNT);
     channels.save(channel);
     return true;
   }
 
-  /**
-   * Applies a packet that arrived on {@code chain}. Returns false, with nothing changed, if there
-   * is no room for it now. The caller saves the channel.
-   */
-  boolean applyPacket(ReceiveChain chain, Packet packet) {
+  /** Applies a packet that arrived on {@code chain}. The caller saves the channel. */
+  PacketHandler.Outcome applyPacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
-    if (!services.reserveSpace(0)) {
-      return false;
+    if (!channel.isOpen() || !store.reserveSpace(0)) {
+      return PacketHandler.Outcome.DEFERRED;
     }
-    if (packet.sealedSeconds > services.getNowSeconds() + 2 * Epochs.EPOCH_SECONDS
+    if (packet.sealedSeconds > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
         || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {
-      return true;
+      return PacketHandler.Outcome.REFUSED;
     }
-    if (channel.peerZonesSeconds > services.getNowSeconds() + 2 * Epochs.EPOCH_SECONDS) {
-      // A time stored while both clocks were far ahead would block zone updates until that date.
-      channel.peerZonesSeconds = 0;
+    if (packet.kind.hasMessageId() && !packet.hasExplicitId) {
+      packet.messageId =
+          HandshakeKeys.deriveMessageId(
+              channel.session, false, packet.stream, packet.sequence, packet.createdSeconds);
     }
-    if (packet.kind == Packet.Kind.HANDSHAKE) {
-      boolean hasZone = Zones.getHome(packet.senderZones) != Zones.NONE;
-      if ((hasZone || channel.peerZones != Zones.UNKNOWN)
-          && handshaker.handleHandshake(chain, packet)) {
-        applyZones(channel, packet);
-        if (chain.kind == ReceiveChain.Kind.REPLY) {
-          requestReply(channel);
-        }
-      }
-      return true;
+    PacketHandler.Outcome outcome =
+        Objects.requireNonNull(handlers.get(packet.kind)).handlePacket(chain, packet);
+    if (chain.kind.carriesMessages() && outcome != PacketHandler.Outcome.DEFERRED) {
+      applyOptions(chain, packet);
+    } else if (outcome == PacketHandler.Outcome.APPLIED) {
+      applyStatus(channel, packet);
     }
-    if (packet.kind.hasMessageId() && !deliver(channel, packet)) {
-      return false;
-    }
-    if (chain.kind == ReceiveChain.Kind.FINAL) {
-      handshaker.handleFinalPacket(chain, packet);
-    }
-    applyStatus(channel, packet);
-    if (packet.replyRequested) {
-      requestReply(channel);
-    }
-    return true;
+    return outcome;
   }
 
-  /** Returns whether an applied packet holds a message that was not delivered. */
-  boolean isRefused(Channel channel, Packet packet) {
-    return packet.kind.hasMessageId() && inbox.find(channel, packet.messageId) == null;
-  }
-
-  /** Applies the acknowledgments and zones of an authentic packet. */
+  /** Applies the acknowledgments, refusals and zones of an authentic packet. */
   void applyStatus(Channel channel, Packet packet) {
+    channel.unansweredSinceSeconds = 0;
     for (int acknowledgment : packet.acknowledgments) {
-      outbox.markDelivered(channel, acknowledgment);
+      outbox.handleAcknowledgment(channel, acknowledgment);
     }
-    applyZones(channel, packet);
+    for (int refusal : packet.refusals) {
+      outbox.handleRefusal(channel, refusal);
+    }
+    zoneUpdater.applyZones(channel, packet);
   }
 
-  /** Returns false if the inbox is full. A refused message counts as handled, without a receipt. */
-  private boolean deliver(Channel channel, Packet packet) {
-    Inbox.Entry entry = inbox.find(channel, packet.messageId);
-    if (entry == null) {
-      if (!isDeliverable(packet)) {
-        return true;
+  private void applyOptions(ReceiveChain chain, Packet packet) {
+    Session session = chain.channel.session;
+    if (chain.kind == ReceiveChain.Kind.FINAL) {
+      if (session.getState() == Session.State.ANSWERED && session.id == chain.sessionId) {
+        session.confirmAnswer();
       }
-      entry = inbox.add(channel, packet);
-      if (entry == null) {
-        return false;
-      }
-      if (packet.kind == Packet.Kind.MESSAGE) {
-        services.listener().onMessageDelivered(packet.messageId);
-        services.listener().onMessengerChanged();
-      } else {
-        introductions.accept(channel, packet.body);
-      }
+      session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds));
+      keyUpdater.handlePacket(chain, packet);
     }
-    scheduleReceipt(channel);
-    inbox.requestReceipt(channel, entry);
-    return true;
-  }
-
-  private boolean isDeliverable(Packet packet) {
-    long nowSeconds = services.getNowSeconds();
-    return packet.expirySeconds > nowSeconds
-        && packet.expirySeconds > identity.deduplicationFloorSeconds
-        && packet.createdSeconds > identity.getRestoreSeconds()
-        && packet.createdSeconds <= nowSeconds + 2 * Epochs.EPOCH_SECONDS;
-  }
-
-  private void requestReply(Channel channel) {
-    scheduleReceipt(channel);
-    channel.replyPending = true;
-  }
-
-  /** Starts the delay after which a receipt goes out alone, unless one is running. */
-  private void scheduleReceipt(Channel channel) {
-    if (!channel.hasPendingReceipt()) {
-      double factor = services.network().get(Setting.RECEIPT_DELAY_FACTOR);
-      channel.receiptDueSeconds = services.drawDelayedSeconds(factor / 2, factor * 3 / 2);
+    applyStatus(chain.channel, packet);
+    if (packet.replyRequested) {
+      receipts.requestReply(chain.channel);
     }
-    channels.markActive(channel, channel.receiptDueSeconds);
-  }
-
-  private void applyZones(Channel channel, Packet packet) {
-    if (!packet.hasStatus || packet.sealedSeconds < channel.peerZonesSeconds) {
-      return;
-    }
-    channel.peerZonesSeconds = packet.sealedSeconds;
-    if (Zones.getHome(packet.senderZones) != Zones.NONE
-        && packet.senderZones != channel.peerZones) {
-      channel.peerZones = packet.senderZones;
-      channel.resendDueSeconds = 0;
-      // The contact has missed whatever went to its old zone, an update of this node's included.
-      if (channel.zoneUpdateDueSeconds != Epochs.NEVER) {
-        channel.zoneUpdateDueSeconds = services.getNowSeconds();
-      }
-      channel.handshakes.forEach(handshake -> handshake.dueSeconds = services.getNowSeconds());
-      channels.markActive(channel, 0);
-    }
-    if (knowsOwnZones(packet)) {
-      channel.announcedZones = services.getOwnZones();
-      channel.zoneUpdateDueSeconds = Epochs.NEVER;
-    }
-  }
-
-  /** An envelope shows which of this node's zones the contact knows. */
-  private void checkDestination(ReceiveWindow window, Packet packet) {
-    Channel channel = window.chain.channel;
-    int trip = Zones.getTrip(channel.announcedZones);
-    int newestZone = trip != Zones.NONE ? trip : Zones.getHome(channel.announcedZones);
-    if (AddressSpace.getZone(window.space) == newestZone) {
-      channel.zoneUpdateDueSeconds = Epochs.NEVER;
-    }
-    if (packet.hasStatus
-        && packet.sealedSeconds == channel.peerZonesSeconds
-        && !knowsOwnZones(packet)) {
-      // The contact also sends to a zone that this node has left, or misses one.
-      requestReply(channel);
-    }
-  }
-
-  private boolean knowsOwnZones(Packet packet) {
-    return packet.recipientZonesDigest == Zones.getDigest(services.getOwnZones());
   }
 
   /** A stated count turns the previous epoch's missing envelopes into known gaps. */

@@ -1,90 +1,127 @@
 package org.driftpost.core.channel;
 
 import java.util.List;
-import org.driftpost.core.model.Counter;
-import org.driftpost.core.network.Setting;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
 
 /** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
 final class Scheduler {
   /** The longest time between two scans of the channels. */
   private static final int SCAN_PERIOD_SECONDS = Epochs.HOUR_SECONDS;
 
-  /** The pause before a task that lacked space is tried again, and between scans for re-sends. */
-  private static final int RETRY_SECONDS = 600;
+  /** The pause before a task that lacked space is tried again. */
+  static final int RETRY_SECONDS = 600;
 
   /** After this many unconfirmed replies, the contact cannot use them, and this node rekeys. */
   private static final int MAX_REPLY_COUNT = 8;
 
-  private final Services services;
+  /** A lost handshake costs days and a repeat little, so the first comes well before a timeout. */
+  private static final int HANDSHAKE_REPEATS_PER_TIMEOUT = 4;
+
+  private static final int MAX_HANDSHAKE_DOUBLINGS = 8;
+  private static final int MAX_HANDSHAKE_INTERVAL_SECONDS = 2 * Epochs.EPOCH_SECONDS;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
+  private final Timeouts timeouts;
   private final Channels channels;
-  private final Outbox outbox;
   private final Transmitter transmitter;
   private final Handshaker handshaker;
   private final ZoneUpdater zoneUpdater;
-  private long nowSeconds;
-  private int ownZones = Zones.UNKNOWN;
+  private final Resender resender;
+  private int scannedZones = Zones.UNKNOWN;
 
   Scheduler(
-      Services services,
+      ChannelStore store,
+      NodeClock clock,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      Timeouts timeouts,
       Channels channels,
-      Outbox outbox,
       Transmitter transmitter,
-      Handshaker handshaker) {
-    this.services = services;
+      Handshaker handshaker,
+      ZoneUpdater zoneUpdater,
+      Resender resender) {
+    this.store = store;
+    this.clock = clock;
+    this.policy = policy;
+    this.zones = zones;
+    this.timeouts = timeouts;
     this.channels = channels;
-    this.outbox = outbox;
     this.transmitter = transmitter;
     this.handshaker = handshaker;
-    zoneUpdater = new ZoneUpdater(services, transmitter);
+    this.zoneUpdater = zoneUpdater;
+    this.resender = resender;
   }
 
   void runDueTasks() {
-    long previousSeconds = nowSeconds;
-    int previousZones = ownZones;
-    nowSeconds = services.getNowSeconds();
-    ownZones = services.getOwnZones();
-    if (nowSeconds < channels.getNextDueSeconds()
-        && nowSeconds >= previousSeconds
-        && ownZones == previousZones) {
+    int ownZones = zones.getOwnZones();
+    if (!isDue(channels.getNextDueSeconds()) && ownZones == scannedZones) {
       return;
     }
+    scannedZones = ownZones;
     channels.active.forEach(channel -> channel.active = hasWork(channel));
     channels.active.removeIf(channel -> !channel.active);
-    long nextDueSeconds = nowSeconds + SCAN_PERIOD_SECONDS;
+    long nextDueSeconds = clock.getNowSeconds() + SCAN_PERIOD_SECONDS;
     for (Channel channel : channels.getAll()) {
-      if (channel.recoveryKey != null) {
-        nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel));
-      }
+      nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel, ownZones));
     }
     channels.setNextDueSeconds(nextDueSeconds);
   }
 
   /** Runs the due tasks of one channel without a scan of the others. */
   void runChannelNow(Channel channel) {
-    if (services.getNowSeconds() < nowSeconds || services.getOwnZones() != ownZones) {
-      channels.setNextDueSeconds(0);
+    runChannel(channel, zones.getOwnZones());
+  }
+
+  /** Makes every timer due that a clock set while it was ahead. */
+  void handleClockCorrection() {
+    long limitSeconds = clock.getNowSeconds() + Timeouts.MAX_TIMER_SECONDS;
+    for (Channel channel : channels.getAll()) {
+      Session session = channel.session;
+      channel.resendDueSeconds = 0;
+      channel.receiptDueSeconds = resetBeyond(channel.receiptDueSeconds, limitSeconds);
+      channel.zones.updateDueSeconds = resetBeyond(channel.zones.updateDueSeconds, limitSeconds);
+      channel.zones.peerSeconds =
+          resetBeyond(channel.zones.peerSeconds, clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS);
+      session.keyUpdateDueSeconds =
+          resetBeyond(session.keyUpdateDueSeconds, limitSeconds + KeyUpdater.PERIOD_SECONDS);
+      if (session.keyUpdate != null) {
+        session.keyUpdate.repeatDueSeconds = 0;
+      }
+      for (PendingHandshake handshake : session.handshakes) {
+        handshake.dueSeconds = resetBeyond(handshake.dueSeconds, limitSeconds);
+      }
     }
-    nowSeconds = services.getNowSeconds();
-    ownZones = services.getOwnZones();
-    runChannel(channel);
+    channels.setNextDueSeconds(0);
+  }
+
+  private static long resetBeyond(long seconds, long limitSeconds) {
+    return seconds > limitSeconds && seconds != Epochs.NEVER ? 0 : seconds;
   }
 
   /** Runs the channel's due tasks, and returns when its next one is due. */
-  private long runChannel(Channel channel) {
+  private long runChannel(Channel channel, int ownZones) {
+    if (channel.session.rootKey == null || !channel.isOpen()) {
+      return Epochs.NEVER;
+    }
+    long retrySeconds = clock.getNowSeconds() + RETRY_SECONDS;
     if (isDue(getDueSeconds(channel))
         || zoneUpdater.isOutdated(channel, ownZones)
-        || channel.sendChain == null) {
-      services.commitIfStagingIsFull();
-      if (!services.reserveSpace(0)) {
+        || channel.session.getState() == Session.State.STALE) {
+      store.commitIfStagingIsFull();
+      if (!store.reserveSpace(0)) {
         // Direct delivery needs no new envelope, so it must not wait for the retry.
         activateIfPending(channel);
-        return nowSeconds + RETRY_SECONDS;
+        return retrySeconds;
       }
       // A zone update or a receipt that rides on a re-send saves an envelope.
-      boolean changed = repeatHandshakes(channel);
+      boolean changed = repeatHandshakes(channel.session);
       changed |= zoneUpdater.startUpdate(channel, ownZones);
-      boolean resent = isDue(channel.resendDueSeconds) && resendMessages(channel);
-      changed |= isDue(channel.zoneUpdateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
+      boolean resent = isDue(channel.resendDueSeconds) && resender.resendMessages(channel);
+      changed |= isDue(channel.zones.updateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
       changed |= sendReceipts(channel);
       if (changed) {
         channels.save(channel);
@@ -92,7 +129,7 @@ final class Scheduler {
       activateIfPending(channel);
     }
     long dueSeconds = getDueSeconds(channel);
-    return dueSeconds > nowSeconds ? dueSeconds : nowSeconds + RETRY_SECONDS;
+    return isDue(dueSeconds) ? retrySeconds : dueSeconds;
   }
 
   private void activateIfPending(Channel channel) {
@@ -102,93 +139,35 @@ final class Scheduler {
   }
 
   private long getDueSeconds(Channel channel) {
-    long dueSeconds = Math.min(channel.resendDueSeconds, channel.zoneUpdateDueSeconds);
+    long dueSeconds = Math.min(channel.resendDueSeconds, channel.zones.updateDueSeconds);
     if (needsReceipt(channel)) {
       dueSeconds = Math.min(dueSeconds, channel.receiptDueSeconds);
     }
-    for (PendingHandshake handshake : channel.handshakes) {
+    for (PendingHandshake handshake : channel.session.handshakes) {
       dueSeconds = Math.min(dueSeconds, handshake.dueSeconds);
     }
     return dueSeconds;
   }
 
-  private boolean repeatHandshakes(Channel channel) {
-    PendingHandshake reply = channel.findHandshake(ReceiveChain.Kind.REPLY);
+  private boolean repeatHandshakes(Session session) {
+    PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
     boolean changed = false;
-    if (channel.sendChain == null
+    if (session.getState() == Session.State.STALE
         || (reply != null && reply.sendCount >= MAX_REPLY_COUNT && isDue(reply.dueSeconds))) {
-      handshaker.startRecovery(channel);
+      handshaker.startRecovery(session);
       changed = true;
     }
-    for (PendingHandshake handshake : channel.handshakes) {
-      if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(channel, handshake)) {
-        // A repeat is cheap beside the days that a lost handshake costs, so it precedes the reply.
-        long timeoutSeconds =
-            (Timeouts.getReplyTimeoutSeconds(services, channel) / 4)
-                << Math.min(handshake.sendCount++, 8);
-        handshake.dueSeconds = nowSeconds + Math.min(timeoutSeconds, 2L * Epochs.EPOCH_SECONDS);
+    for (PendingHandshake handshake : session.handshakes) {
+      if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(session.channel, handshake)) {
+        long intervalSeconds =
+            (timeouts.getReplyTimeoutSeconds(session.channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
+                << Math.min(handshake.sendCount++, MAX_HANDSHAKE_DOUBLINGS);
+        handshake.dueSeconds =
+            clock.getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS);
         changed = true;
       }
     }
     return changed;
-  }
-
-  /** Seals again what the contact cannot get or has not acknowledged; returns whether it did. */
-  private boolean resendMessages(Channel channel) {
-    long confirmedSeconds = services.getConfirmedWallSeconds();
-    channel.pendingMessages.removeIf(entry -> !entry.isPending(confirmedSeconds));
-    boolean resent = false;
-    long nextDueSeconds = Epochs.NEVER;
-    for (Outbox.Entry entry : channel.pendingMessages) {
-      if (!entry.isPending(services.clock().getWallSeconds())) {
-        continue;
-      }
-      boolean hasOtherKeys = !channel.hasSession(entry.chainId);
-      boolean moved = !hasOtherKeys && needsOtherZone(channel, entry);
-      boolean overdue = !hasOtherKeys && !moved && getOverdueSeconds(channel, entry) <= nowSeconds;
-      if (hasOtherKeys || moved || overdue) {
-        boolean sealedBefore = entry.chainId != 0;
-        entry.timeoutCount += overdue ? 1 : 0;
-        int coveredZones = moved ? entry.zones : Zones.UNKNOWN;
-        if (!transmitter.sendMessage(channel, entry, outbox.readPacket(entry), coveredZones)) {
-          entry.timeoutCount -= overdue ? 1 : 0;
-          nextDueSeconds = nowSeconds;
-          break;
-        }
-        services.counters().add(Counter.MESSAGES_RESENT, sealedBefore ? 1 : 0);
-        resent = true;
-      }
-      nextDueSeconds = Math.min(nextDueSeconds, getOverdueSeconds(channel, entry));
-    }
-    // A timeout beyond the longest timer is re-evaluated daily.
-    channel.resendDueSeconds =
-        channel.pendingMessages.isEmpty()
-            ? Epochs.NEVER
-            : Math.max(
-                nowSeconds + RETRY_SECONDS,
-                Math.min(nextDueSeconds, nowSeconds + Epochs.EPOCH_SECONDS));
-    return resent;
-  }
-
-  private boolean needsOtherZone(Channel channel, Outbox.Entry entry) {
-    return services.hasReceipts()
-        && services.hasZones()
-        && !Zones.coversAll(entry.zones, channel.peerZones);
-  }
-
-  /** Returns when to re-send for a missing receipt: never, if the copy would arrive too late. */
-  private long getOverdueSeconds(Channel channel, Outbox.Entry entry) {
-    if (!services.hasReceipts()
-        || entry.timeoutCount >= services.network().getInt(Setting.MAX_RESENDS)) {
-      return Epochs.NEVER;
-    }
-    long dueSeconds =
-        entry.sealedSeconds
-            + (Timeouts.getReceiptTimeoutSeconds(services, channel) << entry.timeoutCount);
-    boolean inTime =
-        Math.max(dueSeconds, nowSeconds) + Timeouts.getDelaySeconds(services, channel)
-            < entry.expirySeconds;
-    return inTime ? dueSeconds : Epochs.NEVER;
   }
 
   private boolean sendReceipts(Channel channel) {
@@ -202,24 +181,26 @@ final class Scheduler {
   }
 
   private boolean needsReceipt(Channel channel) {
-    return services.hasReceipts() ? channel.hasPendingReceipt() : channel.replyPending;
+    return policy.sendsReceipts() ? channel.hasPendingReceipt() : channel.replyPending;
   }
 
   /** Returns whether a direct exchange with the contact would carry anything. */
   private boolean hasWork(Channel channel) {
-    List<Outbox.Entry> pending = channel.pendingMessages;
-    long confirmedSeconds = services.getConfirmedWallSeconds();
+    List<OutboxEntry> pending = channel.pendingMessages;
+    long confirmedSeconds = clock.getConfirmedWallSeconds();
     while (!pending.isEmpty() && !pending.get(pending.size() - 1).isPending(confirmedSeconds)) {
       pending.remove(pending.size() - 1);
     }
-    return !pending.isEmpty()
-        || !channel.handshakes.isEmpty()
-        || needsReceipt(channel)
-        || channel.zoneUpdateDueSeconds != Epochs.NEVER;
+    KeyUpdate update = channel.session.keyUpdate;
+    return channel.isOpen()
+        && (!pending.isEmpty()
+            || !channel.session.handshakes.isEmpty()
+            || needsReceipt(channel)
+            || channel.zones.isUpdatePending()
+            || (update != null && update.nextSendKeys != null));
   }
 
   private boolean isDue(long dueSeconds) {
-    return dueSeconds <= nowSeconds
-        || (dueSeconds != Epochs.NEVER && dueSeconds > nowSeconds + Timeouts.MAX_TIMER_SECONDS);
+    return dueSeconds <= clock.getNowSeconds();
   }
 }

@@ -47,6 +47,10 @@ final class SendChain {
     counts[offset + 1] = count;
   }
 
+  void clearCounts() {
+    counts = new int[0];
+  }
+
   long getDirectAddress(int epoch) {
     if (epoch != directEpoch) {
       AddressPrf prf = KeyChain.createAddressPrf(keys.deriveEpochKey(epoch));

@@ -1,8 +1,13 @@
 package org.driftpost.core.channel;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * A message in the outbox. Times are Unix seconds. {@code sequenceNumber} grows in the order of
- * sending, and is the cursor of a {@link MessageQuery}.
+ * A message in the outbox. Times are Unix seconds.
+ *
+ * @param sequenceNumber grows in the order of sending, and is the cursor of a {@link MessageQuery}
+ * @param queuedReason null unless the state is {@code QUEUED}
+ * @param resent whether a later message repeats this one
  */
 public record SentMessage(
     long id,
@@ -11,21 +16,38 @@ public record SentMessage(
     long createdSeconds,
     long expirySeconds,
     State state,
-    long sequenceNumber) {
-  /** Creates a message that is in no outbox, with a {@code sequenceNumber} of 0. */
-  public SentMessage(
-      long id, String to, byte[] text, long createdSeconds, long expirySeconds, State state) {
-    this(id, to, text, createdSeconds, expirySeconds, state, 0);
-  }
-
+    long sequenceNumber,
+    long contactId,
+    @Nullable QueuedReason queuedReason,
+    boolean resent) {
   /** What the sender knows about a message. */
   public enum State {
     /** No other device has taken a copy yet. */
     QUEUED,
     SENT,
-    /** An authenticated receipt arrived. */
+    /** An authenticated receipt or a vaccine arrived. */
     DELIVERED,
     /** It expired without a receipt, and may still have arrived. */
-    UNCONFIRMED
+    UNCONFIRMED,
+    /**
+     * The recipient will not deliver it: it restored a backup and cannot exclude a duplicate, or
+     * its invitation was used by someone else.
+     */
+    REFUSED,
+    /** It was withdrawn, or its contact was removed, before a copy left. */
+    CANCELLED
+  }
+
+  /** What a queued message waits for. */
+  public enum QueuedReason {
+    /** An encounter with a device that takes it. */
+    NO_PEER,
+    /** The answer to the contact's invitation. */
+    NOT_CONNECTED,
+    /** The owner's decision on the contact's {@link Contact.Problem}. */
+    CONTACT_BLOCKED,
+    CLOCK_UNTRUSTED,
+    /** Free space for its envelope. */
+    STORE_FULL
   }
 }

@@ -1,40 +1,39 @@
 package org.driftpost.core.channel;
 
-import java.util.Objects;
 import java.util.StringJoiner;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
 
-/** The static Noise keys of a channel. An imported channel derives both from its recovery key. */
+/** The static Noise keys of a channel. An imported channel derives both from its root key. */
 final class StaticKeys {
   private static final int SAFETY_GROUP_COUNT = 6;
   private static final int SAFETY_GROUP_BYTES = 5;
 
   private StaticKeys() {}
 
-  static byte[] getPrivateKey(Channel channel) {
-    return channel.staticPrivateKey != null
-        ? channel.staticPrivateKey
-        : deriveImportedKey(channel, channel.firstInitiator);
+  static byte[] getPrivateKey(Session session) {
+    return session.staticPrivateKey != null
+        ? session.staticPrivateKey
+        : deriveImportedKey(session, session.firstInitiator);
   }
 
   /** Returns the contact's public key, or null while an invitation is unanswered. */
-  static byte @Nullable [] getPeerKey(Channel channel) {
-    return channel.staticPrivateKey != null
-        ? channel.peerStaticKey
-        : X25519.generatePublicKey(deriveImportedKey(channel, !channel.firstInitiator));
+  static byte @Nullable [] getPeerKey(Session session) {
+    return session.staticPrivateKey != null
+        ? session.peerStaticKey
+        : X25519.generatePublicKey(deriveImportedKey(session, !session.firstInitiator));
   }
 
   /** Returns whether this node's handshake wins when two cross. */
-  static boolean hasLowerKey(Channel channel, byte[] peerKey) {
-    return isLower(X25519.generatePublicKey(getPrivateKey(channel)), peerKey);
+  static boolean hasLowerKey(Session session, byte[] peerKey) {
+    return isLower(X25519.generatePublicKey(getPrivateKey(session)), peerKey);
   }
 
   /** Returns 30 digits that are equal on both sides, or null before the handshake. */
-  static @Nullable String formatSafetyNumber(Channel channel, Identity identity) {
+  static @Nullable String formatSafetyNumber(Session session, Identity identity) {
     String label = "driftpost safety number";
-    byte[] peerKey = channel.peerStaticKey;
+    byte[] peerKey = session.peerStaticKey;
     byte[] digest;
     if (peerKey != null) {
       byte[] ownKey = identity.getPublicKey();
@@ -42,8 +41,8 @@ final class StaticKeys {
           isLower(ownKey, peerKey)
               ? Kdf.derive(ownKey, label, peerKey)
               : Kdf.derive(peerKey, label, ownKey);
-    } else if (channel.recoveryKey != null) {
-      digest = Kdf.derive(channel.recoveryKey, label);
+    } else if (session.rootKey != null) {
+      digest = Kdf.derive(session.rootKey, label);
     } else {
       return null;
     }
@@ -62,9 +61,9 @@ final class StaticKeys {
     return org.bouncycastle.util.Arrays.compareUnsigned(first, second) < 0;
   }
 
-  private static byte[] deriveImportedKey(Channel channel, boolean initiator) {
+  private static byte[] deriveImportedKey(Session session, boolean initiator) {
     return Kdf.derive(
-        Objects.requireNonNull(channel.recoveryKey, "an imported channel has no recoveryKey"),
+        session.getRootKey(),
         initiator ? "driftpost initiator static" : "driftpost responder static");
   }
 }

@@ -1,285 +1,426 @@
 package org.driftpost.core.channel;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.MalformedDataException;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the owner's requests, applies them and commits. A refusal precedes every change. */
+/** Resolves the owner's requests, passes them on, and commits. */
 final class StoredMessenger implements Messenger {
-  private static final int MIN_SECRET_BYTES = 16;
+  private static final int MAX_RETENTION_DAYS = 3650;
 
-  /** More than one send, invitation or introduction stages, in bytes. */
-  private static final int MAX_CHANGE_BYTES = 32_000;
-
-  private final Components components;
-  private final Services services;
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Identity identity;
   private final Channels channels;
-  private int batchDepth;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Drafts drafts;
+  private final Maintenance maintenance;
+  private final ContactManager contacts;
+  private final MessageComposer composer;
+  private final ContactViews views;
+  private final Conversations conversations;
 
-  StoredMessenger(Components components) {
-    this.components = components;
-    services = components.services;
-    channels = components.channels;
+  StoredMessenger(
+      ChannelStore store,
+      NodeClock clock,
+      Identity identity,
+      Channels channels,
+      Inbox inbox,
+      Outbox outbox,
+      Drafts drafts,
+      Maintenance maintenance,
+      ContactManager contacts,
+      MessageComposer composer) {
+    this.store = store;
+    this.clock = clock;
+    this.identity = identity;
+    this.channels = channels;
+    this.inbox = inbox;
+    this.outbox = outbox;
+    this.drafts = drafts;
+    this.maintenance = maintenance;
+    this.contacts = contacts;
+    this.composer = composer;
+    views = new ContactViews(clock, identity, channels);
+    conversations = new Conversations(store, clock, channels, inbox, outbox, drafts, views);
   }
 
   @Override
   public String createInvitation(String name) {
-    prepareHandshake();
-    return invite(channels.create(name));
+    return commitResult(() -> contacts.createInvitation(name));
+  }
+
+  @Override
+  public @Nullable String findInvitation(long contactId) {
+    return contacts.findInvitation(channels.get(contactId));
   }
 
   @Override
   public void acceptInvitation(String name, String uri) {
     Invitation invitation = Invitation.parse(uri);
-    prepareHandshake();
-    checkInvitation(invitation);
-    // Two people may invite each other, and a replaced contact may answer with an invitation.
-    Channel channel = channels.find(name);
-    if (channel == null || channel.recoveryKey != null) {
-      channel = channels.create(name);
-    }
-    try {
-      components.handshaker.acceptInvitation(channel, invitation);
-    } catch (MalformedDataException e) {
-      throw new RefusedException("the invitation's key is invalid: " + e.getMessage());
-    }
-    saveAndCommit(channel);
+    commitChange(() -> contacts.acceptInvitation(name, invitation));
   }
 
   @Override
   public void importChannel(String name, byte[] secret, boolean initiator, int peerZone) {
-    services.clock().update();
-    importChannel(name, secret, initiator, peerZone, services.getNowSeconds());
+    commitChange(
+        () -> contacts.importChannel(name, secret, initiator, peerZone, clock.getNowSeconds()));
   }
 
   @Override
   public void importChannel(
       String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds) {
-    prepareChange();
-    if (secret.length < MIN_SECRET_BYTES) {
-      throw new RefusedException(
-          "secret has " + secret.length + " bytes, expected at least " + MIN_SECRET_BYTES);
-    }
-    if (peerZone < 0 || peerZone >= Zones.NONE) {
-      throw new RefusedException("peerZone " + peerZone + " is not a zone");
-    }
-    services.requireSpace(0);
-    Channel channel = channels.create(name);
-    channel.peerZones = Zones.pack(peerZone, -1);
-    components.handshaker.importSecret(
-        channel, secret, initiator, Epochs.getEpoch(agreedSeconds) - 1);
-    channels.save(channel);
-    commitChange();
+    commitChange(() -> contacts.importChannel(name, secret, initiator, peerZone, agreedSeconds));
   }
 
   @Override
   public List<Contact> listContacts() {
-    List<Contact> contacts = new ArrayList<>();
-    for (Channel channel : channels.getAll()) {
-      contacts.add(
-          new Contact(
-              channel.name,
-              channel.getState(),
-              StaticKeys.formatSafetyNumber(channel, components.identity),
-              channel.introducerName.isEmpty() ? null : channel.introducerName));
-    }
-    contacts.sort(Comparator.comparing(Contact::name));
-    return contacts;
+    return views.describeAll(channels.getAll());
+  }
+
+  @Override
+  public @Nullable Contact findContact(String name) {
+    Channel channel = channels.find(name);
+    return channel == null ? null : views.describe(channel);
+  }
+
+  @Override
+  public @Nullable Contact findContact(long contactId) {
+    Channel channel = channels.find(contactId);
+    return channel == null ? null : views.describe(channel);
+  }
+
+  @Override
+  public void renameContact(long contactId, String newName) {
+    contacts.rename(channels.get(contactId), newName);
+    store.commit();
   }
 
   @Override
   public void removeContact(String name) {
-    services.clock().update();
-    channels.remove(channels.get(name));
-    eraseContactKeys();
+    clock.update();
+    contacts.remove(channels.get(name));
+    eraseDeleted();
+  }
+
+  @Override
+  public List<Contact> listIntroducedContacts(long contactId) {
+    return views.listIntroduced(contactId);
   }
 
   @Override
   public String replaceContact(String name) {
-    prepareHandshake();
-    Channel channel = channels.get(name);
-    channel.clearKeys();
-    components.identity.requestErasure();
-    String uri = invite(channel);
-    eraseContactKeys();
+    requireReady();
+    String uri = contacts.replaceDevice(channels.get(name));
+    eraseDeleted();
     return uri;
   }
 
-  /** Commits. Until an old channel record is erased, damage to the new one would bring it back. */
-  private void eraseContactKeys() {
-    // The daily erasure finishes one that a crash interrupts.
-    components.identity.requestErasure();
-    services.store().eraseDeadRecords();
+  @Override
+  public void reportReplacement(long replacedContactId, long recipientContactId) {
+    commitChange(
+        () ->
+            contacts.reportReplacement(
+                channels.get(replacedContactId), channels.get(recipientContactId)));
   }
 
   @Override
   public void introduceContacts(String firstName, String secondName) {
-    prepareChange();
-    Channel first = channels.get(firstName);
-    Channel second = channels.get(secondName);
-    if (first.equals(second)) {
-      throw new RefusedException("contact '" + firstName + "' cannot be introduced to itself");
+    commitChange(() -> contacts.introduce(channels.get(firstName), channels.get(secondName)));
+  }
+
+  @Override
+  public void confirmContact(long contactId) {
+    Channel channel = channels.get(contactId);
+    Session previous = channel.session;
+    requireReady();
+    contacts.confirm(channel);
+    if (previous.equals(channel.session)) {
+      store.commit();
+    } else {
+      eraseDeleted();
     }
-    byte[] secret = services.random().nextBytes(Fields.KEY_BYTES);
-    byte[] toFirst = components.introductions.encode(second, secret, true);
-    byte[] toSecond = components.introductions.encode(first, secret, false);
-    components.outbox.requireSpace(2, toFirst.length + toSecond.length);
-    int ttlSeconds = Envelope.MAX_TTL_SECONDS;
-    components.transmitter.submit(first, Packet.Kind.NOTICE, toFirst, ttlSeconds, null);
-    components.transmitter.submit(second, Packet.Kind.NOTICE, toSecond, ttlSeconds, null);
-    commitChange();
+  }
+
+  @Override
+  public void declineContact(long contactId) {
+    clock.update();
+    contacts.decline(channels.get(contactId));
+    maintenance.forgetUnusedChannels();
+    store.commit();
   }
 
   @Override
   public long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
-    Outbox.Entry existing = components.outbox.findByKey(idempotencyKey);
+    OutboxEntry existing = outbox.findByKey(idempotencyKey);
     if (existing != null) {
       return existing.messageId;
     }
-    if (text.length > MAX_MESSAGE_BYTES) {
-      throw new RefusedException(
-          "the message has " + text.length + " bytes; the limit is " + MAX_MESSAGE_BYTES);
+    MessageComposer.checkMessage(text, ttlSeconds);
+    return commitResult(() -> composer.send(channels.get(name), text, ttlSeconds, idempotencyKey));
+  }
+
+  @Override
+  public long resendMessage(long messageId) {
+    return commitResult(() -> composer.resend(getSentEntry(messageId)));
+  }
+
+  @Override
+  public int resendRefusedMessages(long contactId) {
+    Channel channel = channels.get(contactId);
+    int[] count = {0};
+    runBatch(
+        () -> {
+          for (OutboxEntry entry :
+              outbox.entries.select(
+                  candidate -> candidate.channel.equals(channel) && candidate.isRefused())) {
+            if (entry.isListed()) {
+              resendMessage(entry.messageId);
+              count[0]++;
+            }
+          }
+        });
+    return count[0];
+  }
+
+  @Override
+  public void cancelMessage(long messageId) {
+    refresh();
+    composer.cancel(getSentEntry(messageId));
+    store.commit();
+  }
+
+  @Override
+  public void deleteMessage(long messageId) {
+    refresh();
+    OutboxEntry sent = outbox.findById(messageId);
+    if (sent != null) {
+      deleteSent(sent);
+    } else if (!inbox.deleteMessages(entry -> entry.messageId == messageId)) {
+      throw createUnknownMessage(messageId);
     }
-    if (ttlSeconds < 1 || ttlSeconds > Envelope.MAX_TTL_SECONDS) {
-      throw new RefusedException(
-          "the TTL is "
-              + ttlSeconds
-              + " s; it must be between 1 s and "
-              + Envelope.MAX_TTL_SECONDS / Epochs.HOUR_SECONDS
-              + " h");
+    eraseDeleted();
+  }
+
+  @Override
+  public void deleteConversation(long contactId) {
+    refresh();
+    Channel channel = channels.getIncludingRemoved(contactId);
+    outbox
+        .entries
+        .select(entry -> entry.channel.equals(channel) && entry.isListed())
+        .forEach(this::deleteSent);
+    inbox.deleteMessages(entry -> entry.channel.equals(channel));
+    drafts.saveDraft(channel, new byte[0]);
+    channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
+    if (!channel.removed && store.reserveSpace(0)) {
+      channels.save(channel);
     }
-    prepareChange();
-    Channel channel = channels.get(name);
-    components.outbox.requireSpace(1, text.length);
-    long id =
-        components.transmitter.submit(
-            channel, Packet.Kind.MESSAGE, text, ttlSeconds, idempotencyKey);
-    commitChange();
-    return id;
+    eraseDeleted();
   }
 
   @Override
   public List<ReceivedMessage> receive(int maxCount) {
-    services.clock().update();
-    if (!components.maintenance.finishRestore()) {
+    refresh();
+    if (!maintenance.isReady()) {
       return new ArrayList<>();
     }
-    List<ReceivedMessage> messages = components.inbox.takeUnread(maxCount);
+    List<ReceivedMessage> messages = inbox.takeReceivable(maxCount);
     if (!messages.isEmpty()) {
-      services.store().commit();
+      store.commitNow();
     }
     return messages;
   }
 
   @Override
-  public List<ReceivedMessage> listInbox(@Nullable String contactName, int maxCount) {
-    return listInbox(MessageQuery.selectNewest(contactName, maxCount));
-  }
-
-  @Override
   public List<ReceivedMessage> listInbox(MessageQuery query) {
-    return components.inbox.list(query);
+    refreshInbox();
+    Predicate<Channel> filter = channels.createNameFilter(query.contactName());
+    return inbox.entries.listMessages(
+        query, entry -> filter.test(entry.channel), entry -> entry.readMessage(store));
   }
 
   @Override
-  public List<SentMessage> listOutbox(@Nullable String contactName, int maxCount) {
-    return listOutbox(MessageQuery.selectNewest(contactName, maxCount));
+  public List<SentMessage> listOutbox(MessageQuery query, Set<SentMessage.State> states) {
+    clock.update();
+    Predicate<Channel> filter = channels.createNameFilter(query.contactName());
+    return outbox.entries.listMessages(
+        query,
+        entry ->
+            filter.test(entry.channel) && states.contains(entry.getState(clock.getWallSeconds())),
+        outbox::readMessage);
   }
 
   @Override
-  public List<SentMessage> listOutbox(MessageQuery query) {
-    services.clock().update();
-    return components.outbox.list(query);
+  public @Nullable SentMessage findSentMessage(long messageId) {
+    return readSent(outbox.findById(messageId));
+  }
+
+  @Override
+  public @Nullable SentMessage findSentMessage(String idempotencyKey) {
+    return readSent(outbox.findByKey(idempotencyKey));
+  }
+
+  @Override
+  public Conversation.Listing listConversations(long sinceRevision) {
+    refreshInbox();
+    return conversations.listConversations(sinceRevision);
+  }
+
+  @Override
+  public Conversation.Page listConversation(
+      long contactId, @Nullable String cursor, boolean forward, int maxCount) {
+    refreshInbox();
+    return conversations.listItems(
+        channels.getIncludingRemoved(contactId), cursor, forward, maxCount);
+  }
+
+  @Override
+  public void markRead(long contactId, long @Nullable [] messageIds) {
+    Channel channel = channels.getIncludingRemoved(contactId);
+    LongHashSet selectedIds = messageIds == null ? null : LongHashSet.from(messageIds);
+    List<InboxEntry> selected =
+        inbox.entries.select(
+            entry ->
+                entry.channel.equals(channel)
+                    && isUnread(entry)
+                    && (selectedIds == null || selectedIds.contains(entry.messageId)));
+    if (!selected.isEmpty()) {
+      selected.forEach(inbox::markRead);
+      channels.markChanged(channel);
+      store.commit();
+    }
+  }
+
+  @Override
+  public int getUnreadCount() {
+    refreshInbox();
+    return inbox.entries.select(StoredMessenger::isUnread).size();
+  }
+
+  @Override
+  public @Nullable ReceivedMessage findNewestUnread() {
+    refreshInbox();
+    List<ReceivedMessage> newest =
+        inbox.entries.listMessages(
+            MessageQuery.selectNewest(null, 1),
+            StoredMessenger::isUnread,
+            entry -> entry.readMessage(store));
+    return newest.isEmpty() ? null : newest.get(0);
+  }
+
+  @Override
+  public byte[] getDraft(long contactId) {
+    return drafts.readDraft(channels.getIncludingRemoved(contactId));
+  }
+
+  @Override
+  public void setDraft(long contactId, byte[] draft) {
+    drafts.saveDraft(channels.get(contactId), draft);
+    store.commit();
+  }
+
+  @Override
+  public int getRetentionDays() {
+    return identity.getRetentionDays();
+  }
+
+  @Override
+  public void setRetentionDays(int days) {
+    if (days < 1 || days > MAX_RETENTION_DAYS) {
+      throw new RefusedException(
+          "the retention is " + days + " days; it must be between 1 and " + MAX_RETENTION_DAYS);
+    }
+    clock.update();
+    identity.setRetentionDays(days);
+    maintenance.removeOldMessages();
+    eraseDeleted();
   }
 
   @Override
   public void runBatch(Runnable action) {
-    RuntimeException failure = null;
-    batchDepth++;
-    try {
-      action.run();
-    } catch (RuntimeException e) {
-      failure = e;
-    } finally {
-      batchDepth--;
-    }
-    // Not after an Error, which may have interrupted a commit. On a failed store this throws, also
-    // if the action has caught the first exception.
-    commitChange();
-    if (failure != null) {
-      throw failure;
-    }
+    store.runBatch(action);
   }
 
   @Override
   public double getOutboxUsedShare() {
-    return components.outbox.getPendingShare();
+    return outbox.getPendingShare();
   }
 
-  private String invite(Channel channel) {
-    Invitation invitation =
-        new Invitation(
-            components.identity.getPublicKey(),
-            services.random().nextBytes(Fields.KEY_BYTES),
-            services.carrier().getHomeZone(),
-            components.handshaker.getFirstEpoch());
-    components.handshaker.awaitInitiation(channel, invitation);
-    channels.save(channel);
-    commitChange();
-    return invitation.toUri();
+  private void deleteSent(OutboxEntry entry) {
+    store.commitIfStagingIsFull();
+    composer.withdraw(entry);
+    outbox.remove(entry);
   }
 
-  private void checkInvitation(Invitation invitation) {
-    if (Arrays.equals(invitation.staticKey, components.identity.getPublicKey())) {
-      throw new RefusedException("this node created the invitation; the contact must accept it");
+  /** Until an old body is erased it is readable, and damage to the new one would bring it back. */
+  private void eraseDeleted() {
+    maintenance.forgetUnusedChannels();
+    // The daily erasure finishes one that a crash interrupts.
+    identity.requestErasure();
+    store.commitAndErase();
+  }
+
+  private OutboxEntry getSentEntry(long messageId) {
+    OutboxEntry entry = outbox.findById(messageId);
+    if (entry == null) {
+      throw createUnknownMessage(messageId);
     }
-    if (invitation.zone >= services.network().getZoneMap().getZoneCount()) {
+    return entry;
+  }
+
+  private @Nullable SentMessage readSent(@Nullable OutboxEntry entry) {
+    clock.update();
+    return entry == null ? null : outbox.readMessage(entry);
+  }
+
+  private void commitChange(Runnable change) {
+    requireReady();
+    change.run();
+    store.commit();
+  }
+
+  private <T> T commitResult(Supplier<T> change) {
+    requireReady();
+    T result = change.get();
+    store.commit();
+    return result;
+  }
+
+  private void refresh() {
+    clock.update();
+    maintenance.catchUp();
+  }
+
+  private void refreshInbox() {
+    clock.update();
+    maintenance.releaseHeldMessages();
+  }
+
+  private void requireReady() {
+    refresh();
+    if (!clock.isTrusted()) {
       throw new RefusedException(
-          "the invitation names zone "
-              + invitation.zone
-              + ", which this node's network file lacks: it is for another network, or the file"
-              + " is out of date");
+          "clock_untrusted", "the clock is not trusted; set the time, or confirm it, first");
     }
-    long hash = Fields.hash64(invitation.secret);
-    for (Channel channel : channels.getAll()) {
-      if (channel.acceptedInvitationHash == hash) {
-        throw new RefusedException("the invitation was already accepted as '" + channel.name + "'");
-      }
+    if (!maintenance.isReady()) {
+      throw new RefusedException("store_full", "The disk is full: free some space, then try again");
     }
   }
 
-  private void saveAndCommit(Channel channel) {
-    channels.save(channel);
-    components.scheduler.runChannelNow(channel);
-    commitChange();
+  private static boolean isUnread(InboxEntry entry) {
+    return entry.isListed() && entry.hasAnyFlag(InboxEntry.UNREAD);
   }
 
-  /** In a batch, commits only if the next change might otherwise be refused for lack of room. */
-  private void commitChange() {
-    if (batchDepth == 0 || !services.store().canStage(MAX_CHANGE_BYTES)) {
-      services.store().commit();
-    }
-  }
-
-  private void prepareChange() {
-    services.clock().update();
-    if (!components.maintenance.finishRestore()) {
-      throw new RefusedException("the clock is not trusted; set the time, or confirm it, first");
-    }
-  }
-
-  private void prepareHandshake() {
-    prepareChange();
-    if (services.carrier().getHomeZone() < 0) {
-      throw new RefusedException(
-          "the home zone is unknown, so a contact could not reply; set a position or pass a relay"
-              + " box first");
-    }
-    services.requireSpace(0);
+  private static RefusedException createUnknownMessage(long messageId) {
+    return new RefusedException(
+        "unknown_message", "there is no message with the ID " + Long.toHexString(messageId));
   }
 }

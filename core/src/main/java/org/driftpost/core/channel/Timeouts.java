@@ -1,46 +1,62 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
 
-/** Estimates how long a channel's packets and their replies take. */
+/** Estimates how long a channel's packets and their replies take, and draws privacy delays. */
 final class Timeouts {
-  /** No timer is longer. A later due time was set by a clock that has since been corrected. */
+  /** No timer is longer. */
   static final int MAX_TIMER_SECONDS = 3 * Epochs.EPOCH_SECONDS;
 
   // The one-way delays assumed before the first envelope of a contact arrives.
   private static final int LOCAL_DELAY_SECONDS = 6 * Epochs.HOUR_SECONDS;
   private static final int REMOTE_DELAY_SECONDS = 18 * Epochs.HOUR_SECONDS;
 
-  private static final double CONTROL_TIMEOUT_FACTOR = 1.5;
+  // In round trips. A needless re-send of a message costs far more airtime than a control packet.
+  private static final double REPLY_TIMEOUT_FACTOR = 1.5;
+  private static final double RECEIPT_TIMEOUT_FACTOR = 2.5;
 
-  private Timeouts() {}
+  private final AddressingPolicy policy;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final ZoneResolver zones;
+
+  Timeouts(AddressingPolicy policy, NodeClock clock, RandomSource random, ZoneResolver zones) {
+    this.policy = policy;
+    this.clock = clock;
+    this.random = random;
+    this.zones = zones;
+  }
+
+  /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
+  long drawDelayedSeconds(double minimum, double maximum) {
+    double factor = minimum + (maximum - minimum) * random.nextDouble();
+    return clock.getNowSeconds() + (long) (factor * policy.getPrivacyDelaySeconds());
+  }
 
   /** Returns the expected one-way delay, on the assumption that both directions are alike. */
-  static long getDelaySeconds(Services services, Channel channel) {
+  long getDelaySeconds(Channel channel) {
     if (channel.delaySeconds != 0) {
       return channel.delaySeconds;
     }
-    boolean local = Zones.getHome(channel.peerZones) == services.carrier().getHomeZone();
+    boolean local = Zones.getHome(channel.zones.peer) == Zones.getHome(zones.getOwnZones());
     return local ? LOCAL_DELAY_SECONDS : REMOTE_DELAY_SECONDS;
   }
 
   /** Returns how long the reply to a handshake or a zone update may take. */
-  static long getReplyTimeoutSeconds(Services services, Channel channel) {
-    return getTimeoutSeconds(services, channel, CONTROL_TIMEOUT_FACTOR);
+  long getReplyTimeoutSeconds(Channel channel) {
+    return getTimeoutSeconds(channel, REPLY_TIMEOUT_FACTOR);
   }
 
-  /** Returns how long a message's receipt may take. A needless re-send costs far more airtime. */
-  static long getReceiptTimeoutSeconds(Services services, Channel channel) {
-    return getTimeoutSeconds(
-        services, channel, services.network().get(Setting.RESEND_TIMEOUT_FACTOR));
+  /** Returns how long a message's receipt may take. */
+  long getReceiptTimeoutSeconds(Channel channel) {
+    return getTimeoutSeconds(channel, RECEIPT_TIMEOUT_FACTOR);
   }
 
-  private static long getTimeoutSeconds(Services services, Channel channel, double roundTripCount) {
-    NetworkFile network = services.network();
-    double receiptDelaySeconds =
-        network.get(Setting.RECEIPT_DELAY_FACTOR) * network.get(Setting.PRIVACY_DELAY_SECONDS);
-    double roundTripSeconds = 2 * getDelaySeconds(services, channel) + receiptDelaySeconds;
+  private long getTimeoutSeconds(Channel channel, double roundTripCount) {
+    double receiptDelaySeconds = Receipts.DELAY_FACTOR * policy.getPrivacyDelaySeconds();
+    double roundTripSeconds = 2 * getDelaySeconds(channel) + receiptDelaySeconds;
     return (long) (roundTripSeconds * roundTripCount) + Epochs.HOUR_SECONDS;
   }
 }

@@ -2,44 +2,88 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
-import org.jspecify.annotations.Nullable;
+import org.driftpost.core.time.NodeClock;
 
 /** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
 final class Transmitter {
-  private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
+  static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
 
-  private final Services services;
+  /** An envelope, with the address space, index and secret of its address. */
+  private record Sealed(byte[] envelope, int space, int index, long secret) {}
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final NodeListener listener;
+  private final Counters counters;
+  private final Carrier carrier;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
   private final Channels channels;
-  private final Inbox inbox;
   private final Outbox outbox;
-  private long sealedSecret;
+  private final PacketBuilder packets;
 
-  Transmitter(Services services, Channels channels, Inbox inbox, Outbox outbox) {
-    this.services = services;
+  Transmitter(
+      ChannelStore store,
+      NodeClock clock,
+      RandomSource random,
+      NodeListener listener,
+      Counters counters,
+      Carrier carrier,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      Channels channels,
+      Outbox outbox,
+      PacketBuilder packets) {
+    this.store = store;
+    this.clock = clock;
+    this.random = random;
+    this.listener = listener;
+    this.counters = counters;
+    this.carrier = carrier;
+    this.policy = policy;
+    this.zones = zones;
     this.channels = channels;
-    this.inbox = inbox;
     this.outbox = outbox;
+    this.packets = packets;
   }
 
-  /** Stores a message for which the outbox has room, and seals it if the channel has keys. */
-  long submit(
-      Channel channel, Packet.Kind kind, byte[] body, int ttlSeconds, @Nullable String key) {
-    long nowSeconds = services.getNowSeconds();
-    Outbox.Entry entry = outbox.create(channel, kind, ttlSeconds, key);
-    Packet packet = Outbox.createPacket(entry, entry.expirySeconds - ttlSeconds);
-    packet.body = body;
-    long dueSeconds = nowSeconds + Epochs.HOUR_SECONDS;
-    if (!sendMessage(channel, entry, packet, Zones.UNKNOWN)) {
-      outbox.save(channel, entry, packet);
+  /**
+   * Gives a new entry its ID and lifetime, stores it, and seals it if the channel can send. The
+   * caller has made space in the outbox.
+   */
+  long submit(OutboxEntry entry, byte[] text, int ttlSeconds) {
+    Channel channel = entry.channel;
+    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
+    entry.messageId =
+        channel.session.rootKey == null || entry.sequence == 0
+            ? random.nextLong()
+            : HandshakeKeys.deriveMessageId(
+                channel.session,
+                true,
+                entry.stream,
+                channel.sendOrder.getWireSequence(entry.stream, entry.sequence),
+                entry.getCreatedSeconds());
+    while (!outbox.isIdAvailable(entry.messageId)) {
+      entry.messageId = random.nextLong();
     }
-    channel.resendDueSeconds = Math.min(channel.resendDueSeconds, dueSeconds);
+    if (!sendMessage(entry, text, Zones.UNKNOWN)) {
+      outbox.save(entry, text);
+      channels.save(channel);
+    }
+    channel.resendDueSeconds =
+        Math.min(channel.resendDueSeconds, clock.getNowSeconds() + Epochs.HOUR_SECONDS);
     channels.markActive(channel, channel.resendDueSeconds);
-    services.listener().onMessengerChanged();
+    channels.markChanged(channel);
     return entry.messageId;
   }
 
@@ -47,31 +91,41 @@ final class Transmitter {
    * Seals a message for each of the contact's zones outside {@code coveredZones}, and saves the
    * entry. Returns false, with nothing changed, if the channel cannot send now.
    */
-  boolean sendMessage(Channel channel, Outbox.Entry entry, Packet packet, int coveredZones) {
-    SendChain chain = channel.sendChain;
-    if (chain == null || !canSend(chain, getDestinations(channel))) {
+  boolean sendMessage(OutboxEntry entry, byte[] text, int coveredZones) {
+    Channel channel = entry.channel;
+    SendChain chain = channel.session.sendChain;
+    int[] destinations = zones.getDestinations(channel);
+    if (chain == null || !channel.isOpen() || !canSend(chain, destinations)) {
       return false;
     }
-    entry.chainId = channel.sendChainId;
-    entry.sealedSeconds = services.getNowSeconds();
-    entry.zones = channel.peerZones;
-
-    for (int zone : getDestinations(channel)) {
+    Transmission transmission = entry.getTransmission();
+    outbox.startOverIfUnsent(entry);
+    transmission.sessionId = channel.session.id;
+    transmission.sealedSeconds = clock.getNowSeconds();
+    transmission.zones = channel.zones.peer;
+    if (policy.sendsReceipts()) {
+      channel.markUnanswered(clock.getConfirmedSeconds());
+    }
+    for (int zone : destinations) {
       if (!Zones.covers(coveredZones, zone)) {
-        entry.space = services.getSendSpace(chain, zone);
-        entry.index = chain.getCount(entry.space);
-        byte[] envelope = seal(channel, chain, packet, zone, true);
-        Outbox.addEnvelope(entry, entry.space, sealedSecret);
+        Packet packet = packets.createMessage(entry, text);
+        Sealed sealed = seal(channel, chain, packet, zone, true);
+        transmission.generation = channel.session.generation;
+        transmission.index = sealed.index();
+        outbox.addEnvelope(entry, sealed.space(), sealed.secret());
         if (packet.kind == Packet.Kind.MESSAGE) {
-          services
-              .listener()
-              .onEnvelopeCreated(entry.messageId, Envelope.getAddress(envelope, 0), zone);
+          listener.onEnvelopeCreated(
+              entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
         }
-        services.carrier().addOwnEnvelope(envelope, false);
-        channels.saveSendCount(channel, entry.space, entry.index + 1);
+        carrier.addOwnEnvelope(sealed.envelope(), false);
+        if (packet.keyShare != null) {
+          channels.save(channel);
+        } else {
+          channels.saveSendCount(channel, sealed.space(), sealed.index() + 1);
+        }
       }
     }
-    outbox.save(channel, entry, packet);
+    outbox.save(entry, text);
     return true;
   }
 
@@ -79,139 +133,105 @@ final class Transmitter {
    * Sends a packet without a message, and returns whether it could. The caller saves the channel.
    */
   boolean sendReceipt(Channel channel) {
-    return sendEmptyPackets(channel, getDestinations(channel), true, true);
+    return sendEmptyPackets(channel, zones.getDestinations(channel), true, true);
   }
 
-  /** As {@link #sendReceipt}, with a message's copies: every later message depends on it. */
+  /** As {@link #sendReceipt}, at a message's priority: every later message depends on it. */
   boolean sendNewHome(Channel channel) {
-    return sendEmptyPackets(channel, getDestinations(channel), true, false);
+    return sendEmptyPackets(channel, zones.getDestinations(channel), true, false);
   }
 
-  /** Sends this node's zones to zones that are mostly wrong, so without acknowledgments. */
-  void sendSearch(Channel channel, int[] zones) {
-    sendEmptyPackets(channel, zones, false, true);
-  }
-
-  private boolean sendEmptyPackets(
-      Channel channel, int[] zones, boolean withReceipts, boolean control) {
-    SendChain chain = channel.sendChain;
-    if (chain == null || !canSend(chain, zones)) {
-      return false;
-    }
-    for (int zone : zones) {
-      Packet packet = new Packet(Packet.Kind.RECEIPT);
-      services.carrier().addOwnEnvelope(seal(channel, chain, packet, zone, withReceipts), control);
-      services.counters().add(Counter.RECEIPTS_SENT, 1);
-    }
-    return true;
+  /** Sends only this node's zones, because the contact is in at most one of {@code candidates}. */
+  void sendSearch(Channel channel, int[] candidates) {
+    sendEmptyPackets(channel, candidates, false, true);
   }
 
   /** Wraps a Noise message at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
-    if (!canSend(handshake.chain, getDestinations(channel))) {
+    return sendHandshakePackets(
+        channel, handshake.chain, zones.getDestinations(channel), handshake.message);
+  }
+
+  /** Tells the initiator of {@code sessionId} that its invitation is used. */
+  void sendRejection(Channel channel, SendChain chain, int zone, long sessionId) {
+    sendHandshakePackets(channel, chain, new int[] {zone}, Pack.longToBigEndian(sessionId));
+  }
+
+  private boolean sendHandshakePackets(
+      Channel channel, SendChain chain, int[] destinations, byte[] body) {
+    if (!canSend(chain, destinations)) {
       return false;
     }
-    for (int zone : getDestinations(channel)) {
-      Packet packet = handshake.createPacket();
-      services.carrier().addOwnEnvelope(seal(channel, handshake.chain, packet, zone, false), false);
+    for (int zone : destinations) {
+      Packet packet = packets.createHandshake(channel, body);
+      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, false).envelope(), false);
     }
     return true;
   }
 
-  /** Returns the contact's trip zone, if there is one, and its home zone. */
-  private int[] getDestinations(Channel channel) {
-    int home = resolveZone(Zones.getHome(channel.peerZones));
-    int trip = resolveZone(Zones.getTrip(channel.peerZones));
-    return trip == Zones.NONE || trip == home || !services.hasZones()
-        ? new int[] {home}
-        : new int[] {trip, home};
+  private boolean sendEmptyPackets(
+      Channel channel, int[] destinations, boolean withOptions, boolean control) {
+    SendChain chain = channel.session.sendChain;
+    if (chain == null || !canSend(chain, destinations)) {
+      return false;
+    }
+    for (int zone : destinations) {
+      Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
+      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), control);
+      counters.add(Counter.RECEIPTS_SENT, 1);
+    }
+    return true;
   }
 
-  /** Sets the fields that describe the sender at this moment. */
-  void stamp(Channel channel, Packet packet) {
-    packet.sealedSeconds = services.getNowSeconds();
-    packet.hasStatus = true;
-    packet.senderZones = services.getOwnZones();
-    packet.recipientZonesDigest = Zones.getDigest(channel.peerZones);
-    packet.replyRequested =
-        channel.zoneUpdateDueSeconds != Epochs.NEVER
-            || channel.findHandshake(ReceiveChain.Kind.REPLY) != null;
-  }
-
-  /** Replaces a zone that the network has retired. One that this node does not know yet stays. */
-  private int resolveZone(int zone) {
-    ZoneMap map = services.network().getZoneMap();
-    return zone < map.getZoneCount() ? map.resolveZone(zone) : zone;
-  }
-
-  private boolean canSend(SendChain chain, int[] zones) {
-    for (int zone : zones) {
-      if (chain.getCount(services.getSendSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
+  private boolean canSend(SendChain chain, int[] destinations) {
+    for (int zone : destinations) {
+      if (chain.getCount(getSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
         return false;
       }
     }
-    return services.reserveSpace(zones.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+    return store.reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
-  private byte[] seal(
-      Channel channel, SendChain chain, Packet packet, int zone, boolean withReceipts) {
-    stamp(channel, packet);
-    int space = services.getSendSpace(chain, zone);
+  /**
+   * Returns the address space of the envelopes that leave on {@code chain} for {@code zone} now.
+   */
+  private int getSpace(SendChain chain, int zone) {
+    return AddressSpace.pack(chain.getEpoch(clock.getNowSeconds()), zones.getSpaceZone(zone));
+  }
+
+  private Sealed seal(
+      Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
+    int space = getSpace(chain, zone);
     int epoch = AddressSpace.getEpoch(space);
     int index = chain.getCount(space);
     chain.setCount(space, index + 1);
     int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
     packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
-    packet.acknowledgments = Packet.NO_IDS;
-    boolean needsStatus =
-        packet.kind != Packet.Kind.MESSAGE
-            || packet.replyRequested
-            || channel.replyPending
-            || channel.announcedZones != packet.senderZones;
-    packet.hasStatus = false;
-    boolean acknowledges = withReceipts && services.hasReceipts();
-    int sizeClass =
-        Envelope.selectSizeClass(
-            ENVELOPE_OVERHEAD_BYTES
-                + packet.getEncodedBytes()
-                + (needsStatus ? packet.getStatusBytes() : 0)
-                + Packet.getIdListBytes(acknowledges ? channel.pendingReceipts.size() : 0));
-    int plaintextBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
-    packet.hasStatus =
-        packet.getEncodedBytes()
-                + packet.getStatusBytes()
-                + (needsStatus || !acknowledges
-                    ? 0
-                    : Packet.getIdListBytes(channel.pendingReceipts.size()))
-            <= plaintextBytes;
-    if (acknowledges) {
-      packet.acknowledgments =
-          inbox.takeReceipts(
-              channel, Packet.getIdCapacity(plaintextBytes - packet.getEncodedBytes()));
-    }
-    if (withReceipts && packet.hasStatus) {
-      channel.replyPending = false;
+    int packetBytes =
+        withOptions
+            ? packets.getPreferredBytes(channel, packet, policy.sendsReceipts())
+            : packet.getEncodedBytes();
+    int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packetBytes);
+    ByteBuffer plaintext =
+        ByteBuffer.allocate(Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES);
+    if (withOptions) {
+      packets.fillPacket(channel, packet, plaintext.capacity(), policy.sendsReceipts());
     }
     byte[] epochKey = chain.keys.deriveEpochKey(epoch);
-    sealedSecret =
-        KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
+    long secret = KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
     byte[] envelope =
         Envelope.create(
-            sizeClass,
-            AddressSpace.computeAddress(space, sealedSecret),
-            drawHeaderExpiry(packet),
-            zone);
-    ByteBuffer plaintext = ByteBuffer.allocate(plaintextBytes);
+            sizeClass, AddressSpace.computeAddress(space, secret), drawHeaderExpiry(packet), zone);
     packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0));
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
     System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
-    return envelope;
+    return new Sealed(envelope, space, index, secret);
   }
 
   /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */
   private long drawHeaderExpiry(Packet packet) {
     return packet.getEndSeconds()
-        + services.random().nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Epochs.HOUR_SECONDS);
+        + random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Epochs.HOUR_SECONDS);
   }
 }

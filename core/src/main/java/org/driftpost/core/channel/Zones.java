@@ -1,9 +1,5 @@
 package org.driftpost.core.channel;
 
-import com.carrotsearch.hppc.IntArrayList;
-import java.util.Arrays;
-import org.driftpost.core.network.ZoneMap;
-
 /** A home zone and an optional trip zone, packed into the high and low half of an int. */
 final class Zones {
   static final int NONE = 0xffff;
@@ -31,19 +27,6 @@ final class Zones {
 
   static boolean coversAll(int zones, int otherZones) {
     return covers(zones, getHome(otherZones)) && covers(zones, getTrip(otherZones));
-  }
-
-  /** Returns up to {@code maxCount} zones around {@code origin}, the fewest steps away first. */
-  static int[] findNearby(ZoneMap map, int origin, int maxCount) {
-    IntArrayList zones = IntArrayList.from(origin);
-    for (int i = 0; i < zones.size() && origin < map.getZoneCount(); i++) {
-      for (int neighbor : map.getNeighbors(zones.get(i))) {
-        if (zones.size() <= maxCount && !zones.contains(neighbor)) {
-          zones.add(neighbor);
-        }
-      }
-    }
-    return Arrays.copyOfRange(zones.buffer, 1, zones.size());
   }
 
   /** Returns one byte that differs between two zone pairs with probability 255/256. */

@@ -75,7 +75,8 @@ final class Round {
     direct =
         node.endpoint.startDirectExchange(
             Salt.deriveDirectSalt(peer.handshakeHash(), initiator, number),
-            Salt.deriveDirectSalt(peer.handshakeHash(), !initiator, number));
+            Salt.deriveDirectSalt(peer.handshakeHash(), !initiator, number),
+            peer.link().bytesPerSecond());
     peerAnnouncement =
         isAnnouncedTo(node.role)
             ? new PeerAnnouncement(

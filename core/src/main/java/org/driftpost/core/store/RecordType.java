@@ -17,7 +17,8 @@ public enum RecordType {
   IDENTITY(16),
   CHANNEL(18),
   INBOX(19),
-  OUTBOX(20);
+  OUTBOX(20),
+  DRAFT(21);
 
   final int code;
 

@@ -11,7 +11,7 @@ import org.driftpost.core.store.RecordType;
  *
  * <p>The confirmed time advances with uptime. A wall clock behind it is not trusted. A wall clock
  * ahead of it is trusted at once, since the device may have been switched off, but its lead is
- * confirmed only after it has lasted for a probation period of uptime.
+ * confirmed only after it has lasted for a confirmation period of uptime.
  */
 public final class NodeClock {
   /** 2025-01-01T00:00:00Z, which precedes every build. */
@@ -26,12 +26,12 @@ public final class NodeClock {
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** The longest message lifetime: whatever preceded the jump has expired by then anyway. */
-  private static final long MIN_PROBATION_MILLIS = 72 * HOUR_MILLIS;
+  private static final long MIN_CONFIRMATION_MILLIS = 72 * HOUR_MILLIS;
 
-  private static final long MAX_PROBATION_MILLIS = 30 * 24 * HOUR_MILLIS;
+  private static final long MAX_CONFIRMATION_MILLIS = 30 * 24 * HOUR_MILLIS;
   private static final long STAGING_INTERVAL_MILLIS = HOUR_MILLIS;
 
-  /** A lead this small is jitter between the two clocks, and needs no probation. */
+  /** A lead this small is jitter between the two clocks, and needs no confirmation. */
   private static final long JITTER_MILLIS = 60_000;
 
   /** The wall clock may run slower than the monotonic clock by one part in this many. */
@@ -47,13 +47,14 @@ public final class NodeClock {
   private long stagedConfirmedMillis;
   private boolean everTrusted;
   private boolean trusted;
+  private int correctionCount = 1;
   private long wallMillis;
   private long monotonicMillis;
 
-  /** The smallest lead of the wall clock during the current probation. */
+  /** The smallest lead of the wall clock during the current confirmation period. */
   private long leadMillis;
 
-  private long probationUptimeMillis;
+  private long confirmationUptimeMillis;
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
@@ -71,6 +72,22 @@ public final class NodeClock {
 
   /** Reads the host's clocks and stages the clock record if it is due. Starts each node call. */
   public void update() {
+    long previousSeconds = getNowSeconds();
+    readClocks();
+    if (getNowSeconds() < previousSeconds) {
+      correctionCount++;
+    }
+  }
+
+  /**
+   * Returns a number that grows whenever {@link #getNowSeconds} goes back, after which stored times
+   * may lie in the future. It starts at 1, since the clock may have been set back before the start.
+   */
+  public int getCorrectionCount() {
+    return correctionCount;
+  }
+
+  private void readClocks() {
     long previousMonotonicMillis = monotonicMillis;
     monotonicMillis = clock.getMonotonicMillis();
     wallMillis = clock.getWallMillis();
@@ -100,7 +117,7 @@ public final class NodeClock {
     } else {
       confirmedMillis = estimatedMillis;
       if (trusted) {
-        updateProbation(elapsedMillis);
+        updateConfirmation(elapsedMillis);
       }
     }
     stageRecordIfOlderThan(STAGING_INTERVAL_MILLIS);
@@ -133,9 +150,15 @@ public final class NodeClock {
     return confirmedMillis / 1000;
   }
 
+  /** Returns the latest time that both uptime and the wall clock have reached. */
+  public long getConfirmedWallSeconds() {
+    return Math.min(getConfirmedSeconds(), getWallSeconds());
+  }
+
   /**
-   * Trusts a wall clock that is behind, on the owner's word. A lead still needs its probation,
-   * because a mistyped date would otherwise erase unexpired messages.
+   * Accepts a wall clock that is behind the confirmed time, because the owner says that it is
+   * right. One that is ahead still waits for its confirmation period: a mistyped date would
+   * otherwise erase unexpired messages.
    */
   public void confirmWallClock() {
     update();
@@ -144,6 +167,7 @@ public final class NodeClock {
           "The wall clock shows Unix time " + wallMillis / 1000 + ", outside the years 2025-2099");
     }
     if (wallMillis < confirmedMillis) {
+      correctionCount++;
       acceptWallClock(0);
     }
   }
@@ -161,22 +185,22 @@ public final class NodeClock {
     stageRecordIfOlderThan(0);
   }
 
-  private void updateProbation(long elapsedMillis) {
+  private void updateConfirmation(long elapsedMillis) {
     long currentLeadMillis = wallMillis - confirmedMillis;
     if (leadMillis == 0) {
       leadMillis = currentLeadMillis;
-      probationUptimeMillis = 0;
+      confirmationUptimeMillis = 0;
       return;
     }
     leadMillis = Math.min(leadMillis, currentLeadMillis);
-    probationUptimeMillis += elapsedMillis;
-    long probationMillis =
-        Math.min(Math.max(leadMillis, MIN_PROBATION_MILLIS), MAX_PROBATION_MILLIS);
-    if (probationUptimeMillis >= probationMillis) {
+    confirmationUptimeMillis += elapsedMillis;
+    long confirmationMillis =
+        Math.min(Math.max(leadMillis, MIN_CONFIRMATION_MILLIS), MAX_CONFIRMATION_MILLIS);
+    if (confirmationUptimeMillis >= confirmationMillis) {
       confirmedMillis += leadMillis;
       revocableMillis = Math.max(revocableMillis, leadMillis);
       leadMillis = currentLeadMillis - leadMillis;
-      probationUptimeMillis = 0;
+      confirmationUptimeMillis = 0;
     }
   }
 
@@ -190,7 +214,7 @@ public final class NodeClock {
     confirmedMillis = record.getLong();
     stagedConfirmedMillis = confirmedMillis;
     leadMillis = record.getLong();
-    probationUptimeMillis = record.getLong();
+    confirmationUptimeMillis = record.getLong();
     revocableMillis = record.getLong();
     long wallElapsedMillis = wallMillis - record.getLong();
     long elapsedMillis = monotonicMillis - record.getLong();
@@ -210,7 +234,7 @@ public final class NodeClock {
             .put((byte) (everTrusted ? 1 : 0))
             .putLong(confirmedMillis)
             .putLong(leadMillis)
-            .putLong(probationUptimeMillis)
+            .putLong(confirmationUptimeMillis)
             .putLong(revocableMillis)
             .putLong(wallMillis)
             .putLong(monotonicMillis)

@@ -11,6 +11,8 @@ import java.util.Set;
 import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectExchangeTest extends EndpointPairFixture {
   @Test
@@ -39,17 +41,51 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @Test
-  void strangerSeesOneFixedSizeOfferThatNeverRepeats() {
+  void offerEntriesNeverRepeat() {
     importChannel();
     alice.send("bob", "pending");
-    TestEndpoint stranger = new TestEndpoint(clock, NETWORK, 3);
+    TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
     Set<Integer> entries = new HashSet<>();
     for (int i = 0; i < 20; i++) {
-      List<byte[]> records = TestEndpoint.exchangeDirectly(alice, stranger);
-      assertThat(records).hasSize(2).allMatch(record -> record.length == 49);
-      for (int offset = 1; offset < 49; offset += 4) {
-        assertThat(entries.add(ByteBuffer.wrap(records.get(0)).getInt(offset))).isTrue();
+      byte[] offer = TestEndpoint.exchangeDirectly(alice, other).get(0);
+      for (int offset = 3; offset < offer.length; offset += 4) {
+        assertThat(entries.add(ByteBuffer.wrap(offer).getInt(offset))).isTrue();
       }
+    }
+    assertThat(entries).hasSize(20 * DirectRecords.OFFER_ENTRY_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2700, 456", "25000, 3567", "1000000, 14451"})
+  void recordLengthsDoNotShowWhetherTheTwoAreContacts(long bytesPerSecond, int bytesPerSide) {
+    importChannel();
+    TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
+    List.of(alice, bob, other).forEach(endpoint -> endpoint.bytesPerSecond = bytesPerSecond);
+    alice.send("bob", "x".repeat(230));
+    bob.send("alice", "short");
+    List<Integer> otherLengths =
+        TestEndpoint.exchangeDirectly(alice, other).stream().map(record -> record.length).toList();
+    assertThat(TestEndpoint.exchangeDirectly(alice, bob))
+        .map(record -> record.length)
+        .isEqualTo(otherLengths);
+    assertThat(otherLengths.stream().mapToInt(Integer::intValue).sum()).isEqualTo(2 * bytesPerSide);
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
+    assertThat(bob.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void slowLinkConnectsRecoversAndDeliversOverSeveralRounds() {
+    alice.bytesPerSecond = 2700;
+    bob.bytesPerSecond = 2700;
+    acceptInvitation();
+    for (String text : List.of("first", "after the restore")) {
+      clock.advanceSeconds(60);
+      alice.send("bob", text);
+      for (int round = 0; round < 5; round++) {
+        TestEndpoint.exchangeDirectly(alice, bob);
+      }
+      assertThat(bob.receiveTexts()).containsExactly(text);
+      bob.restore(bob.storage);
     }
   }
 
@@ -77,8 +113,12 @@ class DirectExchangeTest extends EndpointPairFixture {
     for (int i = 0; i < 1000; i++) {
       alice.send("bob", "direct");
     }
-    TestEndpoint.exchangeDirectly(alice, bob);
-    assertThat(bob.fetch(alice.takeEnvelopes())).isZero();
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    for (int round = 0; round < 5; round++) {
+      TestEndpoint.exchangeDirectly(alice, bob);
+    }
+    assertThat(bob.deliveredIds).hasSize(1000);
+    assertThat(bob.fetch(envelopes)).isZero();
     alice.send("bob", "relayed");
     assertThat(bob.fetch(alice.takeEnvelopes())).isEqualTo(1);
   }
@@ -107,15 +147,15 @@ class DirectExchangeTest extends EndpointPairFixture {
     bob.restart();
     Random random = new Random(1);
     for (int i = 0; i < 1000; i++) {
-      byte[] record = new byte[1 + random.nextInt(60)];
+      byte[] record = new byte[3 + random.nextInt(60)];
       random.nextBytes(record);
-      record[0] = (byte) random.nextInt(4);
+      ByteBuffer.wrap(record).putShort((short) (record.length - 2)).put((byte) random.nextInt(4));
       records.add(record);
     }
-    DirectExchange exchange = bob.endpoint.startDirectExchange(new byte[16], new byte[16]);
+    DirectExchange exchange = bob.endpoint.startDirectExchange(new byte[16], new byte[16], 2700);
     assertThat(exchange.pollRecord()).isNotNull();
     records.forEach(record -> exchange.handleRecord(record, 0, record.length));
-    assertThat(exchange.pollRecord()).isNull();
+    assertThat(exchange.pollRecord()).containsOnly(0);
     assertThat(bob.receiveTexts()).isEmpty();
   }
 }

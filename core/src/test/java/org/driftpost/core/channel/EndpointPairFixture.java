@@ -37,7 +37,8 @@ abstract class EndpointPairFixture {
   void assertChannelWorks() {
     alice.receiveTexts();
     bob.receiveTexts();
-    clock.advanceSeconds(1);
+    // A restored node cannot exclude a duplicate among messages dated just after its restore.
+    clock.advanceSeconds(Inbox.MAX_LEAD_SECONDS + 1);
     alice.send("bob", "to bob");
     bob.send("alice", "to alice");
     exchangeEnvelopes(RECEIPT_HOURS);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.fuzz.FuzzTarget;
 import org.driftpost.core.testing.MemoryStorage;
@@ -37,22 +38,34 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
 
   @Override
   public List<byte[]> createSeeds() {
-    Channel host = peer.components.channels.find("host");
+    Channel host = peer.endpoint.channels.find("host");
     List<byte[]> seeds = new ArrayList<>();
     for (int chainIndex = 0; chainIndex < listChains(original).size(); chainIndex++) {
       List<byte[]> chunks = new ArrayList<>();
       for (Packet.Kind kind : Packet.Kind.values()) {
-        Packet packet = new Packet(kind);
-        peer.components.transmitter.stamp(host, packet);
+        Packet packet = peer.endpoint.packets.createPacket(host, kind);
+        packet.hasStatus = true;
+        packet.sequence = chunks.size();
+        packet.keyShare =
+            kind == Packet.Kind.RECEIPT
+                ? new KeyShare(X25519.generatePublicKey(new byte[32]), 20_000, 0)
+                : null;
         packet.messageId = chunks.size();
         packet.hasExplicitId = true;
         packet.createdSeconds = packet.sealedSeconds;
         packet.expirySeconds = packet.sealedSeconds + 3600;
         packet.acknowledgments =
             new int[] {(int) original.messenger.listOutbox(null, 1).get(0).id()};
-        byte[] introduction = peer.components.introductions.encode(host, new byte[32], true);
-        introduction[2] ^= 1; // The static key, which would otherwise be the recipient's own.
-        packet.body = kind == Packet.Kind.HANDSHAKE ? host.handshakes.get(0).message : introduction;
+        byte[] introduction =
+            new Notice(
+                    Notice.Type.INTRODUCTION_TO_INITIATOR,
+                    new Invitation(
+                        X25519.generatePublicKey(new byte[32]), new byte[32], 0, 20_000, 0),
+                    "introduced",
+                    new long[1])
+                .encode();
+        packet.body =
+            kind == Packet.Kind.HANDSHAKE ? host.session.handshakes.get(0).message : introduction;
         ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
         packet.encode(chunk, packet.getEndSeconds());
         chunks.add(chunk.array());
@@ -70,7 +83,7 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
 
   private FuzzedEndpoint receiveChunks(byte[] input) {
     FuzzedEndpoint endpoint = new FuzzedEndpoint(original.storage.copy(), new SettableClock(), 4);
-    long nowSeconds = endpoint.components.services.getNowSeconds();
+    long nowSeconds = endpoint.nodeClock.getNowSeconds();
     int epoch = Epochs.getEpoch(nowSeconds);
     int index = 0;
     for (byte[] chunk : FuzzTarget.splitChunks(input)) {
@@ -87,22 +100,20 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
           Envelope.create(Envelope.SIZE_CLASS_COUNT - 1, address, nowSeconds + 3600, 0);
       byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
       byte[] plaintext = Arrays.copyOfRange(chunk, 1, 1 + PLAINTEXT_BYTES);
-      assertThat(
-              endpoint.components.receiver.acceptEnvelope(
-                  Arrays.copyOf(header, envelope.length), 0))
+      assertThat(endpoint.endpoint.acceptEnvelope(Arrays.copyOf(header, envelope.length), 0))
           .isFalse();
       ByteBuffer.wrap(envelope)
           .put(header)
           .put(Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext));
-      endpoint.components.receiver.acceptEnvelope(envelope, 0);
-      endpoint.components.services.store().commit();
+      endpoint.endpoint.acceptEnvelope(envelope, 0);
+      endpoint.store.commit();
     }
     return endpoint;
   }
 
   private static List<ReceiveChain> listChains(FuzzedEndpoint endpoint) {
-    return endpoint.components.channels.getAll().stream()
-        .flatMap(channel -> channel.receiveChains.stream())
+    return endpoint.endpoint.channels.getAll().stream()
+        .flatMap(channel -> channel.session.receiveChains.stream())
         .toList();
   }
 }

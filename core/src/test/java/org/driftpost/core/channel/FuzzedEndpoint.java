@@ -19,7 +19,9 @@ import org.driftpost.core.time.NodeClock;
 final class FuzzedEndpoint implements Carrier {
   final MemoryStorage storage;
   final SettableClock clock;
-  final Components components;
+  final Endpoint endpoint;
+  final RecordStore store;
+  final NodeClock nodeClock;
   final Messenger messenger;
   final List<byte[]> sentEnvelopes = new ArrayList<>();
 
@@ -28,24 +30,23 @@ final class FuzzedEndpoint implements Carrier {
     this.storage = storage;
     this.clock = clock;
     boolean create = storage.listFiles().isEmpty();
-    RecordStore store =
+    store =
         create
             ? RecordStore.create(storage, 1_000_000, NodeListener.NONE)
             : RecordStore.open(storage, NodeListener.NONE);
-    NodeClock nodeClock = new NodeClock(clock, store);
+    nodeClock = new NodeClock(clock, store);
     nodeClock.update();
-    components =
-        new Components(
-            new Services(
-                NetworkFile.getAdHoc(),
-                store,
-                nodeClock,
-                new SeededRandom(seed),
-                NodeListener.NONE,
-                new Counters(),
-                this),
-            create);
-    messenger = new StoredMessenger(components);
+    endpoint =
+        new Endpoint(
+            create,
+            NetworkFile.getAdHoc(),
+            store,
+            nodeClock,
+            new SeededRandom(seed),
+            NodeListener.NONE,
+            new Counters(),
+            this);
+    messenger = endpoint.getMessenger();
     store.commit();
   }
 
@@ -53,11 +54,10 @@ final class FuzzedEndpoint implements Carrier {
   void checkRestart() {
     for (int hours : new int[] {0, 2, 46}) {
       clock.advanceSeconds(hours * 3600L);
-      components.services.clock().update();
-      components.maintenance.runDailyTasks();
-      components.scheduler.runDueTasks();
+      nodeClock.update();
+      endpoint.runDueTasks();
     }
-    components.services.store().commit();
+    store.commit();
     Messenger restarted = new FuzzedEndpoint(storage, clock, 9).messenger;
     assertThat(restarted.listContacts())
         .containsExactlyInAnyOrderElementsOf(messenger.listContacts());

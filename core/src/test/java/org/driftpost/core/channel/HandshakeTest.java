@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeTest extends EndpointPairFixture {
   @Test
@@ -76,7 +74,7 @@ class HandshakeTest extends EndpointPairFixture {
         .hasMessageContaining("checksum");
     assertThatThrownBy(() -> bob.getMessenger().acceptInvitation("self", uri))
         .hasMessageContaining("created the invitation");
-    String lowOrderUri = new Invitation(new byte[32], new byte[32], 0, 20_000).toUri();
+    String lowOrderUri = new Invitation(new byte[32], new byte[32], 0, 20_000, 0).toUri();
     assertThatThrownBy(() -> messenger.acceptInvitation("bob", lowOrderUri))
         .hasMessageContaining("low-order");
     assertThatThrownBy(() -> messenger.acceptInvitation("b\nob", uri))
@@ -88,7 +86,7 @@ class HandshakeTest extends EndpointPairFixture {
         .hasMessageContaining("already accepted as 'bob'");
     String secondUri = bob.getMessenger().createInvitation("other");
     assertThatThrownBy(() -> messenger.acceptInvitation("bob", secondUri))
-        .hasMessageContaining("replace the contact");
+        .hasMessageContaining("exists");
   }
 
   @Test
@@ -102,13 +100,14 @@ class HandshakeTest extends EndpointPairFixture {
   @Test
   void usedInvitationSecretLeavesTheDiskWithinADay() {
     String uri = bob.getMessenger().createInvitation("alice");
-    byte[] secret = Invitation.parse(uri).secret;
+    byte[] secret = Invitation.parse(uri).secret();
     alice.getMessenger().acceptInvitation("bob", uri);
     assertThat(bob.storage.containsBytes(secret)).isTrue();
-    assertThat(alice.storage.containsBytes(secret)).isTrue();
+    byte[] presharedKey = HandshakeKeys.deriveInvitationPresharedKey(secret);
+    assertThat(alice.storage.containsBytes(presharedKey)).isTrue();
     exchangeEnvelopes(26);
     assertThat(bob.storage.containsBytes(secret)).isFalse();
-    assertThat(alice.storage.containsBytes(secret)).isFalse();
+    assertThat(alice.storage.containsBytes(presharedKey)).isFalse();
   }
 
   @Test
@@ -123,15 +122,6 @@ class HandshakeTest extends EndpointPairFixture {
     assertThat(bob.receiveTexts()).containsExactly("pending");
     lostPhone.send("alice", "from the lost phone");
     assertThat(alice.fetch(lostPhone.takeEnvelopes())).isZero();
-    assertChannelWorks();
-  }
-
-  @Test
-  void replacedContactCanAnswerWithItsOwnInvitation() {
-    importChannel();
-    bob = new TestEndpoint(clock, NETWORK, 3);
-    alice.getMessenger().replaceContact("bob");
-    acceptInvitation();
     assertChannelWorks();
   }
 
@@ -161,23 +151,22 @@ class HandshakeTest extends EndpointPairFixture {
     List<byte[]> introductions = carol.takeEnvelopes();
     alice.fetch(introductions);
     bob.fetch(introductions);
+    alice.confirmContact("bob");
+    bob.confirmContact("alice");
     assertThat(alice.getContact("bob").introducedBy()).isEqualTo("carol");
     assertThat(alice.getMessenger().listInbox(null, 9)).isEmpty();
     assertThat(carol.getOutboxStates()).isEmpty();
     assertChannelWorks();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void handshakesConvergeUnderLossDuplicationAndReordering(boolean crossed) {
+  @Test
+  void handshakesConvergeUnderLossDuplicationAndReordering() {
     for (int seed = 0; seed < 12; seed++) {
       alice = new TestEndpoint(clock, NETWORK, 100 + seed);
       bob = new TestEndpoint(clock, NETWORK, 200 + seed);
-      String aliceUri = crossed ? alice.getMessenger().createInvitation("bob") : null;
+
       acceptInvitation();
-      if (aliceUri != null) {
-        bob.getMessenger().acceptInvitation("alice", aliceUri);
-      }
+
       alice.send("bob", "early");
       bob.send("alice", "early");
       new LossyNetwork(alice, bob, seed).run(48);
@@ -186,20 +175,5 @@ class HandshakeTest extends EndpointPairFixture {
       assertThat(bob.deliveredIds).as("seed %d", seed).hasSizeLessThan(2);
       assertChannelWorks();
     }
-  }
-
-  @Test
-  void crossedHandshakesDeliverBothEarlyMessages() {
-    String aliceUri = alice.getMessenger().createInvitation("bob");
-    acceptInvitation();
-    bob.getMessenger().acceptInvitation("alice", aliceUri);
-    alice.send("bob", "from alice");
-    bob.send("alice", "from bob");
-    List<byte[]> fromBob = bob.takeEnvelopes();
-    bob.fetch(alice.takeEnvelopes());
-    alice.fetch(fromBob);
-    assertThat(alice.receiveTexts()).containsExactly("from bob");
-    assertThat(bob.receiveTexts()).containsExactly("from alice");
-    assertChannelWorks();
   }
 }

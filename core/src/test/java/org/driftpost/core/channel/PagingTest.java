@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -45,11 +46,11 @@ class PagingTest extends EndpointPairFixture {
   }
 
   @Test
-  void messageThatIsHandedOutLateKeepsItsPosition() {
+  void messageFromAClockFarAheadIsListedAfterEveryEarlierCursor() {
     TestEndpoint carol = new TestEndpoint(new SettableClock(), NETWORK, 3);
     importChannel();
     TestEndpoint.importChannel(carol, "carol", bob, "bob");
-    carol.clock.advanceSeconds(60);
+    carol.clock.advanceSeconds(Inbox.MAX_LEAD_SECONDS + 60);
     carol.send("bob", "held");
     bob.fetch(carol.takeEnvelopes());
     alice.send("bob", "newest");
@@ -60,7 +61,7 @@ class PagingTest extends EndpointPairFixture {
 
     assertThat(bob.getMessenger().listInbox(null, 1))
         .extracting(ReceivedMessage::from)
-        .containsExactly("alice");
+        .containsExactly("carol");
   }
 
   private List<Long> listInboxNumbers() {
@@ -69,7 +70,7 @@ class PagingTest extends EndpointPairFixture {
         .toList();
   }
 
-  /** Compares the index with the filter of {@link Messenger}'s default methods, at every cursor. */
+  /** Compares the index with a filter of the whole listing, at every cursor. */
   private static <T> void checkPages(
       String name, Function<MessageQuery, List<T>> source, ToLongFunction<T> sequenceNumbers) {
     List<T> all = source.apply(MessageQuery.selectNewest(name, Integer.MAX_VALUE));
@@ -82,11 +83,18 @@ class PagingTest extends EndpointPairFixture {
               MessageQuery.selectAfter(name, cursor, 7))) {
         assertThat(source.apply(query).stream().mapToLong(sequenceNumbers).toArray())
             .as(query.toString())
-            .isEqualTo(
-                query.filterMessages(all, sequenceNumbers).stream()
-                    .mapToLong(sequenceNumbers)
-                    .toArray());
+            .isEqualTo(selectPage(query, all.stream().mapToLong(sequenceNumbers).toArray()));
       }
     }
+  }
+
+  private static long[] selectPage(MessageQuery query, long[] numbers) {
+    long[] matches =
+        Arrays.stream(numbers)
+            .filter(number -> query.forward() ? number > query.cursor() : number < query.cursor())
+            .toArray();
+    int count = Math.min(query.maxCount(), matches.length);
+    int start = query.forward() ? 0 : matches.length - count;
+    return Arrays.copyOfRange(matches, start, start + count);
   }
 }

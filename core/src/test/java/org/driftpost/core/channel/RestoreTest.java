@@ -51,6 +51,7 @@ class RestoreTest extends EndpointPairFixture {
     for (int i = 0; i < 3; i++) {
       clock.advanceSeconds(40L * DAY_SECONDS);
       bob.restore(backup);
+      exchangeEnvelopes(2);
       assertChannelWorks();
     }
   }
@@ -161,25 +162,29 @@ class RestoreTest extends EndpointPairFixture {
     assertChannelWorks();
   }
 
-  @Test
-  void messageFromAClockThatIsAheadIsHandedOutOnceAcrossARestore() {
+  @ParameterizedTest
+  @CsvSource({"300, false", "300, true", "7200, false", "7200, true"})
+  void messageFromAClockThatIsAheadIsShownOnceAcrossARestore(int leadSeconds, boolean direct) {
     SettableClock fastClock = new SettableClock();
-    fastClock.advanceSeconds(300);
+    fastClock.advanceSeconds(leadSeconds);
     alice = new TestEndpoint(fastClock, NETWORK, 1);
     importChannel();
     MemoryStorage backup = bob.storage.copy();
     alice.send("bob", "once");
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
-    assertThat(bob.getMessenger().listInbox(null, 1)).hasSize(1);
-    assertThat(bob.receiveTexts()).isEmpty();
+    int shownCount = bob.getMessenger().listInbox(null, 9).size();
+    assertThat(shownCount).isEqualTo(leadSeconds <= Inbox.MAX_LEAD_SECONDS ? 1 : 0);
     bob.restore(backup);
-    bob.fetch(envelopes);
-    clock.advanceSeconds(300);
-    assertThat(bob.receiveTexts()).containsExactly("once");
-    bob.restore(backup);
-    bob.fetch(envelopes);
-    assertThat(bob.receiveTexts()).isEmpty();
+    clock.advanceSeconds(3 * HOUR_SECONDS);
+    fastClock.advanceSeconds(3 * HOUR_SECONDS);
+    if (direct) {
+      TestEndpoint.exchangeDirectly(alice, bob);
+    } else {
+      bob.fetch(envelopes);
+    }
+    assertThat(bob.getMessenger().listInbox(null, 9)).hasSize(1 - shownCount);
+    assertThat(bob.receiveTexts()).hasSize(1 - shownCount);
   }
 
   @Test

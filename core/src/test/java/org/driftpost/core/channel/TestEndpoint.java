@@ -41,6 +41,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   final List<Long> deliveredIds = new ArrayList<>();
   MemoryStorage storage = new MemoryStorage();
   boolean diskFull;
+  long bytesPerSecond = 1_000_000;
   int homeZone;
   int tripZone = -1;
   RecordStore store;
@@ -94,8 +95,8 @@ final class TestEndpoint implements Carrier, NodeListener {
     byte[] firstSalt = first.random.nextBytes(16);
     byte[] secondSalt = first.random.nextBytes(16);
     DirectExchange[] sides = {
-      first.endpoint.startDirectExchange(firstSalt, secondSalt),
-      second.endpoint.startDirectExchange(secondSalt, firstSalt)
+      first.endpoint.startDirectExchange(firstSalt, secondSalt, first.bytesPerSecond),
+      second.endpoint.startDirectExchange(secondSalt, firstSalt, second.bytesPerSecond)
     };
     List<byte[]> records = new ArrayList<>();
     for (int turn = 0, idleCount = 0; idleCount < 2; turn++) {
@@ -146,6 +147,10 @@ final class TestEndpoint implements Carrier, NodeListener {
         .filter(contact -> contact.name().equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  void confirmContact(String name) {
+    getMessenger().confirmContact(getContact(name).id());
   }
 
   void runDueTasks() {

@@ -25,7 +25,10 @@ class EncounterFaultTest {
     network.connect(alice, "alice", bob, "bob");
     alice.send("bob", "hello");
     network.meet(alice, carrier);
-    network.meet(carrier, box);
+    // A phone deposits at only some of its visits.
+    for (int visit = 0; visit < 20 && box.node.getStatus().envelopeCount() == 0; visit++) {
+      network.meet(carrier, box);
+    }
 
     for (int visit = 0; visit < 400; visit++) {
       ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI);

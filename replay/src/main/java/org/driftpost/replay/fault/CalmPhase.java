@@ -48,15 +48,17 @@ final class CalmPhase {
     // A restored node refuses messages up to its own time of the restore, which may be ahead.
     boolean skewed =
         population.phones.stream().anyMatch(phone -> phone.restoreSeconds > world.nowMillis / 1000);
-    world.nowMillis += skewed ? 4 * World.HOUR_MILLIS : 1000;
+    world.nowMillis += (skewed ? 4 * World.HOUR_MILLIS : 1000) + Message.MAX_LEAD_SECONDS * 1000L;
     List<Message> required = new ArrayList<>(population.messagesByText.values());
     long endSeconds = world.nowMillis / 1000 + MIN_REMAINING_SECONDS;
-    required.removeIf(message -> !isDeliverable(message, endSeconds));
+    required.removeIf(message -> !isRequired(message, endSeconds));
     List<Message> probes = sendProbes();
-    probes.removeIf(CalmPhase::isChannelLost);
-    required.removeIf(CalmPhase::isChannelLost);
-    required.addAll(probes);
-    meetUntil(required, message -> message.delivered, "expired undelivered");
+    probes.removeIf(
+        message -> isExempt(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
+    required.removeIf(
+        message -> isExempt(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
+    meetUntil(probes, message -> message.delivered, "expired undelivered");
+    meetUntil(required, this::isDeliveredOrReported, "expired undelivered and unreported");
     if (population.network.getInt(Setting.RECEIPTS) == 1) {
       meetUntil(probes, CalmPhase::hasReceipt, "expired without a receipt");
     }
@@ -72,6 +74,7 @@ final class CalmPhase {
     pending.removeIf(isDone);
     while (!pending.isEmpty()) {
       meetInPairs();
+      confirmRestores();
       world.nowMillis += ROUND_INTERVAL_MILLIS;
       pending.removeIf(isDone);
       for (Message message : pending) {
@@ -83,30 +86,63 @@ final class CalmPhase {
   }
 
   private static boolean hasReceipt(Message message) {
-    return message.sender.getNode().getMessenger().listOutbox(null, Integer.MAX_VALUE).stream()
-        .noneMatch(sent -> sent.id() == message.id && sent.state() != SentMessage.State.DELIVERED);
+    SentMessage sent = message.sender.getNode().getMessenger().findSentMessage(message.id);
+    return sent == null || sent.state() == SentMessage.State.DELIVERED;
+  }
+
+  /** A recipient that lost data may refuse a message, but the sender must learn of that. */
+  private boolean isDeliveredOrReported(Message message) {
+    if (message.delivered || (message.held && message.recipientLostData)) {
+      return true;
+    }
+    SentMessage sent = message.sender.getNode().getMessenger().findSentMessage(message.id);
+    return isExempt(
+        (message.recipientLostData || message.predatesRestore)
+            && sent != null
+            && sent.state() == SentMessage.State.REFUSED,
+        Statistic.REFUSALS_REPORTED_TO_THE_SENDER);
+  }
+
+  /** The owners accept a backup that is too old to recover its channels by itself. */
+  private void confirmRestores() {
+    for (Device phone : population.phones) {
+      for (Contact contact : phone.getNode().getMessenger().listContacts()) {
+        if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
+          phone.getNode().getMessenger().confirmContact(contact.id());
+          world.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
+        }
+      }
+    }
+  }
+
+  private boolean isExempt(boolean condition, Statistic statistic) {
+    if (condition) {
+      world.count(statistic);
+    }
+    return condition;
   }
 
   private void checkHandedOut(Message message) {
     long latestSeconds = world.nowMillis / 1000 + NodeClock.BACKWARD_TOLERANCE_SECONDS;
     if (message.delivered
         && !message.handedOut
-        && !message.receiveInterrupted
-        && message.createdSeconds <= world.nowMillis / 1000
-        && !message.hasRecipientLostData()
-        && !message.recipient.clock.mayHaveConfirmed(message.getExpirySeconds())
-        && message.getExpirySeconds() > latestSeconds) {
+        && message.getDeadlineSeconds() > latestSeconds
+        && !isExempt(
+            message.receiveInterrupted || message.recipientLostData,
+            Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_A_CRASH_OR_DATA_LOSS)
+        && !isExempt(
+            message.recipient.clock.mayHaveConfirmed(message.getExpirySeconds()),
+            Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK)) {
       throw new Violation("liveness", message + " was delivered, but never handed out");
     }
   }
 
-  private static boolean isDeliverable(Message message, long endSeconds) {
+  private boolean isRequired(Message message, long endSeconds) {
     return message.acknowledged
-        && message.senderClockNearlyCorrect
-        && !message.senderLostData
-        && !message.hasRecipientLostData()
-        && !message.predatesRestore
-        && message.getExpirySeconds() > endSeconds;
+        && !message.delivered
+        && message.getExpirySeconds() > endSeconds
+        && !isExempt(!message.senderClockNearlyCorrect, Statistic.EXEMPT_SENT_UNDER_A_WRONG_CLOCK)
+        && !isExempt(message.senderLostData, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
   }
 
   /**

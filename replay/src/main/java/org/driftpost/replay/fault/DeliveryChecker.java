@@ -44,8 +44,22 @@ final class DeliveryChecker implements Device.Observer {
     boolean repeated =
         stagedDeliveries.put(messageId, wallMillis / 1000) != null
             || committedDeliveries.containsKey(messageId);
-    if (repeated && !mayBeRepeated(messageId)) {
-      throw new Violation("P3", device.name + " delivers message " + messageId + " twice");
+    // A send that a crash undid may have had the same ID as the next one.
+    Message message =
+        messagesByText.values().stream()
+            .filter(sent -> sent.id == messageId)
+            .reduce((earlier, later) -> later)
+            .orElse(null);
+    // A held message that a restore removed before it was shown may be stored again.
+    if (repeated
+        && (message == null || message.delivered || !message.held || !message.recipientLostData)) {
+      if (message == null || !message.mayBeRepeated()) {
+        throw new Violation("P3", device.name + " delivers message " + messageId + " twice");
+      }
+      world.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
+    }
+    if (message != null) {
+      message.held |= message.createdSeconds > wallMillis / 1000 + Message.MAX_LEAD_SECONDS;
     }
     inboxChanged = true;
   }
@@ -67,7 +81,7 @@ final class DeliveryChecker implements Device.Observer {
   public void handleDataLoss(Device.DataLoss loss) {
     for (Message message : messagesByText.values()) {
       if (message.recipient == device) {
-        message.recordRecipientLoss();
+        message.recipientLostData = true;
         // A new identity is a new recipient, to which pending messages follow.
         message.handedOut &= loss != Device.DataLoss.NEW_IDENTITY;
       }
@@ -81,12 +95,18 @@ final class DeliveryChecker implements Device.Observer {
   @Override
   public void checkRecoveredNode(Node node) {
     Set<Message> listed = checkInbox(node);
-    uncertainDeliveries.clear();
+    // A held message is listed later, if it reached the disk.
+    uncertainDeliveries
+        .keySet()
+        .removeIf(
+            id ->
+                messagesByText.values().stream()
+                    .noneMatch(message -> message.id == id && message.held));
     for (Message message : messagesByText.values()) {
       if (message.recipient == device
           && message.delivered
           && !message.handedOut
-          && !message.hasRecipientLostData()
+          && !message.recipientLostData
           && world.nowMillis / 1000 < message.getExpirySeconds()
           && !listed.contains(message)) {
         throw new Violation("P3", message + " was delivered, but is gone from the inbox");
@@ -103,14 +123,13 @@ final class DeliveryChecker implements Device.Observer {
 
   void checkHandedOut(ReceivedMessage received) {
     Message message = findMessage(received);
-    if (message.handedOut && !message.mayBeHandedOutAgain()) {
+    if (message.handedOut && !message.mayBeRepeated()) {
       throw new Violation("P3", message + " is handed out twice");
     }
-    if (device.clock.getWallMillis() / 1000 >= received.expirySeconds()) {
+    if (device.clock.getWallMillis() / 1000 >= message.getDeadlineSeconds()) {
       throw new Violation("P3", message + " is handed out after its expiry");
     }
     message.handedOut = true;
-    message.handoutMillis = world.nowMillis;
   }
 
   void handleInterruptedReceive() {
@@ -131,7 +150,7 @@ final class DeliveryChecker implements Device.Observer {
         committedDeliveries.putIfAbsent(received.id(), uncertainSeconds);
       }
       Long deliveredSeconds = committedDeliveries.get(received.id());
-      if (deliveredSeconds != null && deliveredSeconds >= received.expirySeconds()) {
+      if (deliveredSeconds != null && deliveredSeconds >= message.getDeadlineSeconds()) {
         throw new Violation("P3", message + " was delivered after its expiry");
       }
       if (deliveredSeconds != null && !message.delivered) {
@@ -141,11 +160,6 @@ final class DeliveryChecker implements Device.Observer {
     }
     inboxChanged = false;
     return listed;
-  }
-
-  private boolean mayBeRepeated(long messageId) {
-    return messagesByText.values().stream()
-        .anyMatch(message -> message.id == messageId && message.mayBeRepeated());
   }
 
   private Message findMessage(ReceivedMessage received) {

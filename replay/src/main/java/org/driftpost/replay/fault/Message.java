@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@code send}, and what became of it. */
 final class Message {
+  /** How far ahead of the recipient's clock a message may be dated and still be shown. */
+  static final int MAX_LEAD_SECONDS = 15 * 60;
+
   final Device sender;
   final Device recipient;
 
@@ -17,8 +20,10 @@ final class Message {
 
   final boolean senderClockNearlyCorrect;
 
-  /** Sent after the recipient's restore, but created before it by the recipient's clock. */
+  /** Whether the recipient's latest restore may make it refuse the message. */
   final boolean predatesRestore;
+
+  private final long sentMillis;
 
   /** 0 until the send returns or the message arrives. */
   long id;
@@ -26,10 +31,11 @@ final class Message {
   boolean acknowledged;
   @Nullable String refusal;
   boolean delivered;
-  boolean handedOut;
 
-  /** The true time of the latest handout. */
-  long handoutMillis;
+  /** Stored by the recipient, but dated too far ahead of its clock to be shown at once. */
+  boolean held;
+
+  boolean handedOut;
 
   /** Set if the sender's disk lost data after the send, which voids P1 for this message. */
   boolean senderLostData;
@@ -37,8 +43,8 @@ final class Message {
   /** Set if a call of {@code receive} was interrupted, which may have consumed this message. */
   boolean receiveInterrupted;
 
-  /** The true time of the recipient's first data loss that can affect this message, or -1. */
-  private long recipientLossMillis = -1;
+  /** Set if the recipient's disk lost data, which may have included this message. */
+  boolean recipientLostData;
 
   Message(Device sender, Device recipient, String text, int ttlSeconds) {
     this.sender = sender;
@@ -48,37 +54,24 @@ final class Message {
     createdSeconds = sender.clock.getWallMillis() / 1000;
     senderClockNearlyCorrect = sender.clock.isNearlyCorrect();
     senderLostData = sender.damaged;
-    if (recipient.damaged) {
-      recordRecipientLoss();
-    }
-    predatesRestore = createdSeconds <= recipient.restoreSeconds;
-  }
-
-  void recordRecipientLoss() {
-    if (!hasRecipientLostData()) {
-      recipientLossMillis = recipient.clock.getTrueMillis();
-    }
-  }
-
-  boolean hasRecipientLostData() {
-    return recipientLossMillis >= 0;
+    recipientLostData = recipient.damaged;
+    sentMillis = sender.clock.getTrueMillis();
+    predatesRestore = createdSeconds - MAX_LEAD_SECONDS <= recipient.restoreSeconds;
   }
 
   /**
-   * Returns whether P3's stated limit applies. A node that lost data refuses the messages created
-   * before the loss, and tells them by the sender's clock and its own.
+   * Returns whether P3's stated limit applies: a node tells messages older than its data loss by
+   * clocks.
    */
   boolean mayBeRepeated() {
-    return hasRecipientLostData()
-        && (createdSeconds > recipientLossMillis / 1000
-            || recipient.clock.wasBehindSince(recipientLossMillis));
+    return recipientLostData
+        && (recipient.clock.wasSetBackSince(sentMillis)
+            || sender.clock.wasSetBackSince(sentMillis));
   }
 
-  /**
-   * As {@link #mayBeRepeated}, for {@code receive}: only the recipient's own clock can cause it.
-   */
-  boolean mayBeHandedOutAgain() {
-    return hasRecipientLostData() && recipient.clock.wasSetBackSince(handoutMillis);
+  /** Returns the time from which the recipient neither delivers the message nor hands it out. */
+  long getDeadlineSeconds() {
+    return getExpirySeconds() - Math.min(15 * 60, ttlSeconds / 10);
   }
 
   long getExpirySeconds() {

@@ -41,9 +41,10 @@ final class OutboxChecker implements Device.Observer {
       if (message.refusal != null) {
         throw new Violation("P1", message + " was refused, but is in the outbox");
       }
-      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered) {
+      if (sent.state() == SentMessage.State.DELIVERED && !message.delivered && !message.held) {
         throw new Violation("P3", message + " shows as delivered, but is not");
       }
+      message.id = sent.id();
       stored.add(message);
     }
     for (Message message : messagesByText.values()) {
@@ -56,6 +57,7 @@ final class OutboxChecker implements Device.Observer {
   private boolean mustBeStored(Message message) {
     return message.acknowledged
         && !message.delivered
+        && !message.held
         && !message.senderLostData
         && world.nowMillis / 1000 < message.getExpirySeconds();
   }

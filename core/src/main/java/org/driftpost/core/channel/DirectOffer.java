@@ -1,0 +1,60 @@
+package org.driftpost.core.channel;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A send chain that a {@link DirectSender} has offered. */
+final class DirectOffer {
+  final Session session;
+  final SendChain chain;
+  final int epoch;
+
+  /** The Noise message that the chain carries; null for the chain of messages. */
+  final @Nullable PendingHandshake handshake;
+
+  /** The number of the offer's entry, counted across one side's offers. */
+  final int entry;
+
+  private final long sessionId;
+  private final int generation;
+
+  /** The messages still to send; null until the peer has answered. */
+  @Nullable ArrayDeque<OutboxEntry> unsent;
+
+  DirectOffer(
+      Session session,
+      SendChain chain,
+      int epoch,
+      @Nullable PendingHandshake handshake,
+      int entry) {
+    this.session = session;
+    this.chain = chain;
+    this.epoch = epoch;
+    this.handshake = handshake;
+    this.entry = entry;
+    sessionId = session.id;
+    generation = session.generation;
+  }
+
+  /** Returns false once the contact is removed, replaced, blocked or rekeyed in the encounter. */
+  boolean isLive() {
+    return session.equals(session.channel.session)
+        && session.channel.isOpen()
+        && epoch >= chain.keys.getFirstEpoch()
+        && (handshake == null
+            ? session.sendsOn(sessionId)
+            : session.handshakes.contains(handshake));
+  }
+
+  /** Returns whether the chain is still the one that the session sends on. */
+  boolean isCurrent() {
+    return chain.equals(session.sendChain);
+  }
+
+  /** Returns whether the message's latest envelope is on a chain of this session and generation. */
+  boolean hasEnvelopeOf(Transmission transmission) {
+    return transmission.sessionId == sessionId
+        && transmission.generation == generation
+        && transmission.getEnvelopeCount() > 0;
+  }
+}

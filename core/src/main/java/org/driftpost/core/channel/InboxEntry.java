@@ -1,0 +1,129 @@
+package org.driftpost.core.channel;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A delivered message, and the codec of its {@code INBOX} record. */
+final class InboxEntry extends MessageEntry {
+  /** {@code receive} has returned it, or never will. */
+  static final int HANDED_OUT = 1;
+
+  /** It has no text, and serves only deduplication. */
+  static final int HIDDEN = 2;
+
+  static final int RECEIPT_PENDING = 4;
+  static final int UNREAD = 8;
+  static final int LATE = 16;
+
+  /** It is dated too far in the future to be shown yet. */
+  static final int HELD = 32;
+
+  private static final int VERSION = 2;
+  private static final int FIXED_BYTES = 1 + 8 + 8 + 3 * 4;
+
+  /** The most by which delivery ends before the expiry, to allow for a slow clock. */
+  private static final int MAX_EXPIRY_MARGIN_SECONDS = 15 * 60;
+
+  private static final int TTL_PER_EXPIRY_MARGIN = 10;
+
+  /** See {@link ReceiveOrder}. */
+  long orderKey;
+
+  private int deliveredSeconds;
+
+  private InboxEntry(Channel channel) {
+    super(channel);
+  }
+
+  InboxEntry(Channel channel, Packet packet, long nowSeconds) {
+    super(channel);
+    messageId = packet.messageId;
+    setLifetime(packet.createdSeconds, packet.expirySeconds);
+    deliveredSeconds = (int) nowSeconds;
+  }
+
+  /** Returns the time from which a message is neither delivered nor handed out. */
+  static long getDeadlineSeconds(long createdSeconds, long expirySeconds) {
+    return expirySeconds
+        - Math.min(
+            MAX_EXPIRY_MARGIN_SECONDS, (expirySeconds - createdSeconds) / TTL_PER_EXPIRY_MARGIN);
+  }
+
+  long getDeadlineSeconds() {
+    return getDeadlineSeconds(getCreatedSeconds(), getExpirySeconds());
+  }
+
+  @Override
+  boolean isListed() {
+    return recordId >= 0 && !hasAnyFlag(HIDDEN | HELD);
+  }
+
+  @Override
+  long getStoredSeconds() {
+    return Integer.toUnsignedLong(deliveredSeconds);
+  }
+
+  /** The name serves only if the channel's record is lost. Without a text, it is omitted too. */
+  byte[] encode(byte @Nullable [] text) {
+    ByteBuffer output =
+        ByteBuffer.allocate(
+            FIXED_BYTES
+                + 2
+                + ContactNames.MAX_BYTES
+                + Messenger.MAX_MESSAGE_BYTES
+                + 2 * Fields.MAX_VARINT_BYTES);
+    output.put((byte) VERSION).putLong(channel.id).putLong(messageId);
+    output
+        .putInt((int) getExpirySeconds())
+        .putInt((int) getCreatedSeconds())
+        .putInt(deliveredSeconds);
+    Fields.putString(output, text == null ? "" : channel.name);
+    Fields.putOptional(output, text);
+    Fields.putVarints(output, (int) (orderKey >>> Integer.SIZE), (int) orderKey);
+    return Fields.toArray(output);
+  }
+
+  static InboxEntry decode(ByteBuffer input, Channels channels) {
+    int version = Fields.getVersion(input, VERSION);
+    long channelId = input.getLong();
+    long messageId = input.getLong();
+    long expirySeconds = Fields.getSeconds(input);
+    long createdSeconds = Fields.getSeconds(input);
+    int deliveredSeconds = input.getInt();
+    InboxEntry entry = new InboxEntry(channels.resolve(channelId, Fields.getString(input)));
+    entry.messageId = messageId;
+    entry.setLifetime(createdSeconds, expirySeconds);
+    entry.deliveredSeconds = deliveredSeconds;
+    // Skipping the text finds a truncated record now, not in a later listing.
+    Fields.skipVariable(input);
+    entry.orderKey =
+        version == 1
+            ? createdSeconds
+            : (long) Fields.getVarint(input) << Integer.SIZE
+                | Integer.toUnsignedLong(Fields.getVarint(input));
+    return entry;
+  }
+
+  byte[] readText(ChannelStore store) {
+    ByteBuffer input = store.readBody(recordId);
+    Fields.getBytes(input, FIXED_BYTES);
+    Fields.skipVariable(input);
+    return Fields.getVariable(input);
+  }
+
+  ReceivedMessage readMessage(ChannelStore store) {
+    return new ReceivedMessage(
+        messageId,
+        channel.name,
+        readText(store),
+        getCreatedSeconds(),
+        getStoredSeconds(),
+        getExpirySeconds(),
+        getListNumber(),
+        channel.id,
+        orderKey,
+        channel.receiveOrder.countMissingBefore(orderKey),
+        hasAnyFlag(LATE),
+        hasAnyFlag(UNREAD));
+  }
+}

@@ -1,0 +1,104 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers a message at most once, and otherwise tells its sender why not. */
+final class MessageHandler implements PacketHandler {
+  private final NodeClock clock;
+  private final NodeListener listener;
+  private final Identity identity;
+  private final Channels channels;
+  private final Inbox inbox;
+  private final Receipts receipts;
+
+  MessageHandler(
+      NodeClock clock,
+      NodeListener listener,
+      Identity identity,
+      Channels channels,
+      Inbox inbox,
+      Receipts receipts) {
+    this.clock = clock;
+    this.listener = listener;
+    this.identity = identity;
+    this.channels = channels;
+    this.inbox = inbox;
+    this.receipts = receipts;
+  }
+
+  @Override
+  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
+    Channel channel = chain.channel;
+    InboxEntry entry = inbox.find(channel, packet.messageId);
+    if (entry == null) {
+      if (!isInTime(packet)) {
+        markWritten(channel, packet);
+        return Outcome.REFUSED;
+      }
+      if (mayBeDuplicate(channel, packet)) {
+        return refuseMessage(channel, packet);
+      }
+      entry = storeMessage(channel, packet);
+      if (entry == null) {
+        return Outcome.DEFERRED;
+      }
+    }
+    channel.receiveOrder.markArrived(packet.stream, packet.sequence);
+    receipts.requestAcknowledgment(entry);
+    return Outcome.APPLIED;
+  }
+
+  private @Nullable InboxEntry storeMessage(Channel channel, Packet packet) {
+    ReceiveOrder order = channel.receiveOrder;
+    long orderKey =
+        packet.sequence == 0
+            ? packet.createdSeconds
+            : order.getOrderKey(packet.stream, packet.sequence);
+    boolean visible =
+        packet.kind == Packet.Kind.MESSAGE
+            && !(order.hasArrived(packet.stream, packet.sequence)
+                && inbox.hasOriginal(channel, orderKey, packet.body));
+    InboxEntry entry = inbox.add(channel, packet, orderKey, visible);
+    if (entry != null) {
+      if (visible) {
+        listener.onMessageDelivered(packet.messageId);
+      }
+      channels.markChanged(channel);
+    }
+    return entry;
+  }
+
+  private boolean isInTime(Packet packet) {
+    long nowSeconds = clock.getNowSeconds();
+    return nowSeconds < InboxEntry.getDeadlineSeconds(packet.createdSeconds, packet.expirySeconds)
+        && packet.createdSeconds <= nowSeconds + Epochs.MAX_FUTURE_SECONDS;
+  }
+
+  /** Returns whether this node may have shown the message, and has since lost that record. */
+  private boolean mayBeDuplicate(Channel channel, Packet packet) {
+    boolean leftAfterRestore =
+        packet.recipientInstance != 0
+            && packet.recipientInstance == channel.session.restores.ownInstance;
+    return packet.expirySeconds <= identity.deduplicationFloorSeconds
+        || (!leftAfterRestore
+            && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity.getRestoreSeconds());
+  }
+
+  private Outcome refuseMessage(Channel channel, Packet packet) {
+    // The sender seals the message again when it learns of the restore, and may then prove it new.
+    boolean isFinal =
+        packet.sealedSeconds != packet.createdSeconds || !channel.session.restores.isCatchingUp();
+    if (isFinal && !receipts.requestRefusal(channel, packet.messageId)) {
+      return Outcome.DEFERRED;
+    }
+    markWritten(channel, packet);
+    return Outcome.REFUSED;
+  }
+
+  private void markWritten(Channel channel, Packet packet) {
+    channel.receiveOrder.markWritten(packet.stream, packet.sequence);
+    channels.markChanged(channel);
+  }
+}

@@ -1,0 +1,103 @@
+package org.driftpost.core.channel;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Schedules and collects what this node owes a contact: acknowledgments, refusals and replies. */
+final class Receipts {
+  /** The mean delay of a receipt that travels alone, in privacy delays. Longer ones batch more. */
+  static final double DELAY_FACTOR = 2;
+
+  private static final int MAX_RECENT_COUNT = 16;
+
+  /** Bounds the channel record. */
+  private static final int MAX_PENDING_REFUSALS = 126;
+
+  private final ChannelStore store;
+  private final Channels channels;
+  private final Timeouts timeouts;
+
+  Receipts(ChannelStore store, Channels channels, Timeouts timeouts) {
+    this.store = store;
+    this.channels = channels;
+    this.timeouts = timeouts;
+  }
+
+  /** Stages that an acknowledgment of {@code entry} is pending. */
+  void requestAcknowledgment(InboxEntry entry) {
+    schedule(entry.channel);
+    if (!entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
+      entry.changeFlags(store, InboxEntry.RECEIPT_PENDING, 0);
+      entry.channel.pendingReceipts.add(entry);
+    }
+  }
+
+  /** Returns false, and makes a receipt due now, if too many refusals are pending. */
+  boolean requestRefusal(Channel channel, long messageId) {
+    if (channel.pendingRefusals.length >= MAX_PENDING_REFUSALS) {
+      channel.receiptDueSeconds = 0;
+      channels.markActive(channel, 0);
+      return false;
+    }
+    schedule(channel);
+    if (!org.bouncycastle.util.Arrays.contains(channel.pendingRefusals, (int) messageId)) {
+      channel.pendingRefusals =
+          org.bouncycastle.util.Arrays.append(channel.pendingRefusals, (int) messageId);
+    }
+    return true;
+  }
+
+  void requestReply(Channel channel) {
+    schedule(channel);
+    channel.replyPending = true;
+  }
+
+  /** Returns the packet bytes that all pending acknowledgments and refusals need. */
+  static int getPendingBytes(Channel channel) {
+    return Packet.getIdListBytes(channel.pendingReceipts.size())
+        + Packet.getIdListBytes(channel.pendingRefusals.length);
+  }
+
+  /**
+   * Fills {@code packet} up to {@code maxBytes}, and stages what it holds as sent. Space that
+   * remains repeats recent acknowledgments, in case their packet was lost.
+   */
+  void fillPacket(Channel channel, Packet packet, int maxBytes) {
+    int[] refusals = channel.pendingRefusals;
+    if (refusals.length > 0) {
+      packet.refusals =
+          truncate(refusals, Packet.getIdCapacity(maxBytes - packet.getEncodedBytes()));
+      channel.pendingRefusals =
+          Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length);
+    }
+    int capacity = Packet.getIdCapacity(maxBytes - packet.getEncodedBytes());
+    List<InboxEntry> pending = channel.pendingReceipts;
+    int[] ids = new int[Math.min(capacity, pending.size())];
+    for (int i = 0; i < ids.length; i++) {
+      InboxEntry entry = pending.remove(pending.size() - 1);
+      entry.changeFlags(store, 0, InboxEntry.RECEIPT_PENDING);
+      ids[i] = (int) entry.messageId;
+    }
+    packet.acknowledgments = truncate(addRecent(channel, ids), capacity);
+  }
+
+  /** Remembers {@code ids} as sent, and returns them followed by the earlier ones. */
+  static int[] addRecent(Channel channel, int[] ids) {
+    int[] combined = org.bouncycastle.util.Arrays.concatenate(ids, channel.recentReceipts);
+    channel.recentReceipts = truncate(combined, MAX_RECENT_COUNT);
+    return combined;
+  }
+
+  /** Starts the delay after which a receipt goes out alone, unless one is running. */
+  private void schedule(Channel channel) {
+    if (!channel.hasPendingReceipt()) {
+      channel.receiptDueSeconds =
+          timeouts.drawDelayedSeconds(DELAY_FACTOR / 2, DELAY_FACTOR * 3 / 2);
+    }
+    channels.markActive(channel, channel.receiptDueSeconds);
+  }
+
+  private static int[] truncate(int[] values, int maxLength) {
+    return values.length <= maxLength ? values : Arrays.copyOf(values, maxLength);
+  }
+}

@@ -1,0 +1,186 @@
+package org.driftpost.core.channel;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/**
+ * Orders one contact's messages, and tracks those that are missing. An order key is the rank of the
+ * sender's stream, in the order in which this node learned of them, above the sequence number.
+ * Messages of release 0.1.0 have rank 0, above their creation time.
+ */
+final class ReceiveOrder {
+  /** Beyond these limits, the oldest stream or range is forgotten. */
+  private static final int MAX_STREAM_COUNT = 8;
+
+  private static final int MAX_RANGE_COUNT = 48;
+  private static final long[] NO_RANGES = new long[0];
+  private static final int STREAM_FIELDS = 3;
+
+  /** For each stream of the current device: its tag, its rank and its highest sequence number. */
+  private int[] streams = {0, 1, 0};
+
+  /** The first and last order key of each run of missing messages, ascending. */
+  private long[] missing = NO_RANGES;
+
+  /** Returns {@code items} with each contact's sorted by order key, at the indexes they had. */
+  static <T> List<T> sortWithinContacts(
+      Collection<T> items, ToLongFunction<T> contactIds, ToLongFunction<T> orderKeys) {
+    List<T> sorted = new ArrayList<>(items);
+    sorted.sort(Comparator.comparingLong(orderKeys));
+    Map<Long, ArrayDeque<T>> byContact = new HashMap<>();
+    for (T item : sorted) {
+      byContact.computeIfAbsent(contactIds.applyAsLong(item), id -> new ArrayDeque<>()).add(item);
+    }
+    sorted.clear();
+    for (T item : items) {
+      sorted.add(Objects.requireNonNull(byContact.get(contactIds.applyAsLong(item))).remove());
+    }
+    return sorted;
+  }
+
+  /** Ranks the streams of a new device after all earlier ones. */
+  void startDevice() {
+    streams = new int[] {0, streams[streams.length - 2] + 1, 0};
+  }
+
+  /** Returns the key of a message. The caller saves the channel. */
+  long getOrderKey(int stream, int sequence) {
+    int offset = findOrAddStream(stream);
+    return (long) streams[offset + 1] << Integer.SIZE | sequence;
+  }
+
+  /** Records that the contact has written the messages up to {@code sequence}. */
+  void markWritten(int stream, int sequence) {
+    int offset = findOrAddStream(stream);
+    int highest = streams[offset + 2];
+    if (sequence > highest) {
+      streams[offset + 2] = sequence;
+      long first = getOrderKey(stream, highest + 1);
+      int index = 0;
+      while (index < missing.length && missing[index] < first) {
+        index += 2;
+      }
+      long last = getOrderKey(stream, sequence);
+      if (index > 0 && missing[index - 1] == first - 1) {
+        missing[index - 1] = last;
+      } else {
+        replaceRanges(index, index, first, last);
+      }
+    }
+  }
+
+  void markArrived(int stream, int sequence) {
+    markWritten(stream, sequence);
+    long key = getOrderKey(stream, sequence);
+    for (int index = 0; index < missing.length; index += 2) {
+      if (missing[index] <= key && key <= missing[index + 1]) {
+        replaceRanges(index, index + 2, missing[index], key - 1, key + 1, missing[index + 1]);
+        break;
+      }
+    }
+    if (missing.length > 2 * MAX_RANGE_COUNT) {
+      replaceRanges(0, missing.length - 2 * MAX_RANGE_COUNT);
+    }
+  }
+
+  /** Returns false if the message is known not to have arrived. */
+  boolean hasArrived(int stream, int sequence) {
+    long key = getOrderKey(stream, sequence);
+    int offset = findOrAddStream(stream);
+    return sequence <= streams[offset + 2] && countMissing(key - 1, key + 1) == 0;
+  }
+
+  /** Returns how many messages between two order keys, both exclusive, are missing. */
+  long countMissing(long afterKey, long beforeKey) {
+    long count = 0;
+    for (int index = 0; index < missing.length; index += 2) {
+      count +=
+          Math.max(
+              0,
+              Math.min(missing[index + 1], beforeKey - 1)
+                  - Math.max(missing[index], afterKey + 1)
+                  + 1);
+    }
+    return count;
+  }
+
+  /** Returns the length of the run of missing messages that ends just before {@code key}. */
+  long countMissingBefore(long key) {
+    for (int index = 0; index < missing.length; index += 2) {
+      if (missing[index + 1] == key - 1) {
+        return key - missing[index];
+      }
+    }
+    return 0;
+  }
+
+  /** Forgets the gaps before {@code key}, when the messages around them are gone. */
+  void forgetMissingBefore(long key) {
+    int end = 0;
+    while (end < missing.length && missing[end + 1] < key) {
+      end += 2;
+    }
+    replaceRanges(0, end);
+  }
+
+  int getMaxEncodedBytes() {
+    return 2 + Fields.MAX_VARINT_BYTES * (streams.length + 2 * missing.length);
+  }
+
+  void encode(ByteBuffer output) {
+    output.put((byte) (streams.length / STREAM_FIELDS));
+    Fields.putVarints(output, streams);
+    output.put((byte) (missing.length / 2));
+    for (long key : missing) {
+      Fields.putVarints(output, (int) (key >>> Integer.SIZE), (int) key);
+    }
+  }
+
+  void decode(ByteBuffer input) {
+    streams = new int[STREAM_FIELDS * Fields.getUnsignedByte(input)];
+    Arrays.setAll(streams, index -> Fields.getVarint(input));
+    int keyCount = 2 * Fields.getUnsignedByte(input);
+    missing = keyCount == 0 ? NO_RANGES : new long[keyCount];
+    Arrays.setAll(
+        missing, index -> (long) Fields.getVarint(input) << Integer.SIZE | Fields.getVarint(input));
+  }
+
+  private int findOrAddStream(int stream) {
+    for (int offset = 0; offset < streams.length; offset += STREAM_FIELDS) {
+      if (streams[offset] == stream) {
+        return offset;
+      }
+    }
+    int rank = streams[streams.length - 2] + 1;
+    int start = streams.length < STREAM_FIELDS * MAX_STREAM_COUNT ? 0 : STREAM_FIELDS;
+    streams = Arrays.copyOfRange(streams, start, streams.length + STREAM_FIELDS);
+    streams[streams.length - 3] = stream;
+    streams[streams.length - 2] = rank;
+    return streams.length - STREAM_FIELDS;
+  }
+
+  /**
+   * Replaces the keys in [{@code start}, {@code end}) by those {@code ranges} that are not empty.
+   */
+  private void replaceRanges(int start, int end, long... ranges) {
+    LongArrayList keys = new LongArrayList();
+    keys.add(missing, 0, start);
+    for (int index = 0; index < ranges.length; index += 2) {
+      if (ranges[index] <= ranges[index + 1]) {
+        keys.add(ranges, index, 2);
+      }
+    }
+    keys.add(missing, end, missing.length - end);
+    missing = keys.isEmpty() ? NO_RANGES : keys.toArray();
+  }
+}
