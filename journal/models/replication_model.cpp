@@ -29,7 +29,7 @@ struct Settings {
   SETTING(receipt_weight, 0); SETTING(update_weight, 0.5); SETTING(control_bytes, 60); SETTING(control_factor, 1);
   SETTING(reenroll, 1); SETTING(all_keys, 0); SETTING(open_relay, 0);
   SETTING(tag_m, 1000); SETTING(tag_count, 16); SETTING(tag_gain, 1); SETTING(tag_other, 1); SETTING(tag_claim, 0);
-  SETTING(keep_hints, 0); SETTING(visitor_keys, 0); SETTING(key_cost, 0); SETTING(nearest_mode, 0); SETTING(decay_power, 0); SETTING(decay_rate, 0.1); SETTING(stream_split, 0); SETTING(offer_backoff, 1); SETTING(behind_priority, 0); SETTING(upload_behind, 1); SETTING(renew_flat, 0); SETTING(time_factor, 1); SETTING(phone_memory, 0); SETTING(upload_constant, 0); SETTING(relay_evict_local, 1); SETTING(push_radio, 0); SETTING(flat_price, 0); SETTING(hub_utility, 0); SETTING(hub_h, 24); SETTING(remote_utility, 0); SETTING(relay_memory, 0); SETTING(upload_exponent, 1); SETTING(missing_all, 0); SETTING(site_renew, 0); SETTING(site_m, 3000); SETTING(visit_gain, 0); SETTING(remote_m, 0); SETTING(relayed_factor, 1); SETTING(edge_base, 1); SETTING(edge_exponent, 1); SETTING(deposit, 0); SETTING(list_factor, 0); SETTING(list_local_factor, 0); SETTING(stream_floor, 0); SETTING(own_until_relay, 0); SETTING(hint_vaccines, 0); SETTING(hint_share, 0.1); SETTING(radio_hints, 0); SETTING(beacons, 0); SETTING(drop_behind, 0); SETTING(upload_share, 0.9); SETTING(missing_min, 0); SETTING(own_weight, 1); SETTING(far_exponent, 0); SETTING(mobility_utility, 0); SETTING(listed_factor, 1); SETTING(stream_home_factor, 1); SETTING(local_age, 0); SETTING(arrival_weight, 1); SETTING(visitor_utility, 0.08); SETTING(private_floor, 0.08); SETTING(decay_local, 1); SETTING(forward, 0); SETTING(evening_h, 0); SETTING(update_search, 0); SETTING(resend_h, 0); SETTING(keep_old_home, 0);
+  SETTING(keep_hints, 0); SETTING(fill_mb, 0); SETTING(fill_power, 2); SETTING(known_cap, 0); SETTING(merge_loss, 0); SETTING(cache_mb, 0); SETTING(visitor_keys, 0); SETTING(key_cost, 0); SETTING(nearest_mode, 0); SETTING(decay_power, 0); SETTING(decay_rate, 0.1); SETTING(stream_split, 0); SETTING(offer_backoff, 1); SETTING(behind_priority, 0); SETTING(upload_behind, 1); SETTING(renew_flat, 0); SETTING(time_factor, 1); SETTING(phone_memory, 0); SETTING(upload_constant, 0); SETTING(relay_evict_local, 1); SETTING(push_radio, 0); SETTING(flat_price, 0); SETTING(hub_utility, 0); SETTING(hub_h, 24); SETTING(remote_utility, 0); SETTING(relay_memory, 0); SETTING(upload_exponent, 1); SETTING(missing_all, 0); SETTING(site_renew, 0); SETTING(site_m, 3000); SETTING(visit_gain, 0); SETTING(remote_m, 0); SETTING(relayed_factor, 1); SETTING(edge_base, 1); SETTING(edge_exponent, 1); SETTING(deposit, 0); SETTING(list_factor, 0); SETTING(list_local_factor, 0); SETTING(stream_floor, 0); SETTING(own_until_relay, 0); SETTING(hint_vaccines, 0); SETTING(hint_share, 0.1); SETTING(radio_hints, 0); SETTING(beacons, 0); SETTING(drop_behind, 0); SETTING(upload_share, 0.9); SETTING(missing_min, 0); SETTING(own_weight, 1); SETTING(far_exponent, 0); SETTING(mobility_utility, 0); SETTING(listed_factor, 1); SETTING(stream_home_factor, 1); SETTING(local_age, 0); SETTING(arrival_weight, 1); SETTING(visitor_utility, 0.08); SETTING(private_floor, 0.08); SETTING(decay_local, 1); SETTING(forward, 0); SETTING(evening_h, 0); SETTING(update_search, 0); SETTING(resend_h, 0); SETTING(keep_old_home, 0);
   SETTING(oracle_vaccine, 0); SETTING(oracle_hint, 0); SETTING(oracle_heading, 0); SETTING(oracle_zone, 0);
 };
 static uint64_t random_state = 1;
@@ -91,6 +91,7 @@ class Simulator {
       float override_mb = device.relay ? settings.relay_mb : settings.phone_mb;
       node.relay = device.relay;
       node.capacity = (override_mb ? override_mb * 1e6 : device.storage_bytes) * (node.relay ? 1 : settings.storage_share) / settings.sample;
+      if (settings.cache_mb && !node.relay) node.capacity = min(node.capacity, settings.cache_mb * 1e6f / settings.sample);
       node.enrolled_zone = node.zones.home = zone_map.zone_of_village[device.village];
       node.zones.tag = get_tag(device.home);
       nodes.push_back(node);
@@ -465,7 +466,10 @@ class Simulator {
     if (node.relay) return copy.weight * utility[copy.zone] * (copy.zone == zone ? settings.relay_evict_local : get_age_factor(copy));
     return copy.weight * (utility[copy.zone] + (copy.flags & UPLOADED ? 0 : settings.hub_utility * 0.5f)) * get_tag_factor(node, copy) * (copy.zone != node.zones.home && copy.zone != zone ? get_age_factor(copy) : settings.local_age ? get_age_factor(copy) : 1) * get_time_factor(copy, costs[zone][copy.zone]);
   }
-  float get_admission_value(const Node& node) const { return node.full ? node.min_value * settings.admission : 0; }
+  float get_admission_value(const Node& node) const {
+    float fill_price = settings.fill_mb ? 0.001f * powf(node.copies.size() * 240e-6f * settings.sample / settings.fill_mb, settings.fill_power) : 0;
+    return max(fill_price, node.full ? node.min_value * settings.admission : 0);
+  }
   static float quantize_weight(float weight, float step) { if (!step) return weight; float low = exp2f(floorf(log2f(weight) / step) * step), high = low * exp2f(step); return draw_unit() * (high - low) < weight - low ? high : low; }
   float quantize_priority(float weight) const { return settings.priority_step ? clamp(quantize_weight(weight, settings.priority_step), exp2f(-settings.priority_step * (settings.priority_levels - 1)), 1.f) : weight; }
 
@@ -554,6 +558,7 @@ class Simulator {
         if (factor) copy.weight = min(copy.weight, quantize_priority(held->weight) * factor);
       }
       if (relay.node->streamed.has(copy.id)) mark_deposit(copy), copy.flags |= UPLOADED;
+      if (settings.known_cap && relay.node->streamed.has(copy.id) && copy.flags & PRIVATE && !(copy.flags & (OWN | LISTED))) copy.weight *= settings.known_cap, copy.flags |= LISTED;
       if (copy.flags & LISTED || !(copy.flags & PRIVATE || (settings.missing_all && !(copy.flags & UPLOADED)))) continue;
       bool behind = is_behind(copy.nearest, copy.zone, zone);
       if (Copy* held = relay.find_copy(copy.id)) {
@@ -736,6 +741,7 @@ class Simulator {
     if (wifi ? settings.wifi_merge : settings.merge) {
       float utility_a = get_claimed_utility(a, x), utility_b = get_claimed_utility(b, x), sum = x.weight + y.weight;
       if ((x.flags ^ y.flags) & PRIVATE && !((x.flags | y.flags) & OWN)) sum -= (x.flags & PRIVATE ? x : y).weight * (1 - settings.import_merge);
+      if (wifi) sum -= settings.merge_loss * min(x.weight, y.weight);
       if (new_hint) sum *= settings.hint;
       float fraction = settings.even_split ? 0.5f : utility_a / (utility_a + utility_b);
       if (settings.air_step) {
