@@ -14,13 +14,16 @@ import org.driftpost.cli.node.BackupCommand;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
+import org.driftpost.cli.node.ConversationCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;
+import org.driftpost.cli.node.MessageCommand;
 import org.driftpost.cli.node.MessageListCommand;
 import org.driftpost.cli.node.PositionCommand;
 import org.driftpost.cli.node.ReceiveCommand;
 import org.driftpost.cli.node.RunCommand;
 import org.driftpost.cli.node.SendCommand;
+import org.driftpost.cli.node.SettingsCommand;
 import org.driftpost.cli.node.StatusCommand;
 import org.driftpost.cli.node.TripCommand;
 import org.driftpost.cli.node.WipeCommand;
@@ -50,7 +53,10 @@ public final class Main {
     ReceiveCommand.class,
     MessageListCommand.Inbox.class,
     MessageListCommand.Outbox.class,
+    MessageCommand.class,
+    ConversationCommand.class,
     StatusCommand.class,
+    SettingsCommand.class,
     ChatCommand.class,
     PositionCommand.class,
     TripCommand.class,

@@ -213,6 +213,9 @@ class HttpApiTest {
               .path(route.getPath())
               .path(route.getMethod().toLowerCase(Locale.ROOT));
       assertThat(operation.has("summary")).as(route.name()).isTrue();
+      assertThat(operation.path("x-scope").asText("owner"))
+          .as(route.name())
+          .isEqualToIgnoringCase(route.getScope().name());
       List<String> names =
           route.hasBody()
               ? listKeys(operation.at("/requestBody/content/application~1json/schema/properties"))
@@ -227,6 +230,8 @@ class HttpApiTest {
         .isEqualTo(listKeys(schemas.at("/Status/properties")));
     assertThat(listKeys(send("GET /v1/contacts", "").parseBody().get(0)))
         .isEqualTo(listKeys(schemas.at("/Contact/properties")));
+    assertThat(listKeys(send("PUT /v1/settings", "").parseBody()))
+        .isEqualTo(listKeys(schemas.at("/Settings/properties")));
     assertThat(listKeys(send("GET /v1/outbox", "").parseBody().get(0)))
         .isEqualTo(listKeys(schemas.at("/SentMessage/properties")));
   }

@@ -1,5 +1,7 @@
 package org.driftpost.cli.node;
 
+import org.driftpost.core.model.RefusedException;
+import java.text.Normalizer;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -22,21 +24,13 @@ final class ContactTables {
 
   private ContactTables() {}
 
-  /**
-   * Returns the names of existing contacts, which may hold a question mark that the owner typed.
-   */
-  static List<String> readRecipients(Path file) {
-    return List.copyOf(readRows(file, "??", NAME_COLUMN).keySet());
-  }
-
-  /** Returns names for new contacts. */
   static List<String> readNames(Path file) {
-    return List.copyOf(readRows(file, "?", NAME_COLUMN).keySet());
+    return List.copyOf(readRows(file, NAME_COLUMN).keySet());
   }
 
   /** Returns the URIs by name, in file order. */
   static Map<String, String> readInvitations(Path file) {
-    return readRows(file, "?", NAME_COLUMN, URI_COLUMN);
+    return readRows(file, NAME_COLUMN, URI_COLUMN);
   }
 
   static byte[] formatInvitations(Map<String, String> urisByName) throws IOException {
@@ -52,46 +46,38 @@ final class ContactTables {
   }
 
   /** Reads the whole file, so that a bad row stops a command before it changes anything. */
-  private static Map<String, String> readRows(Path file, String lostLetters, String... columns) {
+  private static Map<String, String> readRows(Path file, String... columns) {
     Map<String, String> rows = new LinkedHashMap<>();
     try (TableReader table = new TableReader(file, columns.length, columns)) {
-      while (table.advance()) {
-        // Text pasted from a web page or a chat brings no-break spaces and code fences.
-        String name = table.getText(0).replace('\u00a0', ' ').strip();
-        if (name.equals("```")) {
-          continue;
-        }
-        if (table.hasFieldsBeyondHeader()) {
-          throw table.createError(
-              "the row has more values than the header; put the name in quotes");
-        }
-        if (name.startsWith("'") && FORMULA_START.matcher(name).lookingAt()) {
-          name = name.substring(1);
-        }
-        if (name.isEmpty()) {
-          throw table.createError("the name is empty");
-        }
-        if (name.indexOf('\uFFFD') >= 0) {
-          throw table.createError("the name is not UTF-8; save the file as CSV UTF-8");
-        }
-        // A spreadsheet saves each letter that its legacy encoding lacks as a question mark.
-        if (name.contains(lostLetters)) {
-          throw table.createError(
-              "the name "
-                  + TableReader.quote(name)
-                  + " has question marks in place of letters; save the original spreadsheet as CSV UTF-8");
-        }
-        if (rows.put(name, table.getText(columns.length - 1)) != null) {
-          throw table.createError("the name " + TableReader.quote(name) + " is repeated");
-        }
-        if (rows.size() > MAX_ROW_COUNT) {
-          throw table.createError("the file exceeds " + MAX_ROW_COUNT + " rows");
-        }
-      }
+      table.forEachRow(() -> readRow(table, columns.length, rows));
     }
     if (rows.isEmpty()) {
       throw new MalformedDataException(file + " has no rows below its header");
     }
     return rows;
+  }
+
+  private static void readRow(TableReader table, int columnCount, Map<String, String> rows) {
+    String name = table.getName(0);
+    // Text pasted from a chat brings code fences.
+    if (name.equals("```")) {
+      return;
+    }
+    if (table.hasFieldsBeyondHeader()) {
+      throw table.createError("the row has more values than the header; put the name in quotes");
+    }
+    if (name.startsWith("'") && FORMULA_START.matcher(name).lookingAt()) {
+      name = name.substring(1);
+    }
+    if (name.isEmpty()) {
+      throw table.createError("the name is empty");
+    }
+    if (rows.put(Normalizer.normalize(name, Normalizer.Form.NFC), table.getText(columnCount - 1)) != null) {
+      throw table.createError("the name " + TableReader.quote(name) + " is repeated");
+    }
+    if (rows.size() > MAX_ROW_COUNT) {
+      // This is no row's error, so it ends the reading.
+      throw new RefusedException("the file exceeds " + MAX_ROW_COUNT + " rows");
+    }
   }
 }

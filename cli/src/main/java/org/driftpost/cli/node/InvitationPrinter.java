@@ -8,7 +8,7 @@ import org.driftpost.host.api.Route;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A command that creates one invitation and prints its URI. */
+/** A command that prints the URI of one invitation. */
 abstract class InvitationPrinter extends NodeCommand {
   @Parameters(paramLabel = "NAME", description = "Your local name for whoever accepts it.")
   private String name;

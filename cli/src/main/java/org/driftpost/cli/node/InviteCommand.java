@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
     description = "Create and accept the invitations that connect two people.",
     subcommands = {
       InviteCommand.Create.class,
+      InviteCommand.Show.class,
       InviteCommand.Accept.class,
       InviteCommand.Export.class,
       InviteCommand.Import.class
@@ -38,12 +39,23 @@ public final class InviteCommand {
     }
   }
 
+  @Command(name = "show", description = "Print an unanswered invitation again.")
+  static final class Show extends InvitationPrinter {
+    @Override
+    Route getRoute() {
+      return Route.GET_INVITATION;
+    }
+  }
+
   @Command(name = "accept", description = "Accept an invitation. You can send at once.")
   static final class Accept extends NodeCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "Your local name for its author.")
     private String name;
 
-    @Parameters(index = "1", paramLabel = "URI", description = "The driftpost: URI.")
+    @Parameters(
+        index = "1",
+        paramLabel = "URI",
+        description = "The driftpost: URI. Words around it are ignored.")
     private String uri;
 
     @Override
@@ -68,7 +80,7 @@ public final class InviteCommand {
     @Override
     protected void execute(NodeClient client) throws IOException {
       List<String> names = ContactTables.readNames(namesFile);
-      // A URI is shown only once, so the output must be known to be writable beforehand.
+      // An unwritable output must stop the command before it creates any contact.
       PrivateFiles.createFile(outputFile, new byte[0]);
       Map<String, String> urisByName = new LinkedHashMap<>();
       try {

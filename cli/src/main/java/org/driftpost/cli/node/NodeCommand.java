@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.driftpost.cli.TerminalText;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.ApiError;
-import org.driftpost.host.api.Batch;
 import org.driftpost.host.api.Json;
+import org.driftpost.host.api.RequestBatch;
 import org.driftpost.host.api.Route;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -75,6 +76,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     printLine(json ? record.toString() : line);
   }
 
+  /** The same for long listings, which do not format a line that --json would discard. */
+  protected final void printRecord(JsonNode record, Supplier<String> line) {
+    printLine(json ? record.toString() : line.get());
+  }
+
   protected final void printLine(String line) {
     spec.commandLine().getOut().println(TerminalText.escape(line));
   }
@@ -102,12 +108,13 @@ public abstract class NodeCommand implements Callable<Integer> {
       BiConsumer<String, JsonNode> resultHandler)
       throws IOException {
     List<String> allNames = List.copyOf(names);
-    for (int start = 0; start < allNames.size(); start += Batch.MAX_REQUEST_COUNT) {
+    for (int start = 0; start < allNames.size(); start += RequestBatch.MAX_REQUEST_COUNT) {
       List<String> batchNames =
-          allNames.subList(start, Math.min(start + Batch.MAX_REQUEST_COUNT, allNames.size()));
+          allNames.subList(
+              start, Math.min(start + RequestBatch.MAX_REQUEST_COUNT, allNames.size()));
       List<ObjectNode> requests = batchNames.stream().map(requestFactory).toList();
       JsonNode results =
-          tryExecute(client, Route.EXECUTE_BATCH, new Batch(route, requests).toParameters());
+          tryExecute(client, Route.EXECUTE_BATCH, new RequestBatch(route, requests).toParameters());
       for (int index = 0; index < requests.size(); index++) {
         // Single requests follow a batch that is too large or met a full disk. None of them can
         // take effect twice.

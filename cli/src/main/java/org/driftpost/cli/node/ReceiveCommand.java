@@ -48,6 +48,10 @@ public final class ReceiveCommand extends NodeCommand {
     do {
       batch = client.execute(Route.RECEIVE_MESSAGES, Json.createObject().put("limit", BATCH_SIZE));
       for (JsonNode message : batch) {
+        String gap = OutputLines.formatGapBefore(message);
+        if (gap != null && !isJson()) {
+          printDiagnostic(gap);
+        }
         printRecord(message, message.path("from").asText() + ": " + message.path("text").asText());
         printed = true;
       }

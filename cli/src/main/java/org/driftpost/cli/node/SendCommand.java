@@ -85,7 +85,7 @@ public final class SendCommand extends NodeCommand {
       return;
     }
     Set<String> names = new LinkedHashSet<>(recipients);
-    recipientFiles.forEach(file -> names.addAll(ContactTables.readRecipients(file)));
+    recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
     executeItems(
         client,
         Route.SEND_MESSAGE,

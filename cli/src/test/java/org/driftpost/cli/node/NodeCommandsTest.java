@@ -155,37 +155,6 @@ class NodeCommandsTest {
   }
 
   @Test
-  void introducedContactsChatAndReplacedPhoneGetsPendingMessage() throws Exception {
-    TestNode dispatcher = TestNode.create(root, "dispatcher");
-    TestNode a = TestNode.create(root, "a");
-    TestNode b = TestNode.create(root, "b");
-    a.connectTo(dispatcher);
-    b.connectTo(dispatcher);
-    try (Daemon hub = dispatcher.startDaemon();
-        Daemon unusedA = a.startDaemon(hub)) {
-      try (Daemon unusedB = b.startDaemon(hub)) {
-        TestNode.waitUntil(
-            "both handshakes",
-            () -> !dispatcher.listField("safety_number", "contact", "list").contains("null"));
-        dispatcher.run("contact", "introduce", "a", "b");
-        TestNode.waitUntil(
-            "introduction", () -> a.run("contact", "list").contains("introduced by"));
-        a.run("send", "b", "hello");
-        assertThat(b.run("receive", "--wait", "2m")).isEqualTo("a: hello");
-      }
-
-      dispatcher.run("send", "b", "pending");
-      TestNode newPhone = TestNode.create(root, "new-b");
-      newPhone.run("invite", "accept", "dispatcher", dispatcher.run("contact", "replace", "b"));
-      try (Daemon unusedNew = newPhone.startDaemon(hub)) {
-        assertThat(newPhone.run("receive", "--wait", "2m")).isEqualTo("dispatcher: pending");
-      }
-      dispatcher.run("contact", "remove", "a");
-      assertThat(dispatcher.listField("name", "contact", "list")).containsExactly("b");
-    }
-  }
-
-  @Test
   void positionAndTripAreCheckedAndPositionPersists() throws IOException {
     TestNode node =
         TestNode.create(

@@ -9,11 +9,13 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.driftpost.cli.Main;
 import org.driftpost.cli.demo.DaemonProcess;
 import org.driftpost.daemon.Daemon;
@@ -105,6 +107,45 @@ public record TestNode(Path directory) {
   public void resetClockToEpoch() throws IOException {
     String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
     Files.writeString(directory.resolve("clock-override"), "1 " + bootId + " 0");
+  }
+
+  /** Runs both nodes' daemons, in range of each other, until {@code condition} holds. */
+  public void meetUntil(TestNode peer, Callable<Boolean> condition) throws Exception {
+    try (Daemon daemon = startDaemon();
+        Daemon unused = peer.startDaemon(daemon)) {
+      waitUntil("the encounter of " + getName() + " and " + peer.getName(), condition);
+    }
+  }
+
+  /** Connects to {@code inviter}, and meets it until both have the channel established. */
+  public void establishWith(TestNode inviter) throws Exception {
+    connectTo(inviter);
+    meetUntil(
+        inviter,
+        () ->
+            getContactField(inviter.getName(), "state").equals("established")
+                && inviter.getContactField(getName(), "state").equals("established"));
+  }
+
+  /** Returns a field of the contact {@code name}, or "" if there is no such contact. */
+  public String getContactField(String name, String field) throws IOException {
+    return runJson("contact", "list").stream()
+        .filter(contact -> contact.path("name").asText().equals(name))
+        .map(contact -> contact.path(field).asText())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Returns whether any file of the store holds the ASCII {@code text}. */
+  public boolean hasTextOnDisk(String text) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve("store"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public void waitForOutbox(String... states) throws Exception {

@@ -18,7 +18,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.Json;
-import org.driftpost.host.api.MessagePager;
+import org.driftpost.host.api.MessageListing;
 import org.driftpost.host.api.NodeApi;
 import org.driftpost.host.api.Parameters;
 import org.driftpost.host.api.Route;
@@ -153,12 +153,13 @@ public final class HttpApiServer implements Closeable {
       case WATCH_EVENTS -> events.serveClient(response);
       case WIPE_NODE -> wipeNode(request, response);
       case EXPORT_BACKUP -> sendBackup(response);
-      case LIST_INBOX, LIST_OUTBOX -> sendMessages(route, parameters, response);
+      case LIST_INBOX, LIST_OUTBOX -> sendMessages(request, response);
       case GET_METRICS ->
           response.sendBytes(200, Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
       default -> {
         JsonNode result = executeOnNode(request);
-        if (result.size() > MAX_BUFFERED_ITEM_COUNT) {
+        if (Math.max(result.size(), result.path("conversations").size())
+            > MAX_BUFFERED_ITEM_COUNT) {
           Json.getMapper().writeValue(response.startChunked(JSON_TYPE), result);
         } else {
           response.sendJson(200, result);
@@ -168,12 +169,9 @@ public final class HttpApiServer implements Closeable {
   }
 
   /** The node goes on between the pages of a long listing, and only one page is in memory. */
-  private void sendMessages(Route route, Parameters parameters, HttpResponse response)
-      throws IOException {
-    MessagePager pager =
-        new MessagePager(
-            pageParameters -> executeOnNode(new ApiRequest(route, pageParameters)),
-            parameters.getMessageQuery());
+  private void sendMessages(ApiRequest request, HttpResponse response) throws IOException {
+    MessageListing pager =
+        MessageListing.open(request, page -> executeOnNode(new ApiRequest(request.route(), page)));
     JsonNode page = pager.readPage();
     if (!pager.hasNextPage()) {
       response.sendJson(200, page);

@@ -11,9 +11,9 @@ import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
 import org.driftpost.host.api.ApiError;
-import org.driftpost.host.api.Batch;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.NodeApi;
+import org.driftpost.host.api.RequestBatch;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
@@ -102,7 +102,8 @@ public final class NodeClient implements Closeable {
     } catch (ConnectException e) {
       return null;
     } catch (IOException e) {
-      boolean repeatable = route.getMethod().equals("GET") || Batch.hasIdempotencyKeys(parameters);
+      boolean repeatable =
+          route.getMethod().equals("GET") || RequestBatch.hasIdempotencyKeys(parameters);
       if (repeatable && !(e instanceof SocketTimeoutException)) {
         return null;
       }

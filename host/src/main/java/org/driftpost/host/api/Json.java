@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
@@ -22,6 +23,10 @@ public final class Json {
 
   public static ObjectMapper getMapper() {
     return MapperHolder.MAPPER;
+  }
+
+  public static ArrayNode createArray() {
+    return JsonNodeFactory.instance.arrayNode();
   }
 
   public static ObjectNode createObject() {

@@ -32,8 +32,17 @@ public final class JsonViews {
     return Instant.ofEpochSecond(epochSeconds).toString();
   }
 
-  static String formatId(long messageId) {
-    return Hex.toHexString(Pack.longToBigEndian(messageId));
+  static @Nullable String formatOptionalName(@Nullable Enum<?> value) {
+    return value == null ? null : formatName(value);
+  }
+
+  /** Returns null for 0, which stands for never. */
+  static @Nullable String formatOptionalTime(long epochSeconds) {
+    return epochSeconds == 0 ? null : formatTime(epochSeconds);
+  }
+
+  static String formatId(long id) {
+    return Hex.toHexString(Pack.longToBigEndian(id));
   }
 
   /**
@@ -85,10 +94,18 @@ public final class JsonViews {
 
   static ObjectNode toJson(Contact contact) {
     return Json.createObject()
+        .put("contact_id", formatId(contact.id()))
         .put("name", contact.name())
         .put("state", formatName(contact.state()))
         .put("safety_number", contact.safetyNumber())
-        .put("introduced_by", contact.introducedBy());
+        .put("introduced_by", contact.introducedBy())
+        .put(
+            "introduced_by_id",
+            contact.introducerId() == 0 ? null : formatId(contact.introducerId()))
+        .put("problem", formatOptionalName(contact.problem()))
+        .put("replacement_reported_by", contact.replacementReportedBy())
+        .put("restored", formatOptionalTime(contact.restoredSeconds()))
+        .put("missing_count", contact.missingCount());
   }
 
   static ObjectNode toJson(ReceivedMessage message) {
@@ -99,7 +116,12 @@ public final class JsonViews {
         .put("created", formatTime(message.createdSeconds()))
         .put("delivered", formatTime(message.deliveredSeconds()))
         .put("expires", formatTime(message.expirySeconds()))
-        .put(SEQUENCE_NUMBER_FIELD, message.sequenceNumber());
+        .put(SEQUENCE_NUMBER_FIELD, message.sequenceNumber())
+        .put("contact_id", formatId(message.contactId()))
+        .put("order_key", message.orderKey())
+        .put("missing_before_count", message.missingBeforeCount())
+        .put("late", message.late())
+        .put("unread", message.unread());
   }
 
   static ObjectNode toJson(SentMessage message) {
@@ -110,6 +132,9 @@ public final class JsonViews {
         .put("state", formatName(message.state()))
         .put("created", formatTime(message.createdSeconds()))
         .put("expires", formatTime(message.expirySeconds()))
-        .put(SEQUENCE_NUMBER_FIELD, message.sequenceNumber());
+        .put(SEQUENCE_NUMBER_FIELD, message.sequenceNumber())
+        .put("contact_id", formatId(message.contactId()))
+        .put("queued_reason", formatOptionalName(message.queuedReason()))
+        .put("resent", message.resent());
   }
 }

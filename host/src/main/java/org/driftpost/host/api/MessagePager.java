@@ -9,13 +9,8 @@ import org.driftpost.core.channel.MessageQuery;
  * Reads a listing of the inbox or the outbox page by page, oldest first, in bounded memory. Each
  * message that stays in the store meanwhile is read exactly once. Not thread-safe.
  */
-public final class MessagePager {
-  public static final int PAGE_MESSAGE_COUNT = 1000;
-
-  /** Executes {@link Route#LIST_INBOX} or {@link Route#LIST_OUTBOX}. */
-  public interface Source {
-    JsonNode listMessages(ObjectNode parameters) throws IOException;
-  }
+final class MessagePager implements MessageListing {
+  static final int PAGE_MESSAGE_COUNT = 1000;
 
   private final Source source;
   private final MessageQuery query;
@@ -26,14 +21,14 @@ public final class MessagePager {
   private long lowerBound;
   private long upperBound = Long.MAX_VALUE;
 
-  public MessagePager(Source source, MessageQuery query) {
+  MessagePager(Source source, MessageQuery query) {
     this.source = source;
     this.query = query;
     remainingCount = query.maxCount();
     lowerBound = query.forward() ? query.cursor() : 0;
   }
 
-  /** Returns the next messages as an array, which may be empty. Requires {@link #hasNextPage}. */
+  @Override
   public JsonNode readPage() throws IOException {
     if (!started && !query.forward()) {
       started = true;
@@ -47,6 +42,7 @@ public final class MessagePager {
     return readNextPage();
   }
 
+  @Override
   public boolean hasNextPage() {
     return remainingCount > 0;
   }
@@ -93,7 +89,7 @@ public final class MessagePager {
     return Json.createObject().put("contact", query.contactName()).put("limit", limit);
   }
 
-  private static long getSequenceNumber(JsonNode page, int index) {
+  static long getSequenceNumber(JsonNode page, int index) {
     return page.get(index).path(JsonViews.SEQUENCE_NUMBER_FIELD).asLong();
   }
 }

@@ -9,10 +9,16 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.MessageQuery;
+import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
 /** A request's parameters. A missing, unknown or mistyped one is an error that names it. */
@@ -20,6 +26,13 @@ public final class Parameters {
   private static final int MAX_YEAR = 2099;
   // The largest integer that a JavaScript number holds exactly.
   private static final long MAX_SEQUENCE_NUMBER = (1L << 53) - 1;
+
+  private static final Pattern ID = Pattern.compile("\\p{XDigit}{16}");
+
+  private enum InboxOrder {
+    DELIVERY,
+    WRITING
+  }
 
   private final ObjectNode values;
 
@@ -85,7 +98,7 @@ public final class Parameters {
   }
 
   /** Returns the selection of {@link Route#LIST_INBOX} or {@link Route#LIST_OUTBOX}. */
-  public MessageQuery getMessageQuery() {
+  MessageQuery getMessageQuery() {
     String contactName = getOptionalText("contact");
     int limit = getLimit(Integer.MAX_VALUE);
     checkExclusive("before", "after");
@@ -95,6 +108,67 @@ public final class Parameters {
     return has("before")
         ? MessageQuery.selectBefore(contactName, getLong("before", 0, MAX_SEQUENCE_NUMBER), limit)
         : MessageQuery.selectNewest(contactName, limit);
+  }
+
+  /**
+   * A client that pages takes its next cursor from the first or last message, so it needs the order
+   * of delivery.
+   */
+  boolean isWritingOrder() {
+    return has("order")
+        ? getEnum("order", InboxOrder.values()) == InboxOrder.WRITING
+        : !has("limit") && !has("before") && !has("after");
+  }
+
+  /** Returns the current contact that one of the two parameters selects. */
+  Contact getContact(Messenger messenger, String nameParameter, String idParameter) {
+    checkExclusive(nameParameter, idParameter);
+    if (!has(idParameter)) {
+      return findContactByName(messenger, getText(nameParameter));
+    }
+    Contact contact = messenger.findContact(getId(idParameter));
+    // A removed contact's name may belong to another person by now.
+    if (contact == null || contact.state() == Contact.State.REMOVED) {
+      throw new RefusedException(
+          "unknown_contact", "there is no contact with the ID " + getText(idParameter));
+    }
+    return contact;
+  }
+
+  static Contact findContactByName(Messenger messenger, String name) {
+    Contact contact = messenger.findContact(name);
+    if (contact == null) {
+      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
+    }
+    return contact;
+  }
+
+  long getId(String name) {
+    return parseId(name, getText(name));
+  }
+
+  long[] getIds(String name) {
+    return getTexts(name).stream().mapToLong(text -> parseId(name, text)).toArray();
+  }
+
+  private static long parseId(String name, String text) {
+    if (!ID.matcher(text).matches()) {
+      throw createError(name, "16 hexadecimal digits");
+    }
+    return Long.parseUnsignedLong(text, 16);
+  }
+
+  <T extends Enum<T>> T getEnum(String name, T[] choices) {
+    for (T choice : choices) {
+      if (choice.name().equalsIgnoreCase(getText(name))) {
+        return choice;
+      }
+    }
+    throw createError(
+        name,
+        Arrays.stream(choices)
+            .map(JsonViews::formatName)
+            .collect(Collectors.joining(", ", "one of ", "")));
   }
 
   int getLimit(int defaultLimit) {

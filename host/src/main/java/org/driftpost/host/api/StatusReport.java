@@ -15,9 +15,14 @@ final class StatusReport {
   private static final double NEARLY_FULL_SHARE = 0.85;
   private static final long LOW_DISK_BYTES = 1_000_000;
 
-  private StatusReport() {}
+  private final ApiHost host;
+  private final ContactWarnings contactWarnings = new ContactWarnings();
 
-  static ObjectNode create(ApiHost host) {
+  StatusReport(ApiHost host) {
+    this.host = host;
+  }
+
+  ObjectNode createReport() {
     Node node = host.getNode();
     NodeStatus status = node.getStatus();
     ObjectNode report =
@@ -49,9 +54,11 @@ final class StatusReport {
     addStorageWarnings(warnings, status, host);
     addWarnings(warnings, status, host.wasRestored());
     addEnrollmentWarning(warnings, status);
+    contactWarnings.addWarnings(node.getMessenger(), warnings);
     report.put("current_village", Villages.formatZone(node.getNetwork(), status.currentZone()));
     report.put("home_village", Villages.formatZone(node.getNetwork(), status.homeZone()));
     report.set("enrollment", JsonViews.toJson(status.enrollment()));
+    report.set("settings", OwnerSettings.describeSettings(node));
     host.describeLinks(report);
     return report;
   }
@@ -85,7 +92,7 @@ final class StatusReport {
       addWarning(
           warnings,
           "restored",
-          "The data directory is a copy. Messages written to you before now are refused.");
+          "The data directory is a copy. Your contacts are told which of their messages to send again.");
     }
     if (status.currentZone() < 0) {
       addWarning(
@@ -139,7 +146,7 @@ final class StatusReport {
     }
   }
 
-  private static void addWarning(ArrayNode warnings, String code, String message) {
+  static void addWarning(ArrayNode warnings, String code, String message) {
     warnings.addObject().put("code", code).put("message", message);
   }
 }

@@ -6,9 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.MessageQuery;
 import org.junit.jupiter.api.Test;
@@ -39,7 +42,7 @@ class MessagePagerTest {
   @Test
   void changesBetweenPagesNeitherSkipNorRepeatAMessageThatStays() throws IOException {
     long newest = stored.last();
-    MessagePager.Source changingSource =
+    MessageListing.Source changingSource =
         parameters -> {
           JsonNode page = listPage(parameters);
           stored.pollFirst();
@@ -52,6 +55,43 @@ class MessagePagerTest {
 
     assertThat(numbers).isSorted().doesNotHaveDuplicates().endsWith(newest);
     assertThat(numbers.containsAll(stored.headSet(newest))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 1000, 1001, 2500, Integer.MAX_VALUE})
+  void writingOrderHoldsAcrossPages(int limit) throws IOException {
+    List<Long> keys = new ArrayList<>(stored);
+    Collections.shuffle(keys, new Random(limit));
+    MessageListing.Source source =
+        parameters ->
+            JsonViews.toArray(
+                select(parseQuery(parameters)),
+                number ->
+                    Json.createObject()
+                        .put("sequence_number", number)
+                        .put("contact_id", number % 3)
+                        .put("order_key", keys.get((int) (number / 2 - 1))));
+    MessageQuery query = MessageQuery.selectNewest(null, limit);
+
+    List<JsonNode> messages = new ArrayList<>();
+    for (MessageListing pager = new WritingOrderPager(source, query); pager.hasNextPage(); ) {
+      pager.readPage().forEach(messages::add);
+    }
+
+    assertThat(
+            messages.stream()
+                .map(message -> message.path("sequence_number").asLong())
+                .sorted()
+                .toList())
+        .isEqualTo(select(query));
+    messages.stream()
+        .collect(Collectors.groupingBy(message -> message.get("contact_id")))
+        .values()
+        .forEach(
+            group ->
+                assertThat(
+                        group.stream().map(message -> message.path("order_key").asLong()).toList())
+                    .isSorted());
   }
 
   private JsonNode listPage(ObjectNode parameters) {
@@ -73,7 +113,7 @@ class MessagePagerTest {
     return new Parameters(Route.LIST_INBOX, parameters).getMessageQuery();
   }
 
-  private static List<Long> readAll(MessagePager.Source source, MessageQuery query)
+  private static List<Long> readAll(MessageListing.Source source, MessageQuery query)
       throws IOException {
     List<Long> numbers = new ArrayList<>();
     for (MessagePager pager = new MessagePager(source, query); pager.hasNextPage(); ) {

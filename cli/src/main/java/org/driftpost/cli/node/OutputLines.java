@@ -1,0 +1,104 @@
+package org.driftpost.cli.node;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** How the commands show contacts and messages to a person. */
+final class OutputLines {
+  private static final String DECIDE = "; run 'contact accept' or 'contact decline'";
+
+  private OutputLines() {}
+
+  static String formatContact(JsonNode contact) {
+    List<String> fields = new ArrayList<>();
+    fields.add(
+        String.format(
+            Locale.ROOT,
+            "%-20s  %-11s",
+            contact.path("name").asText(),
+            contact.path("state").asText()));
+    fields.add(contact.path("safety_number").asText("-"));
+    if (contact.hasNonNull("introduced_by")) {
+      boolean pending = contact.path("state").asText().equals("introduced");
+      fields.add(
+          "introduced by " + contact.path("introduced_by").asText() + (pending ? DECIDE : ""));
+    }
+    if (contact.hasNonNull("problem")) {
+      fields.add(describeProblem(contact));
+    }
+    if (contact.hasNonNull("restored")) {
+      fields.add("restored a backup at " + contact.path("restored").asText());
+    }
+    if (contact.path("missing_count").asLong() > 0) {
+      fields.add(formatMissingCount(contact.path("missing_count").asLong()));
+    }
+    return String.join("  ", fields);
+  }
+
+  /** Formats a received or a sent message. */
+  static String formatMessage(JsonNode message) {
+    String party =
+        message.has("from")
+            ? "from "
+                + message.path("from").asText()
+                + (message.path("late").asBoolean() ? " (late)" : "")
+            : String.format(
+                    Locale.ROOT,
+                    "%-11s  to %s",
+                    message.path("state").asText(),
+                    message.path("to").asText())
+                + describeWait(message);
+    return String.join(
+        "  ",
+        message.path("id").asText(),
+        message.path("created").asText(),
+        party + ": " + message.path("text").asText());
+  }
+
+  /** Returns the line that precedes a received message after a gap, or else null. */
+  static @Nullable String formatGapBefore(JsonNode message) {
+    long count = message.path("missing_before_count").asLong();
+    return count == 0 ? null : formatGap(count, message.path("from").asText());
+  }
+
+  static String formatGap(long missingCount, String name) {
+    return "-- " + formatMissingCount(missingCount) + " here, from " + name + " --";
+  }
+
+  private static String formatMissingCount(long count) {
+    return count + (count == 1 ? " message is missing" : " messages are missing");
+  }
+
+  private static String describeWait(JsonNode message) {
+    return switch (message.path("queued_reason").asText()) {
+      case "not_connected" -> " (the invitation is unanswered)";
+      case "contact_blocked" -> " (see 'contact list')";
+      case "clock_untrusted" -> " (the clock is untrusted)";
+      case "store_full" -> " (the store is full)";
+      default -> message.path("resent").asBoolean() ? " (sent again)" : "";
+    };
+  }
+
+  private static String describeProblem(JsonNode contact) {
+    String reporter = contact.path("replacement_reported_by").asText("a contact");
+    String problem = contact.path("problem").asText();
+    return switch (problem) {
+      case "replacement_reported" ->
+          reporter
+              + " says that this phone is replaced, so messages wait; if that is wrong, run 'contact decline'";
+      case "replacement_offered" ->
+          reporter + " has introduced a new phone, so messages wait" + DECIDE;
+      case "restore_unconfirmed" ->
+          "a phone restored an old backup of this contact; ask whose it is" + DECIDE;
+      case "superseded" ->
+          "writes to a phone that restored your backup; 'contact accept' takes the contact back";
+      case "invitation_used" ->
+          "someone else used the invitation; remove this contact, and ask for a new one";
+      case "unanswered" -> "no answer for a week";
+      default -> problem;
+    };
+  }
+}

@@ -1,0 +1,146 @@
+package org.driftpost.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Order, cursors, deletion and resending, through commands and daemons. */
+class MessageCommandsTest {
+  @TempDir Path root;
+  private TestNode a;
+  private TestNode b;
+
+  @BeforeEach
+  void connectNodes() throws Exception {
+    a = TestNode.create(root, "a");
+    b = TestNode.create(root, "b");
+    a.establishWith(b);
+  }
+
+  @Test
+  void messagesShowInTheOrderOfWriting() throws Exception {
+    List<String> texts = IntStream.rangeClosed(1, 8).mapToObj(String::valueOf).toList();
+    texts.forEach(text -> a.run("send", "b", text));
+
+    deliverMessages(8);
+
+    assertThat(b.listField("text", "inbox")).isEqualTo(texts);
+    assertThat(b.listField("text", "conversation", "show", "a")).isEqualTo(texts);
+    assertThat(b.listField("text", "receive")).isEqualTo(texts);
+  }
+
+  @Test
+  void missingMessageShowsAsAGapUntilItArrivesLate() throws Exception {
+    a.run("send", "b", "first");
+    deliverMessages(1);
+    String id = a.run("send", "b", "second", "--ttl=1h");
+    // It leaves with a carrier that never meets the recipient, and expires.
+    a.meetUntil(
+        TestNode.create(root, "carrier"),
+        () -> a.listField("state", "outbox", "--id", id).contains("sent"));
+    String later = Instant.now().plus(Duration.ofHours(2)).toString();
+    a.run("clock", "set", later);
+    b.run("clock", "set", later);
+    a.run("send", "b", "third");
+    deliverMessages(2);
+    assertThat(b.run("inbox")).containsSubsequence("first", "1 message is missing", "third");
+    b.run("conversation", "mark-read", "a");
+
+    assertThat(a.listField("id", "outbox", "--state", "unconfirmed")).containsExactly(id);
+    a.run("message", "resend", id);
+    deliverMessages(3);
+
+    assertThat(b.run("inbox"))
+        .containsSubsequence("first", "(late): second", "third")
+        .doesNotContain("missing");
+    assertThat(b.listField("unread", "inbox")).containsExactly("false", "true", "false");
+    assertThat(b.listField("unread_count", "conversation", "list")).containsExactly("1");
+  }
+
+  @Test
+  void cursorSurvivesRestartsAndTheDeletionOfItsMessage() throws Exception {
+    String id = a.run("send", "b", "one");
+    deliverMessages(1);
+    String cursor = b.listField("sequence_number", "inbox", "--after=0").get(0);
+    b.run("message", "delete", id);
+    a.run("send", "b", "two");
+
+    deliverMessages(1);
+
+    assertThat(b.listField("text", "inbox", "--after", cursor)).containsExactly("two");
+  }
+
+  @Test
+  void deletedTextsAreGoneFromTheDisk() throws Exception {
+    String id = a.run("send", "b", "first secret");
+    a.run("send", "b", "second secret");
+    deliverMessages(2);
+    assertThat(b.hasTextOnDisk("first secret")).isTrue();
+
+    b.run("message", "delete", id);
+    assertThat(b.hasTextOnDisk("first secret")).isFalse();
+    assertThat(b.listField("text", "inbox")).containsExactly("second secret");
+    b.checkFailure(1, "no message", "message", "delete", id);
+
+    b.run("contact", "remove", "a");
+    b.run("message", "delete", "--contact", "a");
+    assertThat(b.hasTextOnDisk("second secret")).isFalse();
+    b.checkFailure(1, "no contact named 'a'", "message", "delete", "--contact", "a");
+    b.checkFailure(2, "exactly one", "message", "delete");
+    b.checkFailure(1, "16 hexadecimal digits", "message", "delete", "first");
+  }
+
+  @Test
+  void onlyAQueuedMessageCanBeCancelled() throws Exception {
+    a.run("message", "cancel", a.run("send", "b", "mistake"));
+    String id = a.run("send", "b", "correct");
+
+    deliverMessages(1);
+
+    assertThat(b.run("inbox")).endsWith("correct").doesNotContain("missing");
+    assertThat(a.listField("text", "outbox", "--state=cancelled")).containsExactly("mistake");
+    a.checkFailure(1, "left", "message", "cancel", id);
+    a.checkFailure(1, "one of queued", "outbox", "--state=lost");
+  }
+
+  @Test
+  void restoreIsReportedToTheSenderWhoResendsWithOneCommand() throws Exception {
+    String key = "--passphrase-file=" + Files.writeString(root.resolve("passphrase"), "secret");
+    String backup = root.resolve("backup").toString();
+    b.run("backup", "export", backup, key);
+    a.run("send", "b", "one");
+    a.run("send", "b", "two");
+    a.meetUntil(
+        TestNode.create(root, "carrier"), () -> !a.listField("state", "outbox").contains("queued"));
+    b = new TestNode(root.resolve("restored"));
+    b.run("backup", "restore", backup, key);
+
+    a.meetUntil(b, () -> a.run("status").contains("2 of your messages were not delivered"));
+    assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
+    deliverMessages(2);
+
+    assertThat(b.listField("text", "receive")).containsExactly("one", "two");
+    assertThat(a.run("status")).doesNotContain("not delivered");
+    assertThat(a.run("message", "resend", "--all")).isEmpty();
+  }
+
+  @Test
+  void settingsAreCheckedAndPersist() throws IOException {
+    a.checkFailure(1, "from 1 to 3650", "settings", "--retention-days=0");
+    a.run("settings", "--retention-days=7");
+    assertThat(a.listField("retention_days", "settings")).containsExactly("7");
+  }
+
+  private void deliverMessages(int expectedInboxSize) throws Exception {
+    a.meetUntil(b, () -> b.runJson("inbox").size() == expectedInboxSize);
+  }
+}

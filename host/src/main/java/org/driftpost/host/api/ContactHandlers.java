@@ -1,0 +1,166 @@
+package org.driftpost.host.api;
+
+import static org.driftpost.host.api.JsonViews.formatId;
+import static org.driftpost.host.api.JsonViews.toArray;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.model.RefusedException;
+
+/** The operations on contacts, invitations and introductions, for one request. */
+record ContactHandlers(Messenger messenger, Parameters parameters) {
+  private static final Pattern URI_START = Pattern.compile("(?i)driftpost:\\s*[\\w-]{20,}");
+  private static final Pattern CONTINUATION = Pattern.compile("\\s+[\\w-]+");
+  private static final int MAX_URI_LINE_COUNT = 8;
+
+  JsonNode createInvitation() {
+    String name = parameters.getText("name");
+    String uri = messenger.createInvitation(name);
+    return describeInvitation(Parameters.findContactByName(messenger, name), uri);
+  }
+
+  JsonNode getInvitation() {
+    Contact contact = findContact();
+    String uri = messenger.findInvitation(contact.id());
+    if (uri == null) {
+      throw new RefusedException(
+          "nothing_pending", "'" + contact.name() + "' has no unanswered invitation");
+    }
+    return describeInvitation(contact, uri);
+  }
+
+  JsonNode acceptInvitation() {
+    String name = parameters.getText("name");
+    RefusedException refusal = null;
+    for (String uri : listUriCandidates(parameters.getText("uri"))) {
+      try {
+        messenger.acceptInvitation(name, uri);
+        return JsonViews.toJson(Parameters.findContactByName(messenger, name));
+      } catch (RefusedException e) {
+        if (!e.getCode().equals("invitation_invalid")) {
+          throw e;
+        }
+        refusal = e;
+      }
+    }
+    throw Objects.requireNonNull(refusal);
+  }
+
+  JsonNode renameContact() {
+    long id = findContact().id();
+    messenger.renameContact(id, parameters.getText("new_name"));
+    return describeContact(id);
+  }
+
+  JsonNode confirmContact() {
+    Contact contact = findContact();
+    if (parameters.has("new_name")) {
+      if (contact.state() != Contact.State.INTRODUCED) {
+        throw new RefusedException(
+            "nothing_pending", "'" + contact.name() + "' is not a pending introduction");
+      }
+      messenger.renameContact(contact.id(), parameters.getText("new_name"));
+    }
+    messenger.confirmContact(contact.id());
+    return describeContact(contact.id());
+  }
+
+  JsonNode declineContact() {
+    messenger.declineContact(findContact().id());
+    return Json.createObject();
+  }
+
+  JsonNode listIntroducedContacts() {
+    return toArray(messenger.listIntroducedContacts(findContact().id()), JsonViews::toJson);
+  }
+
+  JsonNode removeContact() {
+    Contact contact = findContact();
+    boolean deleteMessages = parameters.getFlag("delete_messages");
+    List<Contact> removed = new ArrayList<>();
+    if (parameters.getFlag("remove_introduced")) {
+      removed.addAll(messenger.listIntroducedContacts(contact.id()));
+    }
+    // The introducer goes last, so that a repeat after a crash still finds the others.
+    removed.add(contact);
+    for (Contact each : removed) {
+      if (deleteMessages && messenger.findContact(each.id()) != null) {
+        messenger.deleteConversation(each.id());
+      }
+      // Removing an introducer declines its pending introductions.
+      if (messenger.findContact(each.name()) != null) {
+        messenger.removeContact(each.name());
+      }
+    }
+    ObjectNode result = Json.createObject();
+    ArrayNode names = result.putArray("removed");
+    removed.forEach(each -> names.add(each.name()));
+    return result;
+  }
+
+  JsonNode replaceContact() {
+    Contact contact = findContact();
+    return describeInvitation(contact, messenger.replaceContact(contact.name()));
+  }
+
+  JsonNode reportReplacement() {
+    messenger.reportReplacement(
+        parameters.getContact(messenger, "replaced", "replaced_id").id(),
+        parameters.getContact(messenger, "recipient", "recipient_id").id());
+    return Json.createObject();
+  }
+
+  JsonNode introduceContacts() {
+    messenger.introduceContacts(
+        parameters.getContact(messenger, "first", "first_id").name(),
+        parameters.getContact(messenger, "second", "second_id").name());
+    return Json.createObject();
+  }
+
+  /**
+   * People paste a URI with words around it, and mail wraps it, so only its checksum tells where it
+   * ends. Returns the URI up to each possible end.
+   */
+  private static List<String> listUriCandidates(String text) {
+    Matcher start = URI_START.matcher(text);
+    if (!start.find()) {
+      return List.of(text.trim());
+    }
+    List<String> candidates = new ArrayList<>(List.of(start.group()));
+    Matcher next = CONTINUATION.matcher(text).region(start.end(), text.length());
+    while (next.lookingAt() && candidates.size() < MAX_URI_LINE_COUNT) {
+      candidates.add(text.substring(start.start(), next.end()));
+      next.region(next.end(), text.length());
+    }
+    while (start.find()) {
+      if (!start.group().equals(candidates.get(0))) {
+        throw new RefusedException(
+            "invitation_invalid", "the text holds several invitations; give only one");
+      }
+    }
+    return candidates;
+  }
+
+  private Contact findContact() {
+    return parameters.getContact(messenger, "name", "contact_id");
+  }
+
+  private JsonNode describeContact(long id) {
+    return JsonViews.toJson(Objects.requireNonNull(messenger.findContact(id)));
+  }
+
+  private static JsonNode describeInvitation(Contact contact, String uri) {
+    return Json.createObject()
+        .put("contact_id", formatId(contact.id()))
+        .put("name", contact.name())
+        .put("uri", uri);
+  }
+}

@@ -1,0 +1,145 @@
+package org.driftpost.host.api;
+
+import static org.driftpost.host.api.JsonViews.formatId;
+import static org.driftpost.host.api.JsonViews.toArray;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.MessageQuery;
+import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+
+/** The operations on single messages, the inbox and the outbox, for one request. */
+record MessageHandlers(Messenger messenger, Parameters parameters) {
+  private static final int DEFAULT_RECEIVE_LIMIT = 1000;
+
+  /** A key that is reused for another contact or text must not make that message vanish. */
+  static String scopeKey(Contact contact, String key, String text) {
+    // No name is empty, so this differs from every key that is scoped by name.
+    return String.join("\0", "", formatId(contact.id()), key, text);
+  }
+
+  JsonNode sendMessage() {
+    String text = parameters.getText("text");
+    int ttlSeconds =
+        parameters.has("ttl_seconds")
+            ? parameters.getInt("ttl_seconds", 1, Envelope.MAX_TTL_SECONDS)
+            : Envelope.MAX_TTL_SECONDS;
+    String key = parameters.getOptionalText("idempotency_key");
+    if ("".equals(key)) {
+      // An unset shell variable would make each repeat of a text vanish.
+      throw new MalformedDataException("parameter 'idempotency_key' must not be empty");
+    }
+    Contact contact = parameters.getContact(messenger, "to", "contact_id");
+    byte[] bytes = MessageText.encodeForSending(text);
+    if (key == null) {
+      return describeSend(messenger.send(contact.name(), bytes, ttlSeconds, null), contact.name());
+    }
+    // Stores of release 0.1.0 scope keys by the contact's name.
+    SentMessage stored = messenger.findSentMessage(String.join("\0", contact.name(), key, text));
+    long id =
+        stored != null && stored.contactId() == contact.id()
+            ? stored.id()
+            : messenger.send(contact.name(), bytes, ttlSeconds, scopeKey(contact, key, text));
+    if (Draft.decode(messenger.getDraft(contact.id())).idempotencyKey().equals(key)) {
+      messenger.setDraft(contact.id(), new byte[0]);
+    }
+    return describeSend(id, contact.name());
+  }
+
+  JsonNode measureText() {
+    return Json.createObject()
+        .put("size_bytes", MessageText.encode(parameters.getText("text")).length)
+        .put("max_bytes", Messenger.MAX_MESSAGE_BYTES);
+  }
+
+  JsonNode resendMessages() {
+    parameters.checkExclusive("id", "contact");
+    parameters.checkExclusive("id", "contact_id");
+    List<SentMessage> originals = new ArrayList<>();
+    if (parameters.has("id")) {
+      originals.add(findSentMessage());
+    } else {
+      boolean all = !parameters.has("contact") && !parameters.has("contact_id");
+      String name = all ? null : parameters.getContact(messenger, "contact", "contact_id").name();
+      MessageQuery query = MessageQuery.selectNewest(name, Integer.MAX_VALUE);
+      originals.addAll(messenger.listOutbox(query, EnumSet.of(SentMessage.State.REFUSED)));
+      originals.removeIf(message -> message.resent() || (all && !canSendTo(message.contactId())));
+    }
+    ArrayNode results = Json.createArray();
+    messenger.runBatch(
+        () ->
+            originals.forEach(
+                message ->
+                    results.add(
+                        describeSend(messenger.resendMessage(message.id()), message.to()))));
+    return results;
+  }
+
+  JsonNode cancelMessage() {
+    messenger.cancelMessage(parameters.getId("id"));
+    return Json.createObject();
+  }
+
+  JsonNode deleteMessage() {
+    messenger.deleteMessage(parameters.getId("id"));
+    return Json.createObject();
+  }
+
+  JsonNode receiveMessages() {
+    return toArray(
+        messenger.receive(parameters.getLimit(DEFAULT_RECEIVE_LIMIT)), JsonViews::toJson);
+  }
+
+  JsonNode listInbox() {
+    List<ReceivedMessage> messages = messenger.listInbox(parameters.getMessageQuery());
+    return toArray(
+        parameters.isWritingOrder() ? ReceivedMessage.sortByWriting(messages) : messages,
+        JsonViews::toJson);
+  }
+
+  JsonNode listOutbox() {
+    if (parameters.has("id")) {
+      for (String other : List.of("contact", "before", "after", "state")) {
+        parameters.checkExclusive("id", other);
+      }
+      return toArray(List.of(findSentMessage()), JsonViews::toJson);
+    }
+    Set<SentMessage.State> states =
+        parameters.has("state")
+            ? EnumSet.of(parameters.getEnum("state", SentMessage.State.values()))
+            : EnumSet.allOf(SentMessage.State.class);
+    return toArray(messenger.listOutbox(parameters.getMessageQuery(), states), JsonViews::toJson);
+  }
+
+  private boolean canSendTo(long contactId) {
+    Contact contact = messenger.findContact(contactId);
+    return contact != null
+        && contact.state() != Contact.State.REMOVED
+        && contact.problem() != Contact.Problem.INVITATION_USED
+        && contact.problem() != Contact.Problem.SUPERSEDED;
+  }
+
+  private SentMessage findSentMessage() {
+    long id = parameters.getId("id");
+    SentMessage message = messenger.findSentMessage(id);
+    if (message == null) {
+      throw new RefusedException("unknown_message", "the outbox has no message " + formatId(id));
+    }
+    return message;
+  }
+
+  private static ObjectNode describeSend(long id, String name) {
+    return Json.createObject().put("id", formatId(id)).put("to", name);
+  }
+}
