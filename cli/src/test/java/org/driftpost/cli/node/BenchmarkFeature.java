@@ -1,5 +1,6 @@
 package org.driftpost.cli.node;
 
+import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -28,8 +29,23 @@ import org.driftpost.host.api.Route;
 record BenchmarkFeature(
     String name, Route route, String command, Supplier<Map<String, ?>> parameters) {
 
-  /** Returns every operation. {@code peer} supplies the invitations to accept. */
-  static List<BenchmarkFeature> listFeatures(Node peer) {
+  private static final int MAX_CALL_COUNT = 20;
+
+  /** Returns every operation on {@code phone}. {@code peer} supplies the invitations to accept. */
+  static List<BenchmarkFeature> listFeatures(Node phone, Node peer) {
+    Deque<String> receivedIds = new ArrayDeque<>();
+    for (ReceivedMessage message : phone.getMessenger().listInbox("c1", MAX_CALL_COUNT)) {
+      receivedIds.add(HexFormat.of().toHexDigits(message.id()));
+    }
+    Deque<String> queuedIds = new ArrayDeque<>();
+    Deque<String> conversationNames = new ArrayDeque<>();
+    for (int index = 0; index < MAX_CALL_COUNT; index++) {
+      queuedIds.add(HexFormat.of().toHexDigits(BenchmarkPhone.sendText(phone.getMessenger(), "c2")));
+      conversationNames.add("c" + (10 + index));
+    }
+    Deque<String> cancelledIds = new ArrayDeque<>(queuedIds);
+    Deque<String> unreadNames = new ArrayDeque<>(conversationNames);
+    Deque<String> oldNames = new ArrayDeque<>(List.of("c4"));
     Deque<String> addedNames = new ArrayDeque<>();
     Supplier<String> addName =
         () -> {
@@ -82,11 +98,21 @@ record BenchmarkFeature(
             Route.SEND_MESSAGE,
             "send $to $text",
             () -> Map.of("to", "c0", "text", "hello")),
-        new BenchmarkFeature(
-            "One conversation",
-            Route.LIST_INBOX,
-            "inbox --contact $contact --limit $limit",
-            () -> Map.of("contact", "c0", "limit", 100)),
+        new BenchmarkFeature("Rename", Route.RENAME_CONTACT, "contact rename $name $new_name",
+            () -> {
+              oldNames.add(createName());
+              return Map.of("name", oldNames.remove(), "new_name", oldNames.element());
+            }),
+        new BenchmarkFeature("List conversations", Route.LIST_CONVERSATIONS, "conversation list", Map::of),
+        new BenchmarkFeature("One conversation", Route.GET_CONVERSATION, "conversation show $contact", () -> Map.of("contact", "c0")),
+        new BenchmarkFeature("Save a draft", Route.SET_DRAFT, "conversation draft $contact $text", () -> Map.of("contact", "c0", "text", createName())),
+        new BenchmarkFeature("Mark a conversation read", Route.MARK_READ, "conversation mark-read $contact", () -> Map.of("contact", unreadNames.remove(), "all", true)),
+        new BenchmarkFeature("Outbox by state", Route.LIST_OUTBOX, "outbox --state $state", () -> Map.of("state", "queued")),
+        new BenchmarkFeature("Cancel", Route.CANCEL_MESSAGE, "message cancel $id", () -> Map.of("id", queuedIds.remove())),
+        new BenchmarkFeature("Resend", Route.RESEND_MESSAGES, "message resend $id", () -> Map.of("id", cancelledIds.remove())),
+        new BenchmarkFeature("Delete a message", Route.DELETE_MESSAGE, "message delete $id", () -> Map.of("id", receivedIds.remove())),
+        new BenchmarkFeature("Delete a conversation", Route.DELETE_CONVERSATION, "message delete --contact $contact", () -> Map.of("contact", conversationNames.remove())),
+        new BenchmarkFeature("Set the retention", Route.UPDATE_SETTINGS, "settings --retention-days $retention_days", () -> Map.of("retention_days", 30)),
         new BenchmarkFeature("Whole inbox", Route.LIST_INBOX, "inbox", Map::of),
         new BenchmarkFeature("Whole outbox", Route.LIST_OUTBOX, "outbox", Map::of),
         new BenchmarkFeature("Receive 100", Route.RECEIVE_MESSAGES, "", () -> Map.of("limit", 100)),
@@ -98,8 +124,8 @@ record BenchmarkFeature(
         new BenchmarkFeature(
             "State a trip",
             Route.SET_TRIP,
-            "trip set $zone --until $until",
-            () -> Map.of("zone", 1, "until", tomorrow)),
+            "trip set $village --until $until",
+            () -> Map.of("village", "relay1", "until", tomorrow)),
         new BenchmarkFeature("Confirm the clock", Route.SET_CLOCK, "clock set", Map::of),
         new BenchmarkFeature(
             "Install a network file",

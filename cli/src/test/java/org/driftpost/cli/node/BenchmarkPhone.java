@@ -19,7 +19,7 @@ import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.storage.SecureRandomSource;
 
 /** The size of a phone's data, which real sends and encounters create. */
-record BenchmarkPhone(int contactCount, int messageCount, int boxCount) {
+record BenchmarkPhone(int contactCount, int messageCount, int relayCount) {
   private static final byte[] TEXT =
       "The road to the east villages is open again, so the truck leaves at seven.".getBytes(UTF_8);
   private static final Projection PROJECTION = Projection.centerOn(0, 0);
@@ -31,10 +31,10 @@ record BenchmarkPhone(int contactCount, int messageCount, int boxCount) {
   NetworkFile createNetwork() {
     Random random = new Random(1);
     NetworkBuilder builder = new NetworkBuilder(new byte[32], new byte[32]);
-    for (int box = 0; box < boxCount; box++) {
+    for (int relay = 0; relay < relayCount; relay++) {
       builder.addRelay(
           new RelaySite(
-              "box" + box,
+              "relay" + relay,
               PROJECTION.toPosition(3 * random.nextDouble(), 3 * random.nextDouble()),
               130));
     }

@@ -27,7 +27,7 @@ import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecureRandomSource;
 
 /**
- * Fills an 8 MB relay box through real encounters, then measures its start and the latency of sends
+ * Fills an 8 MB relay through real encounters, then measures its start and the latency of sends
  * while phones keep meeting it. Every daemon has a 64 MB heap. docs/api.md has the command.
  */
 public final class DaemonBenchmark {
@@ -46,17 +46,17 @@ public final class DaemonBenchmark {
       for (int i = 0; i < PHONE_COUNT; i++) {
         phones.add(startDaemon(createNode(root.resolve("phone" + i), Role.PHONE)));
       }
-      Path box = createNode(root.resolve("box"), Role.RELAY);
-      fillBox(box, phones);
+      Path relay = createNode(root.resolve("relay"), Role.RELAY);
+      fillBox(relay, phones);
       for (int run = 0; run < 5; run++) {
         long startNanos = System.nanoTime();
-        try (DaemonProcess daemon = startDaemon(box)) {
+        try (DaemonProcess daemon = startDaemon(relay)) {
           daemon.getStatus();
           System.out.println(
               "start to first answer: " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
         }
       }
-      try (DaemonProcess daemon = startDaemon(box)) {
+      try (DaemonProcess daemon = startDaemon(relay)) {
         daemon.getStatus();
         measureSends("idle", daemon);
         measureSendsDuringEncounters(daemon, phones);
@@ -93,8 +93,8 @@ public final class DaemonBenchmark {
     return new DaemonProcess(path, Path.of(path + ".log"));
   }
 
-  private static void fillBox(Path box, List<DaemonProcess> phones) throws IOException {
-    try (DaemonProcess daemon = startDaemon(box)) {
+  private static void fillBox(Path relay, List<DaemonProcess> phones) throws IOException {
+    try (DaemonProcess daemon = startDaemon(relay)) {
       JsonNode status = daemon.getStatus();
       for (int previousCount = -1; status.path("envelope_count").asInt() > previousCount; ) {
         previousCount = status.path("envelope_count").asInt();
@@ -104,7 +104,7 @@ public final class DaemonBenchmark {
         status = daemon.getStatus();
       }
       System.out.println(
-          "box: "
+          "relay: "
               + status.path("envelope_count")
               + " envelopes, "
               + status.path("disk_bytes")
@@ -112,9 +112,9 @@ public final class DaemonBenchmark {
     }
   }
 
-  private static void measureSendsDuringEncounters(DaemonProcess box, List<DaemonProcess> phones)
+  private static void measureSendsDuringEncounters(DaemonProcess relay, List<DaemonProcess> phones)
       throws Exception {
-    String address = box.getListenAddress();
+    String address = relay.getListenAddress();
     AtomicBoolean running = new AtomicBoolean(true);
     List<CompletableFuture<Void>> visitors = new ArrayList<>();
     for (DaemonProcess phone : phones) {
@@ -123,12 +123,12 @@ public final class DaemonBenchmark {
               () -> visitRepeatedly(phone, address, running), task -> new Thread(task).start()));
     }
     try {
-      measureSends("during encounters", box);
+      measureSends("during encounters", relay);
     } finally {
       running.set(false);
       visitors.forEach(CompletableFuture::join);
     }
-    JsonNode counters = box.getStatus().path("counters");
+    JsonNode counters = relay.getStatus().path("counters");
     System.out.println(
         counters.path("encounters")
             + " encounters, "

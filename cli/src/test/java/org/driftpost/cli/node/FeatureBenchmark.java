@@ -30,13 +30,13 @@ import org.driftpost.host.storage.SecretSource;
 import org.openqa.selenium.chrome.ChromeDriver;
 
 /**
- * Times each feature through each interface, on a usual and on a large phone. It runs in the root
+ * Times each feature through each interface, on phones of three sizes. It runs in the root
  * of the checkout; docs/performance.md has the command.
  */
 public final class FeatureBenchmark {
   private static final List<String> INTERFACES =
       List.of("Library", "HTTP", "Command, daemon", "Command alone", "Chat page");
-  private static final int RUN_COUNT = 5;
+  private static final int RUN_COUNT = 3;
 
   /** The median milliseconds by feature and interface, one value for each phone. */
   private final Map<String, Map<String, List<String>>> results = new LinkedHashMap<>();
@@ -50,7 +50,7 @@ public final class FeatureBenchmark {
   public static void main(String[] args) throws Exception {
     FeatureBenchmark benchmark = new FeatureBenchmark();
     for (BenchmarkPhone size :
-        List.of(new BenchmarkPhone(40, 2000, 300), new BenchmarkPhone(4000, 100_000, 3000))) {
+        List.of(new BenchmarkPhone(40, 2000, 300), new BenchmarkPhone(400, 20_000, 3000), new BenchmarkPhone(4000, 100_000, 3000))) {
       Path root = Files.createTempDirectory("driftpost-benchmark-");
       try {
         size.createNodes(root.resolve("phone"), root.resolve("peer"));
@@ -65,7 +65,7 @@ public final class FeatureBenchmark {
   }
 
   private void measureInterfaces(Path path, Node peer) throws Exception {
-    List<BenchmarkFeature> features = BenchmarkFeature.listFeatures(peer);
+    List<BenchmarkFeature> features;
     measure(
         "Open",
         "Library",
@@ -76,6 +76,7 @@ public final class FeatureBenchmark {
         });
     try (HostedNode host = openNode(path)) {
       System.err.println(host.getNode().getStatus());
+      features = BenchmarkFeature.listFeatures(host.getNode(), peer);
       measureOperations(
           "Library", features, new NodeApi(new DaemonHost(path, host, null))::execute);
     }
@@ -116,24 +117,24 @@ public final class FeatureBenchmark {
 
   /** The first encounter after a start ranks the addresses of all contacts. */
   private void measureEncounter(Path path) throws IOException {
-    Path boxPath = path.resolveSibling("box");
+    Path relayPath = path.resolveSibling("relay");
     try (HostedNode host = openNode(path)) {
       HostedNode.create(
-          boxPath,
+          relayPath,
           null,
           Role.RELAY,
           8_000_000,
           host.getNode().getNetwork(),
-          box -> box.setPosition(BenchmarkPhone.POSITION));
+          relay -> relay.setPosition(BenchmarkPhone.POSITION));
     }
     measure(
-        "Open and meet a box",
+        "Open and meet a relay",
         "Library",
         () -> {
           try (HostedNode host = openNode(path);
-              HostedNode box = openNode(boxPath)) {
-            InProcessLink.runEncounter(host.getNode(), box.getNode());
-            return box;
+              HostedNode relay = openNode(relayPath)) {
+            InProcessLink.runEncounter(host.getNode(), relay.getNode());
+            return relay;
           }
         });
   }
