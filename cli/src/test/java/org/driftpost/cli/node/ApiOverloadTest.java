@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Large bodies and stalled clients, against a daemon process with the smallest supported heap. */
 class ApiOverloadTest {
   private static final int CLIENT_COUNT = 40;
+  private static final String SEND = "POST /v1/messages";
   private static final int BODY_BYTES = 500_000;
 
   private static TestNode node;
@@ -52,13 +53,17 @@ class ApiOverloadTest {
   @ParameterizedTest
   @ValueSource(strings = {"[[[[]]]],", "{},", "1,"})
   void concurrentBodiesOfManyTokensAreRefused(String element) throws Exception {
-    checkConcurrentRequests(
-        "{\"to\":[" + element.repeat(BODY_BYTES / element.length()) + "0]}", 400);
+    checkConcurrentRequests(SEND, CLIENT_COUNT, "{\"to\":[" + element.repeat(BODY_BYTES / element.length()) + "0]}", 400);
   }
 
   @Test
   void concurrentLongTextsAreRefused() throws Exception {
-    checkConcurrentRequests("{\"to\":\"a\",\"text\":\"ख" + "x".repeat(BODY_BYTES) + "\"}", 409);
+    checkConcurrentRequests(SEND, CLIENT_COUNT, "{\"to\":\"a\",\"text\":\"ख" + "x".repeat(BODY_BYTES) + "\"}", 409);
+  }
+
+  @Test
+  void concurrentNetworkFilesOfTheLargestSizeAreParsed() throws Exception {
+    checkConcurrentRequests("PUT /v1/network", 8, "{\"file\":\"" + "A".repeat(5_600_000) + "\"}", 400);
   }
 
   @Test
@@ -74,7 +79,7 @@ class ApiOverloadTest {
       }
       // Each call waits behind a response to every client, so the buffers are full by the last.
       for (int index = 0; index < 500; index++) {
-        assertThat(postMessage("{}")).isEqualTo(400);
+        assertThat(sendRequest(SEND, "{}")).isEqualTo(400);
       }
       assertThat(node.run("status")).contains("running on udp");
     } finally {
@@ -84,13 +89,13 @@ class ApiOverloadTest {
     }
   }
 
-  private static void checkConcurrentRequests(String body, int expectedStatusCode)
+  private static void checkConcurrentRequests(String operation, int clientCount, String body, int expectedStatusCode)
       throws Exception {
-    ExecutorService clients = Executors.newFixedThreadPool(CLIENT_COUNT);
+    ExecutorService clients = Executors.newFixedThreadPool(clientCount);
     try {
-      Callable<Integer> request = () -> postMessage(body);
+      Callable<Integer> request = () -> sendRequest(operation, body);
       for (Future<Integer> statusCode :
-          clients.invokeAll(Collections.nCopies(CLIENT_COUNT, request))) {
+          clients.invokeAll(Collections.nCopies(clientCount, request))) {
         assertThat(statusCode.get()).isEqualTo(expectedStatusCode);
       }
     } finally {
@@ -100,10 +105,10 @@ class ApiOverloadTest {
     assertThat(Files.readString(node.getLogFile())).doesNotContain("OutOfMemory");
   }
 
-  private static int postMessage(String body) throws IOException {
+  private static int sendRequest(String operation, String body) throws IOException {
     String request =
-        "POST /v1/messages HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(daemon.getDirectory().loadApiToken(), body.getBytes(UTF_8).length, body);
+        "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(operation, daemon.getDirectory().loadApiToken(), body.getBytes(UTF_8).length, body);
     try (Socket socket = openSocket()) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       String statusLine =

@@ -47,7 +47,7 @@ public final class DaemonBenchmark {
         phones.add(startDaemon(createNode(root.resolve("phone" + i), Role.PHONE)));
       }
       Path relay = createNode(root.resolve("relay"), Role.RELAY);
-      fillBox(relay, phones);
+      fillRelay(relay, phones);
       for (int run = 0; run < 5; run++) {
         long startNanos = System.nanoTime();
         try (DaemonProcess daemon = startDaemon(relay)) {
@@ -93,7 +93,7 @@ public final class DaemonBenchmark {
     return new DaemonProcess(path, Path.of(path + ".log"));
   }
 
-  private static void fillBox(Path relay, List<DaemonProcess> phones) throws IOException {
+  private static void fillRelay(Path relay, List<DaemonProcess> phones) throws IOException {
     try (DaemonProcess daemon = startDaemon(relay)) {
       JsonNode status = daemon.getStatus();
       for (int previousCount = -1; status.path("envelope_count").asInt() > previousCount; ) {

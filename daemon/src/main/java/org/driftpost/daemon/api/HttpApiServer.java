@@ -46,6 +46,7 @@ public final class HttpApiServer implements Closeable {
 
   private final HttpServer server;
   private final ExchangeExecutor executor = new ExchangeExecutor(THREAD_COUNT);
+  private final Object networkFileLock = new Object();
   private final ApiCredentials credentials;
   private final EventLoop loop;
   private final DaemonHost host;
@@ -141,7 +142,14 @@ public final class HttpApiServer implements Closeable {
             : HttpRequests.authenticate(exchange, credentials);
     Route route = HttpRequests.findRoute(exchange);
     scope.checkAccess(route);
-    executeRequest(HttpRequests.readRequest(exchange, route), response);
+    if (HttpRequests.hasNetworkFile(route)) {
+      // The smallest heap holds only one such body.
+      synchronized (networkFileLock) {
+        executeRequest(HttpRequests.readRequest(exchange, route), response);
+      }
+    } else {
+      executeRequest(HttpRequests.readRequest(exchange, route), response);
+    }
   }
 
   private void executeRequest(ApiRequest request, HttpResponse response) throws IOException {

@@ -16,8 +16,9 @@ import org.driftpost.host.api.Scope;
 
 /** Checks and decodes HTTP requests. */
 final class HttpRequests {
-  // The largest body is a network file of 256 KiB in Base64.
   private static final int MAX_BODY_BYTES = 512 * 1024;
+  // A network file of 4 MiB, in Base64.
+  private static final int MAX_NETWORK_BODY_BYTES = 6 * 1024 * 1024;
   private static final int MAX_ANONYMOUS_BODY_BYTES = 1024;
   // Parsing a long string takes five times its size, so only one thread does it at a time.
   private static final Object PARSER_LOCK = new Object();
@@ -67,10 +68,13 @@ final class HttpRequests {
     return Route.find(exchange.getRequestMethod(), path);
   }
 
+  static boolean hasNetworkFile(Route route) {
+    return route == Route.UPDATE_NETWORK || route == Route.ENROLL_NODE;
+  }
+
   static ApiRequest readRequest(HttpExchange exchange, Route route) throws IOException {
-    Reader body =
-        readBody(
-            exchange, route == Route.START_SESSION ? MAX_ANONYMOUS_BODY_BYTES : MAX_BODY_BYTES);
+    int maxBytes = hasNetworkFile(route) ? MAX_NETWORK_BODY_BYTES : MAX_BODY_BYTES;
+    Reader body = readBody(exchange, route == Route.START_SESSION ? MAX_ANONYMOUS_BODY_BYTES : maxBytes);
     ApiRequest request;
     synchronized (PARSER_LOCK) {
       request = ApiRequest.parse(route, exchange.getRequestURI().getRawQuery(), body);
