@@ -35,7 +35,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
  */
 public final class FeatureBenchmark {
   private static final List<String> INTERFACES =
-      List.of("Library", "HTTP", "Command, daemon", "Command alone", "Chat page");
+      List.of("Library", "HTTP", "Command, daemon", "Command alone");
   private static final int RUN_COUNT = 3;
 
   /** The median milliseconds by feature and interface, one value for each phone. */
@@ -96,7 +96,6 @@ public final class FeatureBenchmark {
       daemon.getStatus();
       measureOperations("HTTP", features, daemon::execute);
       measureCommands("Command, daemon", features, path);
-      measureChatPage(new TestNode(path).run("chat"), peer);
       measureCalls("Receive all", "Command, daemon", 1, () -> () -> runCommand(path, "receive"));
     }
   }
@@ -164,20 +163,6 @@ public final class FeatureBenchmark {
     Path encrypted = path.resolveSibling("encrypted");
     runCommand(encrypted, "backup", "restore", backup, "--encrypt");
     measure("Status, encrypted store", "Command alone", () -> runCommand(encrypted, "status"));
-  }
-
-  private void measureChatPage(String url, Node peer) {
-    ChromeDriver browser = TestBrowser.tryStart();
-    if (browser == null) {
-      return;
-    }
-    try {
-      new BenchmarkChatPage(browser, url, peer)
-          .listFeatures()
-          .forEach((feature, setUp) -> measureCalls(feature, "Chat page", RUN_COUNT, setUp));
-    } finally {
-      browser.quit();
-    }
   }
 
   private static int runCommand(Path path, String... arguments) throws Exception {
