@@ -57,7 +57,7 @@ class PageBridgeTest {
     checkError("POST /v1/messages", contact + ",'text':' '", "text_blank");
     checkError("POST /v1/messages", contact + ",'to':'a','text':'x'", "malformed");
     checkError("DELETE /v1/messages", "'id':'0123456789abcdef'", "unknown_message");
-    checkError("GET /v1/conversation", contact + ",'after':'nonsense'", "malformed");
+    checkError("GET /v1/conversation", contact + ",'after':'nonsense'", "refused");
     checkError("PUT /v1/enrollment", "'code':'hello'", "enrollment_invalid");
   }
 
@@ -98,18 +98,16 @@ class PageBridgeTest {
   void conversationListGivesOnlyTheChangesAfterARevision() throws IOException {
     send("POST /v1/invitations", "'name':'b'");
     JsonNode removedId = send("POST /v1/invitations", "'name':'c'").get("contact_id");
+    send("POST /v1/messages", "'to':'c','text':'history'");
     String since = "'since':" + send("GET /v1/conversations", "").get("revision");
     send("POST /v1/messages", contact + ",'text':'hello'");
-    send("DELETE /v1/contacts", "'name':'c','delete_messages':true");
+    send("DELETE /v1/contacts", "'name':'c'");
 
     JsonNode changes = send("GET /v1/conversations", since);
 
-    if (changes.path("complete").asBoolean()) {
-      assertThat(changes.path("conversations").findValuesAsText("name")).containsExactly("a", "b");
-    } else {
-      assertThat(changes.path("conversations").findValuesAsText("name")).containsExactly("a");
-      assertThat(changes.path("removed_ids")).containsExactly(removedId);
-    }
+    assertThat(changes.path("complete").asBoolean()).isFalse();
+    assertThat(changes.path("conversations").findValuesAsText("name")).containsExactly("a");
+    assertThat(changes.path("removed_ids")).containsExactly(removedId);
     assertThat(changes.at("/conversations/0/last_message/text").asText()).isEqualTo("hello");
   }
 

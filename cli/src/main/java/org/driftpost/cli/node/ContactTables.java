@@ -1,17 +1,17 @@
 package org.driftpost.cli.node;
 
-import org.driftpost.core.model.RefusedException;
-import java.text.Normalizer;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.operator.table.TableReader;
 
 /** Spreadsheets of contact names, and of invitations. */
@@ -72,7 +72,8 @@ final class ContactTables {
     if (name.isEmpty()) {
       throw table.createError("the name is empty");
     }
-    if (rows.put(Normalizer.normalize(name, Normalizer.Form.NFC), table.getText(columnCount - 1)) != null) {
+    if (rows.put(Normalizer.normalize(name, Normalizer.Form.NFC), table.getText(columnCount - 1))
+        != null) {
       throw table.createError("the name " + TableReader.quote(name) + " is repeated");
     }
     if (rows.size() > MAX_ROW_COUNT) {

@@ -53,17 +53,23 @@ class ApiOverloadTest {
   @ParameterizedTest
   @ValueSource(strings = {"[[[[]]]],", "{},", "1,"})
   void concurrentBodiesOfManyTokensAreRefused(String element) throws Exception {
-    checkConcurrentRequests(SEND, CLIENT_COUNT, "{\"to\":[" + element.repeat(BODY_BYTES / element.length()) + "0]}", 400);
+    checkConcurrentRequests(
+        SEND,
+        CLIENT_COUNT,
+        "{\"to\":[" + element.repeat(BODY_BYTES / element.length()) + "0]}",
+        400);
   }
 
   @Test
   void concurrentLongTextsAreRefused() throws Exception {
-    checkConcurrentRequests(SEND, CLIENT_COUNT, "{\"to\":\"a\",\"text\":\"ख" + "x".repeat(BODY_BYTES) + "\"}", 409);
+    checkConcurrentRequests(
+        SEND, CLIENT_COUNT, "{\"to\":\"a\",\"text\":\"ख" + "x".repeat(BODY_BYTES) + "\"}", 409);
   }
 
   @Test
   void concurrentNetworkFilesOfTheLargestSizeAreParsed() throws Exception {
-    checkConcurrentRequests("PUT /v1/network", 8, "{\"file\":\"" + "A".repeat(5_600_000) + "\"}", 400);
+    checkConcurrentRequests(
+        "PUT /v1/network", 8, "{\"file\":\"" + "A".repeat(5_600_000) + "\"}", 400);
   }
 
   @Test
@@ -89,8 +95,8 @@ class ApiOverloadTest {
     }
   }
 
-  private static void checkConcurrentRequests(String operation, int clientCount, String body, int expectedStatusCode)
-      throws Exception {
+  private static void checkConcurrentRequests(
+      String operation, int clientCount, String body, int expectedStatusCode) throws Exception {
     ExecutorService clients = Executors.newFixedThreadPool(clientCount);
     try {
       Callable<Integer> request = () -> sendRequest(operation, body);
@@ -108,7 +114,8 @@ class ApiOverloadTest {
   private static int sendRequest(String operation, String body) throws IOException {
     String request =
         "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(operation, daemon.getDirectory().loadApiToken(), body.getBytes(UTF_8).length, body);
+            .formatted(
+                operation, daemon.getDirectory().loadApiToken(), body.getBytes(UTF_8).length, body);
     try (Socket socket = openSocket()) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       String statusLine =

@@ -1,6 +1,5 @@
 package org.driftpost.cli.node;
 
-import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -10,11 +9,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.driftpost.core.Node;
+import org.driftpost.core.channel.ReceivedMessage;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Json;
@@ -40,7 +41,8 @@ record BenchmarkFeature(
     Deque<String> queuedIds = new ArrayDeque<>();
     Deque<String> conversationNames = new ArrayDeque<>();
     for (int index = 0; index < MAX_CALL_COUNT; index++) {
-      queuedIds.add(HexFormat.of().toHexDigits(BenchmarkPhone.sendText(phone.getMessenger(), "c2")));
+      queuedIds.add(
+          HexFormat.of().toHexDigits(BenchmarkPhone.sendText(phone.getMessenger(), "c2")));
       conversationNames.add("c" + (10 + index));
     }
     Deque<String> cancelledIds = new ArrayDeque<>(queuedIds);
@@ -98,21 +100,61 @@ record BenchmarkFeature(
             Route.SEND_MESSAGE,
             "send $to $text",
             () -> Map.of("to", "c0", "text", "hello")),
-        new BenchmarkFeature("Rename", Route.RENAME_CONTACT, "contact rename $name $new_name",
+        new BenchmarkFeature(
+            "Rename",
+            Route.RENAME_CONTACT,
+            "contact rename $name $new_name",
             () -> {
               oldNames.add(createName());
               return Map.of("name", oldNames.remove(), "new_name", oldNames.element());
             }),
-        new BenchmarkFeature("List conversations", Route.LIST_CONVERSATIONS, "conversation list", Map::of),
-        new BenchmarkFeature("One conversation", Route.GET_CONVERSATION, "conversation show $contact", () -> Map.of("contact", "c0")),
-        new BenchmarkFeature("Save a draft", Route.SET_DRAFT, "conversation draft $contact $text", () -> Map.of("contact", "c0", "text", createName())),
-        new BenchmarkFeature("Mark a conversation read", Route.MARK_READ, "conversation mark-read $contact", () -> Map.of("contact", unreadNames.remove(), "all", true)),
-        new BenchmarkFeature("Outbox by state", Route.LIST_OUTBOX, "outbox --state $state", () -> Map.of("state", "queued")),
-        new BenchmarkFeature("Cancel", Route.CANCEL_MESSAGE, "message cancel $id", () -> Map.of("id", queuedIds.remove())),
-        new BenchmarkFeature("Resend", Route.RESEND_MESSAGES, "message resend $id", () -> Map.of("id", cancelledIds.remove())),
-        new BenchmarkFeature("Delete a message", Route.DELETE_MESSAGE, "message delete $id", () -> Map.of("id", receivedIds.remove())),
-        new BenchmarkFeature("Delete a conversation", Route.DELETE_CONVERSATION, "message delete --contact $contact", () -> Map.of("contact", conversationNames.remove())),
-        new BenchmarkFeature("Set the retention", Route.UPDATE_SETTINGS, "settings --retention-days $retention_days", () -> Map.of("retention_days", 30)),
+        new BenchmarkFeature(
+            "List conversations", Route.LIST_CONVERSATIONS, "conversation list", Map::of),
+        new BenchmarkFeature(
+            "One conversation",
+            Route.GET_CONVERSATION,
+            "conversation show $contact",
+            () -> Map.of("contact", "c0")),
+        new BenchmarkFeature(
+            "Save a draft",
+            Route.SET_DRAFT,
+            "conversation draft $contact $text",
+            () -> Map.of("contact", "c0", "text", createName())),
+        new BenchmarkFeature(
+            "Mark a conversation read",
+            Route.MARK_READ,
+            "conversation mark-read $contact",
+            () -> Map.of("contact", unreadNames.remove(), "all", true)),
+        new BenchmarkFeature(
+            "Outbox by state",
+            Route.LIST_OUTBOX,
+            "outbox --state $state",
+            () -> Map.of("state", "queued")),
+        new BenchmarkFeature(
+            "Cancel",
+            Route.CANCEL_MESSAGE,
+            "message cancel $id",
+            () -> Map.of("id", queuedIds.remove())),
+        new BenchmarkFeature(
+            "Resend",
+            Route.RESEND_MESSAGES,
+            "message resend $id",
+            () -> Map.of("id", cancelledIds.remove())),
+        new BenchmarkFeature(
+            "Delete a message",
+            Route.DELETE_MESSAGE,
+            "message delete $id",
+            () -> Map.of("id", receivedIds.remove())),
+        new BenchmarkFeature(
+            "Delete a conversation",
+            Route.DELETE_CONVERSATION,
+            "message delete --contact $contact",
+            () -> Map.of("contact", conversationNames.remove())),
+        new BenchmarkFeature(
+            "Set the retention",
+            Route.UPDATE_SETTINGS,
+            "settings --retention-days $retention_days",
+            () -> Map.of("retention_days", 30)),
         new BenchmarkFeature("Whole inbox", Route.LIST_INBOX, "inbox", Map::of),
         new BenchmarkFeature("Whole outbox", Route.LIST_OUTBOX, "outbox", Map::of),
         new BenchmarkFeature("Receive 100", Route.RECEIVE_MESSAGES, "", () -> Map.of("limit", 100)),

@@ -27,11 +27,10 @@ import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
-import org.openqa.selenium.chrome.ChromeDriver;
 
 /**
- * Times each feature through each interface, on phones of three sizes. It runs in the root
- * of the checkout; docs/performance.md has the command.
+ * Times each feature through each interface, on phones of three sizes. It runs in the root of the
+ * checkout; docs/performance.md has the command.
  */
 public final class FeatureBenchmark {
   private static final List<String> INTERFACES =
@@ -50,7 +49,10 @@ public final class FeatureBenchmark {
   public static void main(String[] args) throws Exception {
     FeatureBenchmark benchmark = new FeatureBenchmark();
     for (BenchmarkPhone size :
-        List.of(new BenchmarkPhone(40, 2000, 300), new BenchmarkPhone(400, 20_000, 3000), new BenchmarkPhone(4000, 100_000, 3000))) {
+        List.of(
+            new BenchmarkPhone(40, 2000, 300),
+            new BenchmarkPhone(400, 20_000, 3000),
+            new BenchmarkPhone(4000, 100_000, 3000))) {
       Path root = Files.createTempDirectory("driftpost-benchmark-");
       try {
         size.createNodes(root.resolve("phone"), root.resolve("peer"));

@@ -34,6 +34,7 @@ class MessageCommandsTest {
     deliverMessages(8);
 
     assertThat(b.listField("text", "inbox")).isEqualTo(texts);
+    assertThat(b.listField("text", "inbox", "--limit=3")).containsExactly("6", "7", "8");
     assertThat(b.listField("text", "conversation", "show", "a")).isEqualTo(texts);
     assertThat(b.listField("text", "receive")).isEqualTo(texts);
   }
@@ -47,9 +48,7 @@ class MessageCommandsTest {
     a.meetUntil(
         TestNode.create(root, "carrier"),
         () -> a.listField("state", "outbox", "--id", id).contains("sent"));
-    String later = Instant.now().plus(Duration.ofHours(2)).toString();
-    a.run("clock", "set", later);
-    b.run("clock", "set", later);
+    advanceClocks(Duration.ofHours(2));
     a.run("send", "b", "third");
     deliverMessages(2);
     assertThat(b.run("inbox")).containsSubsequence("first", "1 message is missing", "third");
@@ -62,6 +61,7 @@ class MessageCommandsTest {
     assertThat(b.run("inbox"))
         .containsSubsequence("first", "(late): second", "third")
         .doesNotContain("missing");
+    assertThat(b.listField("text", "inbox", "--limit=1")).containsExactly("third");
     assertThat(b.listField("unread", "inbox")).containsExactly("false", "true", "false");
     assertThat(b.listField("unread_count", "conversation", "list")).containsExactly("1");
   }
@@ -125,6 +125,8 @@ class MessageCommandsTest {
     b.run("backup", "restore", backup, key);
 
     a.meetUntil(b, () -> a.run("status").contains("2 of your messages were not delivered"));
+    // Messages of the restore's own second are refused too.
+    advanceClocks(Duration.ofMinutes(1));
     assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
     deliverMessages(2);
 
@@ -138,6 +140,12 @@ class MessageCommandsTest {
     a.checkFailure(1, "from 1 to 3650", "settings", "--retention-days=0");
     a.run("settings", "--retention-days=7");
     assertThat(a.listField("retention_days", "settings")).containsExactly("7");
+  }
+
+  private void advanceClocks(Duration lead) {
+    String time = Instant.now().plus(lead).toString();
+    a.run("clock", "set", time);
+    b.run("clock", "set", time);
   }
 
   private void deliverMessages(int expectedInboxSize) throws Exception {

@@ -113,8 +113,15 @@ public record TestNode(Path directory) {
   public void meetUntil(TestNode peer, Callable<Boolean> condition) throws Exception {
     try (Daemon daemon = startDaemon();
         Daemon unused = peer.startDaemon(daemon)) {
-      waitUntil("the encounter of " + getName() + " and " + peer.getName(), condition);
+      RetryTimer timer = new RetryTimer(TIMEOUT_MILLIS);
+      while (!condition.call()) {
+        assertThat(timer.awaitRetry()).as(() -> describeState() + peer.describeState()).isTrue();
+      }
     }
+  }
+
+  private String describeState() {
+    return String.join("\n", getName(), run("contact", "list"), run("inbox"), run("outbox"), "");
   }
 
   /** Connects to {@code inviter}, and meets it until both have the channel established. */

@@ -74,7 +74,8 @@ final class HttpRequests {
 
   static ApiRequest readRequest(HttpExchange exchange, Route route) throws IOException {
     int maxBytes = hasNetworkFile(route) ? MAX_NETWORK_BODY_BYTES : MAX_BODY_BYTES;
-    Reader body = readBody(exchange, route == Route.START_SESSION ? MAX_ANONYMOUS_BODY_BYTES : maxBytes);
+    Reader body =
+        readBody(exchange, route == Route.START_SESSION ? MAX_ANONYMOUS_BODY_BYTES : maxBytes);
     ApiRequest request;
     synchronized (PARSER_LOCK) {
       request = ApiRequest.parse(route, exchange.getRequestURI().getRawQuery(), body);

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.Conversation;
 import org.driftpost.core.channel.Messenger;
 
 /**

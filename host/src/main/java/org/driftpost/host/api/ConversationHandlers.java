@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.Conversation;
 import org.driftpost.core.channel.MessageQuery;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.channel.ReceivedMessage;

@@ -5,6 +5,7 @@ import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Set;
+import org.driftpost.core.channel.Conversation;
 import org.driftpost.core.channel.ReceivedMessage;
 import org.driftpost.core.channel.SentMessage;
 import org.jspecify.annotations.Nullable;

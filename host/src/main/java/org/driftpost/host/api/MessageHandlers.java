@@ -6,11 +6,17 @@ import static org.driftpost.host.api.JsonViews.toArray;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.Conversation;
 import org.driftpost.core.channel.MessageQuery;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.channel.ReceivedMessage;
@@ -102,10 +108,13 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   }
 
   JsonNode listInbox() {
-    List<ReceivedMessage> messages = messenger.listInbox(parameters.getMessageQuery());
-    return toArray(
-        parameters.isWritingOrder() ? ReceivedMessage.sortByWriting(messages) : messages,
-        JsonViews::toJson);
+    MessageQuery query = parameters.getMessageQuery();
+    List<ReceivedMessage> messages = messenger.listInbox(query);
+    if (parameters.isWritingOrder()) {
+      boolean truncated = !parameters.hasCursor() && messages.size() == query.maxCount();
+      messages = truncated ? listLastWritten(messages) : ReceivedMessage.sortByWriting(messages);
+    }
+    return toArray(messages, JsonViews::toJson);
   }
 
   JsonNode listOutbox() {
@@ -120,6 +129,40 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
             ? EnumSet.of(parameters.getEnum("state", SentMessage.State.values()))
             : EnumSet.allOf(SentMessage.State.class);
     return toArray(messenger.listOutbox(parameters.getMessageQuery(), states), JsonViews::toJson);
+  }
+
+  /**
+   * Replaces each contact's messages by as many of its last written, which may have come earlier.
+   */
+  private List<ReceivedMessage> listLastWritten(List<ReceivedMessage> lastDelivered) {
+    Map<Long, Integer> countsByContactId = new HashMap<>();
+    lastDelivered.forEach(message -> countsByContactId.merge(message.contactId(), 1, Integer::sum));
+    Map<Long, Deque<ReceivedMessage>> queuesByContactId = new HashMap<>();
+    countsByContactId.forEach((id, count) -> queuesByContactId.put(id, readLastWritten(id, count)));
+    List<ReceivedMessage> messages = new ArrayList<>();
+    for (ReceivedMessage message : lastDelivered) {
+      messages.add(Objects.requireNonNull(queuesByContactId.get(message.contactId())).remove());
+    }
+    return messages;
+  }
+
+  private Deque<ReceivedMessage> readLastWritten(long contactId, int count) {
+    Deque<ReceivedMessage> messages = new ArrayDeque<>();
+    for (int itemCount = count; messages.size() < count; itemCount *= 2) {
+      Conversation.Page page = messenger.listConversation(contactId, null, false, itemCount);
+      messages.clear();
+      page.items().stream()
+          .map(Conversation.Item::received)
+          .filter(Objects::nonNull)
+          .forEach(messages::add);
+      if (!page.hasEarlier()) {
+        break;
+      }
+    }
+    while (messages.size() > count) {
+      messages.remove();
+    }
+    return messages;
   }
 
   private boolean canSendTo(long contactId) {

@@ -3,6 +3,7 @@ package org.driftpost.host.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import org.driftpost.core.channel.MessageQuery;
 
 /** A listing of the inbox or the outbox, read page by page in bounded memory. Not thread-safe. */
 public interface MessageListing {
@@ -14,11 +15,18 @@ public interface MessageListing {
   /** Starts the listing that {@code request} asks for. */
   static MessageListing open(ApiRequest request, Source source) {
     Parameters parameters = new Parameters(request.route(), request.parameters());
-    ObjectNode filters = request.parameters().deepCopy().retain("id", "state");
-    Source filtered = page -> source.listMessages(page.setAll(filters));
-    return request.route() == Route.LIST_INBOX && parameters.isWritingOrder()
-        ? new WritingOrderPager(filtered, parameters.getMessageQuery())
-        : new MessagePager(filtered, parameters.getMessageQuery());
+    MessageQuery query = parameters.getMessageQuery();
+    boolean onePage = query.maxCount() <= MessagePager.PAGE_MESSAGE_COUNT;
+    if (request.route() == Route.LIST_INBOX && parameters.isWritingOrder() && !onePage) {
+      return parameters.hasCursor()
+          ? new WritingOrderPager(source, query, Integer.MAX_VALUE)
+          : new WritingOrderPager(
+              source,
+              MessageQuery.selectNewest(query.contactName(), Integer.MAX_VALUE),
+              query.maxCount());
+    }
+    ObjectNode options = request.parameters().deepCopy().retain("id", "state", "order");
+    return new MessagePager(page -> source.listMessages(page.setAll(options)), query);
   }
 
   boolean hasNextPage();

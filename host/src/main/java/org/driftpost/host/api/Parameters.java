@@ -117,7 +117,11 @@ public final class Parameters {
   boolean isWritingOrder() {
     return has("order")
         ? getEnum("order", InboxOrder.values()) == InboxOrder.WRITING
-        : !has("limit") && !has("before") && !has("after");
+        : !has("limit") && !hasCursor();
+  }
+
+  boolean hasCursor() {
+    return has("before") || has("after");
   }
 
   /** Returns the current contact that one of the two parameters selects. */

@@ -26,11 +26,15 @@ final class WritingOrderPager implements MessageListing {
 
   private final Source source;
   private final MessageQuery query;
+  private final int maxCount;
   private final Map<String, ContactOrder> ordersByContactId = new LinkedHashMap<>();
   private @Nullable MessagePager secondPass;
+  private int unreleasedCount;
   private boolean finished;
 
-  WritingOrderPager(Source source, MessageQuery query) {
+  /** Lists the last {@code maxCount} of the messages that {@code query} selects. */
+  WritingOrderPager(Source source, MessageQuery query, int maxCount) {
+    this.maxCount = maxCount;
     this.source = source;
     this.query = query;
   }
@@ -45,17 +49,17 @@ final class WritingOrderPager implements MessageListing {
     if (secondPass == null) {
       MessagePager firstPass = new MessagePager(source, query);
       JsonNode firstPage = firstPass.readPage();
-      int messageCount = noteOvertaken(firstPage);
+      unreleasedCount = noteOvertaken(firstPage);
       if (!firstPass.hasNextPage()) {
         return releaseMessages(firstPage, true);
       }
       while (firstPass.hasNextPage()) {
-        messageCount += noteOvertaken(firstPass.readPage());
+        unreleasedCount += noteOvertaken(firstPass.readPage());
       }
       long start = MessagePager.getSequenceNumber(firstPage, 0) - 1;
       secondPass =
           new MessagePager(
-              source, MessageQuery.selectAfter(query.contactName(), start, messageCount));
+              source, MessageQuery.selectAfter(query.contactName(), start, unreleasedCount));
     }
     JsonNode page = secondPass.readPage();
     return releaseMessages(page, !secondPass.hasNextPage());
@@ -93,10 +97,13 @@ final class WritingOrderPager implements MessageListing {
     return released;
   }
 
-  private static void releaseHeld(ContactOrder order, ArrayNode released) {
+  private void releaseHeld(ContactOrder order, ArrayNode released) {
     while (!order.held.isEmpty()
         && order.overtakenKeys.lower(getOrderKey(order.held.element())) == null) {
-      released.add(order.held.remove());
+      JsonNode message = order.held.remove();
+      if (unreleasedCount-- <= maxCount) {
+        released.add(message);
+      }
     }
   }
 

@@ -74,7 +74,8 @@ class MessagePagerTest {
     MessageQuery query = MessageQuery.selectNewest(null, limit);
 
     List<JsonNode> messages = new ArrayList<>();
-    for (MessageListing pager = new WritingOrderPager(source, query); pager.hasNextPage(); ) {
+    for (MessageListing pager = new WritingOrderPager(source, query, limit);
+        pager.hasNextPage(); ) {
       pager.readPage().forEach(messages::add);
     }
 
