@@ -214,9 +214,11 @@ final class ContactManager {
               + channel.name
               + "' is reported as replaced, but nobody has introduced the new one yet");
     }
-    if (!Arrays.equals(channel.session.peerStaticKey, invitation.staticKey())) {
-      forgetDevice(channel);
+    if (Arrays.equals(channel.session.peerStaticKey, invitation.staticKey())) {
+      // A repeated introduction of one device does not replace that device.
+      channel.session.peerStaticKey = null;
     }
+    forgetDevice(channel);
     Channel introducer = channels.find(referral.introducerId());
     channel.referral = null;
     if (introducer != null) {
@@ -243,6 +245,12 @@ final class ContactManager {
           hashes, 0, channel.replacedKeyHashes, 1, channel.replacedKeyHashes.length - 1);
     }
     outbox.withdrawEnvelopes(channel);
+    for (OutboxEntry entry : channel.pendingMessages) {
+      // An introduction works only for the device whose key the other contact was given.
+      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0) {
+        outbox.finish(entry, OutboxEntry.CANCELLED);
+      }
+    }
     channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
     channel.sendOrder.startDevice(channel.pendingMessages);
     channel.forgetDevice();

@@ -68,7 +68,7 @@ public final class Endpoint {
         new Receiver(
             store, clock, carrier, channels, addresses, outbox, receipts, zoneUpdater, keyUpdater);
     MessageHandler messages =
-        new MessageHandler(clock, listener, identity, channels, inbox, receipts);
+        new MessageHandler(clock, listener, identity, channels, inbox, receipts, transmitter);
     // A receipt has only options, which the receiver applies for every kind.
     receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
     receiver.setHandler(Packet.Kind.MESSAGE, messages);

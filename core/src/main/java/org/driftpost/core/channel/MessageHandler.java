@@ -12,6 +12,7 @@ final class MessageHandler implements PacketHandler {
   private final Channels channels;
   private final Inbox inbox;
   private final Receipts receipts;
+  private final Transmitter transmitter;
 
   MessageHandler(
       NodeClock clock,
@@ -19,7 +20,9 @@ final class MessageHandler implements PacketHandler {
       Identity identity,
       Channels channels,
       Inbox inbox,
-      Receipts receipts) {
+      Receipts receipts,
+      Transmitter transmitter) {
+    this.transmitter = transmitter;
     this.clock = clock;
     this.listener = listener;
     this.identity = identity;
@@ -90,6 +93,9 @@ final class MessageHandler implements PacketHandler {
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
         packet.sealedSeconds != packet.createdSeconds || !channel.session.restores.isCatchingUp();
+    if (isFinal && Receipts.hasMaxRefusals(channel)) {
+      transmitter.sendReceipt(channel);
+    }
     if (isFinal && !receipts.requestRefusal(channel, packet.messageId)) {
       return Outcome.DEFERRED;
     }

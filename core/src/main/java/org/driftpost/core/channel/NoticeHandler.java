@@ -1,6 +1,7 @@
 package org.driftpost.core.channel;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
@@ -60,11 +61,13 @@ final class NoticeHandler implements PacketHandler {
     if (notice == null || (invitation != null && !isValid(invitation, notice.name()))) {
       return false;
     }
-    if (invitation != null && isKnown(invitation.staticKey())) {
+    Channel known = invitation == null ? null : findKnown(invitation.staticKey());
+    if (known != null
+        && !isUnconnectedIntroduction(known, sender, Objects.requireNonNull(invitation))) {
       return true;
     }
     Referral referral = new Referral(sender.id, invitation == null ? new byte[0] : body);
-    Channel replaced = findReplaced(sender, notice.replacedKeyHashes());
+    Channel replaced = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
     if (replaced != null) {
       Referral pending = replaced.referral;
       // The owner must not confirm an offer other than the one shown.
@@ -93,15 +96,26 @@ final class NoticeHandler implements PacketHandler {
         && !Arrays.equals(identity.getPublicKey(), invitation.staticKey());
   }
 
-  /** Returns whether the device is a contact already, or was one until it was replaced. */
-  private boolean isKnown(byte[] staticKey) {
+  /** Returns the contact that has this device, or had it until it was replaced; or null. */
+  private @Nullable Channel findKnown(byte[] staticKey) {
     long hash = Fields.hash64(staticKey);
     return channels.getAll().stream()
-        .anyMatch(
+        .filter(
             channel ->
                 Arrays.equals(channel.session.peerStaticKey, staticKey)
                     || Arrays.stream(channel.replacedKeyHashes)
-                        .anyMatch(replaced -> replaced == hash));
+                        .anyMatch(replaced -> replaced == hash))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code sender} repeats an introduction that the other side never took up. */
+  private static boolean isUnconnectedIntroduction(
+      Channel channel, Channel sender, Invitation invitation) {
+    Session session = channel.session;
+    return channel.introducerId == sender.id
+        && Arrays.equals(session.peerStaticKey, invitation.staticKey())
+        && (session.rootKey == null || session.findHandshake(ReceiveChain.Kind.INVITATION) != null);
   }
 
   /** Returns the contact whose latest device is among {@code keyHashes}, or null. */

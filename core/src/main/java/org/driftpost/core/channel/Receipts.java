@@ -32,11 +32,13 @@ final class Receipts {
     }
   }
 
-  /** Returns false, and makes a receipt due now, if too many refusals are pending. */
+  static boolean hasMaxRefusals(Channel channel) {
+    return channel.pendingRefusals.length >= MAX_PENDING_REFUSALS;
+  }
+
+  /** Returns false if too many refusals are pending. */
   boolean requestRefusal(Channel channel, long messageId) {
-    if (channel.pendingRefusals.length >= MAX_PENDING_REFUSALS) {
-      channel.receiptDueSeconds = 0;
-      channels.markActive(channel, 0);
+    if (hasMaxRefusals(channel)) {
       return false;
     }
     schedule(channel);

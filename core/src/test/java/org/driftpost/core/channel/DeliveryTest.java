@@ -13,6 +13,7 @@ import org.driftpost.core.network.NetworkFixtures;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest extends EndpointPairFixture {
@@ -99,6 +100,37 @@ class DeliveryTest extends EndpointPairFixture {
     assertThat(bob.deliveredIds).hasSize(1);
     assertThat(bob.receiveTexts()).isEmpty();
     assertThat(bob.getMessenger().listInbox(null, 9)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 54", "259200, 258300"})
+  void deliveryEndsEarlyToAllowForASlowClock(int ttlSeconds, int deadlineSeconds) {
+    alice.getMessenger().send("bob", new byte[1], ttlSeconds, null);
+    alice.getMessenger().send("bob", new byte[1], ttlSeconds, null);
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    clock.advanceSeconds(deadlineSeconds - 1);
+    bob.fetch(envelopes.subList(0, 1));
+    clock.advanceSeconds(1);
+    bob.fetch(envelopes);
+    assertThat(bob.deliveredIds).hasSize(1);
+    assertThat(bob.receiveTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 45", "13, 82", "49, 82", "102, 135", "103, 167", "230, 265"})
+  void messageTakes33BytesMoreThanItsText(int textBytes, int envelopeBytes) {
+    alice.send("bob", "x".repeat(textBytes));
+    assertThat(alice.takeEnvelopes().get(0)).hasSize(envelopeBytes);
+  }
+
+  @Test
+  void erasedEnvelopesAreSealedAgainAtNewAddresses() {
+    alice.send("bob", "hello");
+    alice.takeEnvelopes();
+    alice.endpoint.resealPending();
+    bob.fetch(alice.takeEnvelopes());
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(alice.usedAddresses).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,7 +1,11 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.SettableClock;
 
@@ -48,5 +52,37 @@ abstract class EndpointPairFixture {
     assertThat(bob.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
     assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  /** Returns a second device that has restored a backup of {@code original}. */
+  TestEndpoint startCopy(TestEndpoint original) {
+    TestEndpoint copy = new TestEndpoint(clock, NETWORK, 99);
+    copy.restore(original.storage);
+    return copy;
+  }
+
+  static void assertRefused(String code, Runnable request) {
+    assertThatThrownBy(request::run)
+        .isInstanceOfSatisfying(
+            RefusedException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));
+  }
+
+  static List<String> describeConversation(TestEndpoint endpoint, String contactName) {
+    return describePage(
+        endpoint
+            .getMessenger()
+            .listConversation(
+                endpoint.getContact(contactName).id(), null, true, Integer.MAX_VALUE));
+  }
+
+  static List<String> describePage(Conversation.Page page) {
+    return page.items().stream()
+        .map(
+            item ->
+                item.missingCount() > 0
+                    ? "gap of " + item.missingCount()
+                    : new String(
+                        item.sent() != null ? item.sent().text() : item.received().text(), UTF_8))
+        .toList();
   }
 }

@@ -48,22 +48,6 @@ class HandshakeTest extends EndpointPairFixture {
   }
 
   @Test
-  void secondHolderOfAnInvitationIsIgnored() {
-    String uri = bob.getMessenger().createInvitation("alice");
-    alice.getMessenger().acceptInvitation("bob", uri);
-    bob.fetch(alice.takeEnvelopes());
-    TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);
-    other.getMessenger().acceptInvitation("bob", uri);
-    other.send("bob", "from the second holder");
-    for (int day = 0; day < 2; day++) {
-      clock.advanceSeconds(DAY_SECONDS);
-      bob.fetch(other.takeEnvelopes());
-    }
-    assertThat(bob.deliveredIds).isEmpty();
-    assertChannelWorks();
-  }
-
-  @Test
   void invalidInvitationsAreRefusedWithTheCause() {
     String uri = bob.getMessenger().createInvitation("alice");
     Messenger messenger = alice.getMessenger();

@@ -153,6 +153,10 @@ final class TestEndpoint implements Carrier, NodeListener {
     getMessenger().confirmContact(getContact(name).id());
   }
 
+  boolean containsText(String text) {
+    return storage.containsBytes(text.getBytes(UTF_8));
+  }
+
   void runDueTasks() {
     nodeClock.update();
     endpoint.runDueTasks();

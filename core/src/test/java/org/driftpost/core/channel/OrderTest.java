@@ -1,0 +1,162 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A contact's messages are shown in the order of writing, with their gaps. */
+class OrderTest extends EndpointPairFixture {
+  @BeforeEach
+  void connect() {
+    importChannel();
+  }
+
+  @Test
+  void messagesOfOneSecondThatArriveShuffledAreShownAsWritten() {
+    List<byte[]> envelopes = sendNumbers(1, 8);
+    for (int number : new int[] {4, 8, 5, 6, 7, 2, 3, 1}) {
+      bob.fetch(List.of(envelopes.get(number - 1)));
+    }
+    bob.restart();
+
+    List<String> expected = List.of("1", "2", "3", "4", "5", "6", "7", "8");
+    assertThat(bob.getMessenger().listInbox(null, 9)).map(OrderTest::getText).isEqualTo(expected);
+    assertThat(describeConversation(bob, "alice")).isEqualTo(expected);
+    assertThat(bob.getMessenger().receive(1)).map(OrderTest::getText).containsExactly("1");
+    assertThat(bob.receiveTexts()).isEqualTo(expected.subList(1, 8));
+  }
+
+  @Test
+  void orderSurvivesAClockCorrectionARestartAndARestoreOfTheSender() {
+    MemoryStorage backup = alice.storage.copy();
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 600_000);
+    List<byte[]> envelopes = new ArrayList<>(sendNumbers(1, 2));
+    clock.setWallMillis(correctMillis);
+    alice.restart();
+    envelopes.addAll(sendNumbers(3, 4));
+    alice.restore(backup);
+    bob.fetch(sendNumbers(5, 6));
+    Collections.reverse(envelopes);
+    envelopes.forEach(envelope -> bob.fetch(List.of(envelope)));
+
+    assertThat(bob.receiveTexts()).containsExactly("1", "2", "3", "4", "5", "6");
+    assertThat(bob.getContact("alice").missingCount()).isZero();
+  }
+
+  @Test
+  void gapIsShownUntilItsMessagesArriveLateAndUnread() {
+    List<byte[]> envelopes = sendNumbers(1, 4);
+    bob.fetch(List.of(envelopes.get(0), envelopes.get(3)));
+    long contactId = bob.getContact("alice").id();
+    bob.getMessenger().markRead(contactId, null);
+    bob.send("alice", "answer");
+    bob.restart();
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "gap of 2", "4", "answer");
+    assertThat(bob.getMessenger().listInbox(null, 1).get(0).missingBeforeCount()).isEqualTo(2);
+
+    bob.fetch(List.of(envelopes.get(1)));
+    assertThat(describeConversation(bob, "alice"))
+        .containsExactly("1", "2", "gap of 1", "4", "answer");
+    assertThat(bob.getMessenger().findNewestUnread())
+        .extracting(OrderTest::getText, ReceivedMessage::late)
+        .containsExactly("2", true);
+    Conversation.Page page = bob.getMessenger().listConversation(contactId, null, true, 9);
+    assertThat(page.firstUnreadCursor()).isEqualTo(page.items().get(1).cursor());
+  }
+
+  @Test
+  void cancelledMessageIsNotDeliveredAndLeavesNoGap() {
+    alice.send("bob", "1");
+    long id = alice.send("bob", "cancelled");
+    alice.send("bob", "2");
+    alice.getMessenger().cancelMessage(id);
+    alice.restart();
+    exchangeEnvelopes(1);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2");
+    assertThat(alice.getMessenger().findSentMessage(id).state())
+        .isEqualTo(SentMessage.State.CANCELLED);
+    long sentId = alice.getMessenger().listOutbox(null, 1).get(0).id();
+    assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(sentId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resentMessageFillsItsGapAndIsShownOnce(boolean originalArrived) {
+    long id = alice.getMessenger().send("bob", "1".getBytes(UTF_8), HOUR_SECONDS, null);
+    List<byte[]> original = alice.takeEnvelopes();
+    bob.fetch(originalArrived ? original : List.of());
+    bob.fetch(sendNumbers(2, 2));
+    assertRefused("already_sent", () -> alice.getMessenger().resendMessage(id));
+    clock.advanceSeconds(HOUR_SECONDS);
+    long newId = alice.getMessenger().resendMessage(id);
+    assertThat(alice.getMessenger().resendMessage(id)).isEqualTo(newId);
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2");
+    assertThat(describeConversation(alice, "bob")).containsExactly("2", "1");
+    assertThat(alice.getMessenger().findSentMessage(newId).state())
+        .isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void cursorSeesEveryMessageOnceAcrossDeletionRestartAndRestore() {
+    MemoryStorage backup = bob.storage.copy();
+    List<String> seen = new ArrayList<>();
+    long cursor = 0;
+    for (int number = 1; number <= 3; number++) {
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.getMessenger().send("bob", ("" + number).getBytes(UTF_8), 60, null);
+      TestEndpoint.exchangeDirectly(alice, bob);
+      ReceivedMessage message =
+          bob.getMessenger().listInbox(MessageQuery.selectAfter(null, cursor, 9)).get(0);
+      seen.add(getText(message));
+      cursor = message.sequenceNumber();
+      clock.advanceSeconds(HOUR_SECONDS);
+      bob.getMessenger().deleteMessage(message.id());
+      if (number == 1) {
+        bob.restart();
+      } else {
+        bob.restore(backup);
+      }
+    }
+    assertThat(seen).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void receiveOrderAgreesWithASetOfArrivals() {
+    Random random = new Random(1);
+    ReceiveOrder order = new ReceiveOrder();
+    BitSet arrived = new BitSet();
+    for (int step = 0; step < 200; step++) {
+      int sequence = 1 + random.nextInt(80);
+      order.markArrived(0, sequence);
+      arrived.set(sequence);
+      assertThat(order.countMissing(0, Long.MAX_VALUE))
+          .isEqualTo(arrived.length() - 1 - arrived.cardinality());
+      assertThat(order.hasArrived(0, step % 80 + 1)).isEqualTo(arrived.get(step % 80 + 1));
+    }
+  }
+
+  private List<byte[]> sendNumbers(int first, int last) {
+    for (int number = first; number <= last; number++) {
+      alice.send("bob", Integer.toString(number));
+    }
+    return alice.takeEnvelopes();
+  }
+
+  private static String getText(ReceivedMessage message) {
+    return new String(message.text(), UTF_8);
+  }
+}
