@@ -1,29 +1,33 @@
 package org.driftpost.core;
 
 import java.util.List;
-import org.driftpost.core.carry.EnvelopeIndex;
-import org.driftpost.core.carry.EnvelopeState;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.LinkEncounter;
-import org.driftpost.core.encounter.NodeContext;
 import org.driftpost.core.extension.NetworkTransfer;
-import org.driftpost.core.extension.RelayBeacon;
 import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentTransfer;
-import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.node.LoadedNode;
+import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,200 +40,178 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   public static final int MAX_ENCOUNTER_COUNT = EncounterTable.CAPACITY;
 
-  /** Receives one carried envelope. A relay box's deposit has a count of 0. */
+  /** Receives one carried envelope. A cache copy has a count of 0. */
   public interface EnvelopeVisitor {
     void visitEnvelope(long address, int destinationZone, int count);
   }
 
   private final Platform platform;
   private final Counters counters = new Counters();
-  private final EncounterTable encounters;
-  private NodeContext context;
-  private Keyring keyring;
+  private LoadedNode loaded;
   private Enroller enroller;
-  private RelayBeacon relayBeacon;
 
-  /** Set when the stored network file is newer than the one in {@link #context}. */
+  /** Set when the stored network file or enrollment is newer than that of {@link #loaded}. */
   private boolean networkUpdated;
 
-  private Node(Platform platform, RecordStore records, boolean create) {
+  private Node(Platform platform, SharedStorage storage, RecordStore records, boolean create) {
     this.platform = platform;
-    encounters = new EncounterTable(platform.clock());
-    context = loadContext(records, create);
-    keyring = new Keyring(records, context.network, context.role);
-    enroller = new Enroller(records, keyring, context.clock::getNowSeconds, platform.random());
-    relayBeacon = addExtensions(context);
+    load(storage, records, create);
   }
 
   /** Creates a node with a new identity in empty storage. */
   public static Node create(Platform platform, Role role, long storageBytes, NetworkFile network) {
-    RecordStore records =
-        RecordStore.create(
-            platform.storage(),
-            storageBytes,
-            (int) platform.random().nextLong(),
-            platform.listener());
+    SharedStorage storage = new SharedStorage(platform.storage());
+    int salt = (int) platform.random().nextLong();
+    RecordStore records = RecordStore.create(storage, storageBytes, salt, platform.listener());
     NodeRecords.insert(records, role, network);
-    Node node = new Node(platform, records, true);
-    records.commit();
+    Node node = new Node(platform, storage, records, true);
+    node.loaded.commit();
     return node;
   }
 
   /** Opens an existing node. Empty storage is an error, never a new identity. */
   public static Node open(Platform platform) {
-    return new Node(platform, RecordStore.open(platform.storage(), platform.listener()), false);
+    SharedStorage storage = new SharedStorage(platform.storage());
+    return new Node(platform, storage, RecordStore.open(storage, platform.listener()), false);
   }
 
-  private NodeContext loadContext(RecordStore records, boolean create) {
-    Role role = NodeRecords.readRole(records);
-    NetworkFile network = NodeRecords.readNetwork(records);
-    return new NodeContext(platform, records, role, network, counters, create);
+  private void load(SharedStorage storage, RecordStore records, boolean create) {
+    LoadedNode node = new LoadedNode(platform, storage, records, counters, create);
+    loaded = node;
+    enroller = new Enroller(records, node.keyring, node.clock::getNowSeconds, platform.random());
+    // With a reload pending, an installation would close the encounter that is making it.
+    node.setExtensions(
+        List.of(
+            new NetworkTransfer(
+                node.keyring,
+                node.clock::getNowSeconds,
+                node.movement::getCurrentZone,
+                platform.random(),
+                update -> runUnlessUpdated(() -> updateNetwork(update))),
+            new EnrollmentTransfer(enroller, code -> runUnlessUpdated(() -> enroll(code)))));
   }
 
-  /** Registers the side protocols in wire order, and returns the one that the node also calls. */
-  private RelayBeacon addExtensions(NodeContext node) {
-    RelayBeacon beacon =
-        new RelayBeacon(node.network, node.role, node.records, node.router, platform.clock());
-    node.extensions.add(beacon);
-    node.extensions.add(
-        new NetworkTransfer(
-            keyring,
-            node.clock::getNowSeconds,
-            node.router::getCurrentZone,
-            platform.random(),
-            update -> {
-              // With a reload pending, this call would close the encounter that is making it.
-              if (!networkUpdated) {
-                updateNetwork(update);
-              }
-            }));
-    node.extensions.add(
-        new EnrollmentTransfer(
-            enroller,
-            code -> {
-              if (!networkUpdated) {
-                enroll(code);
-              }
-            }));
-    Position home = keyring.getHomePosition();
-    if (home != null && node.router.getCurrentZone() < 0) {
-      node.router.setPosition(home);
+  private void runUnlessUpdated(Runnable action) {
+    if (!networkUpdated) {
+      action.run();
     }
-    return beacon;
   }
 
-  /** Returns the components, reloaded if they are out of date, with the clock read. */
-  private NodeContext getContext() {
-    if (context.records.isFailed() || networkUpdated) {
-      encounters.closeAll();
-      RecordStore records =
-          context.records.isFailed()
-              ? RecordStore.open(platform.storage(), platform.listener())
-              : context.records;
-      context = loadContext(records, false);
-      keyring = new Keyring(records, context.network, context.role);
-      enroller = new Enroller(records, keyring, context.clock::getNowSeconds, platform.random());
-      relayBeacon = addExtensions(context);
+  /** Reloads the node if it is out of date, reads the clock, and returns it. */
+  private LoadedNode refreshNode() {
+    LoadedNode previous = loaded;
+    if (previous.isFailed() || networkUpdated) {
+      previous.close();
+      if (previous.isFailed()) {
+        SharedStorage storage = new SharedStorage(platform.storage());
+        load(storage, RecordStore.open(storage, platform.listener()), false);
+      } else {
+        load(previous.storage, previous.records, false);
+      }
+      loaded.copyTransientState(previous);
       networkUpdated = false;
     }
-    context.clock.update();
-    return context;
+    loaded.updateClock();
+    return loaded;
   }
 
   /** Returns the owner's contacts and messages. Call it anew for each operation. */
   public Messenger getMessenger() {
-    return getContext().endpoint.getMessenger();
-  }
-
-  /** Tells the node where it is. Only the zone is kept, and it never leaves the device as such. */
-  public void setPosition(Position position) {
-    NodeContext node = getContext();
-    if (!node.network.isPlaceholder()) {
-      node.router.setPosition(position);
-      relayBeacon.handlePositionFix();
-    }
-  }
-
-  /** Gives a relay box the credential with which it signs beacons, and with it its position. */
-  public void setRelayCredential(RelayCredential credential) {
-    NodeContext node = getContext();
-    relayBeacon.storeCredential(credential);
-    node.records.commit();
+    return refreshNode().endpoint.getMessenger();
   }
 
   /**
-   * Stores the keys of {@code code} in place of any earlier enrollment, and its network file if
-   * that is newer. A node that has no position yet takes the code's home position. A one-time code
-   * takes effect in an encounter with its issuer. The node's next call ends its open encounters.
+   * Tells the node where it is now. Only the zone is stored. A phone passes envelopes on only
+   * within 30 minutes of a fix, and to a relay within 5. A fix in another zone ends the open
+   * encounters.
    */
-  public void enroll(EnrollmentCode code) {
-    NodeContext node = getContext();
-    NetworkFile update = enroller.stageCode(code, node::reserveSpace);
-    if (update != null) {
-      NodeRecords.replaceNetwork(node.records, update.encode());
+  public void setPosition(Position position) {
+    LoadedNode node = refreshNode();
+    if (!node.network.isPlaceholder()) {
+      node.setPosition(position);
     }
-    node.records.commit();
-    networkUpdated = true;
   }
 
-  /** Returns a code with which one phone can enroll in this phone's village, within an hour. */
-  public EnrollmentCode createOneTimeCode() {
-    NodeContext node = getContext();
-    EnrollmentCode code = enroller.issueOneTimeCode(node::reserveSpace);
-    node.records.commit();
-    return code;
+  /** Stores the owner's word that the device stays at its latest position, until the next one. */
+  public void setStationary(boolean stationary) {
+    LoadedNode node = refreshNode();
+    if (!node.network.isPlaceholder()) {
+      node.setStationary(stationary);
+    }
+  }
+
+  /** While enabled, the phone erases all that it carries on leaving a zone, and reseals its own. */
+  public void setPrivateTravel(boolean enabled) {
+    LoadedNode node = refreshNode();
+    node.setPreferences(node.getPreferences().withPrivateTravel(enabled));
+  }
+
+  public void setUsageLimits(UsageLimits limits) {
+    LoadedNode node = refreshNode();
+    node.setPreferences(node.getPreferences().withLimits(limits));
+  }
+
+  /** Gives a relay its credential, and with it its position. */
+  public void setRelayCredential(RelayCredential credential) {
+    LoadedNode node = refreshNode();
+    if (node.role != Role.RELAY || !credential.isValidIn(node.network)) {
+      throw new RefusedException(
+          node.role != Role.RELAY
+              ? "only a relay takes a relay credential"
+              : "the relay credential is revoked, damaged or from another network");
+    }
+    node.putRecord(RecordType.RELAY_CREDENTIAL, credential.encode(), "a relay credential");
+    node.setPosition(credential.getPosition());
+    node.commit();
   }
 
   /** States that the owner travels to {@code zone}, and receives there until the given time. */
   public void setTrip(int zone, long untilSeconds) {
-    NodeContext node = getContext();
-    int zoneCount = node.network.getZoneMap().getZoneCount();
-    if (zone < 0 || zone >= zoneCount) {
-      throw new RefusedException("zone " + zone + " is outside 0 to " + (zoneCount - 1));
-    }
-    node.router.setTrip(zone, untilSeconds);
+    LoadedNode node = refreshNode();
+    node.movement.setTrip(zone, untilSeconds);
     node.runDueTasks();
-    node.records.commit();
+    node.commit();
   }
 
   /** Accepts the current wall clock as correct, on the owner's word. */
   public void confirmWallClock() {
-    NodeContext node = getContext();
+    LoadedNode node = refreshNode();
     node.clock.confirmWallClock();
-    node.records.commit();
+    node.commit();
   }
 
   /** Tells the node that its storage is an old copy. Call it right after {@link #open}. */
   public void handleRestore() {
-    NodeContext node = getContext();
-    encounters.closeAll();
-    node.envelopes.removeRestored();
+    LoadedNode node = refreshNode();
+    node.encounters.closeAll();
+    // Those copies may have been handed on since.
+    node.copies.removeAll(RemovalReason.RESTORED);
     node.endpoint.handleRestore();
-    node.records.commit();
+    node.commit();
   }
 
   /**
-   * Removes what has expired, erases old keys and commits the uptime. Encounters do this too; a
-   * host calls it now and then for the sake of a node that meets nobody.
+   * Removes what has expired, erases old keys and commits the uptime. Encounters do this too, so a
+   * host needs to call it only about hourly, for a node without peers.
    */
   public void runDueTasks() {
-    NodeContext node = getContext();
+    LoadedNode node = refreshNode();
     node.runDueTasks();
-    node.records.commit();
+    node.commit();
   }
 
-  /** Optional, for a host that is about to wait: spares the next send a full store's compaction. */
+  /** Optional, for a host that is about to wait: compacts a full store before the next send. */
   public void handleIdle() {
-    context.records.prepareRoom();
+    loaded.records.prepareRoom();
   }
 
   public NetworkFile getNetwork() {
-    return getContext().network;
+    return refreshNode().network;
   }
 
   /** Installs a newer file of the same network. The node's next call ends its open encounters. */
   public void updateNetwork(NetworkFile update) {
-    NodeContext node = getContext();
+    LoadedNode node = refreshNode();
     if (!node.network.isSupersededBy(update)) {
       throw new RefusedException(
           "network file "
@@ -238,14 +220,32 @@ public final class Node implements AutoCloseable {
               + node.network.getSerialNumber()
               + " from the same operator");
     }
-    byte[] body = update.encode();
-    if (!node.reserveSpace(RecordStore.getRecordBytes(body.length))) {
-      throw new RefusedException(
-          "the store has no room for a network file of " + body.length + " bytes");
-    }
-    NodeRecords.replaceNetwork(node.records, body);
-    node.records.commit();
+    node.putRecord(RecordType.NETWORK, update.encode(), "a network file");
+    node.commit();
     networkUpdated = true;
+  }
+
+  /**
+   * Stores the keys of {@code code} in place of any earlier enrollment, and its network file if
+   * that is newer. A node that has no zone yet takes the code's as its home. A one-time code takes
+   * effect in an encounter with its issuer. The node's next call ends its open encounters.
+   */
+  public void enroll(EnrollmentCode code) {
+    LoadedNode node = refreshNode();
+    NetworkFile update = enroller.stageCode(code, node::reserveSpace);
+    if (update != null) {
+      NodeRecords.put(node.records, RecordType.NETWORK, update.encode());
+    }
+    node.commit();
+    networkUpdated = true;
+  }
+
+  /** Returns a code with which one phone can enroll in this phone's village, within an hour. */
+  public EnrollmentCode createOneTimeCode() {
+    LoadedNode node = refreshNode();
+    EnrollmentCode code = enroller.issueOneTimeCode(node::reserveSpace);
+    node.commit();
+    return code;
   }
 
   /**
@@ -254,7 +254,7 @@ public final class Node implements AutoCloseable {
    */
   public void applyNetworkUpdate() {
     if (networkUpdated) {
-      getContext();
+      refreshNode();
     }
   }
 
@@ -266,8 +266,9 @@ public final class Node implements AutoCloseable {
   /** Starts an encounter with a peer known to be in range; null at the encounter limit. */
   public @Nullable Encounter startEncounter(LinkProperties properties) {
     byte[] networkKey = getNetworkKeys().get(0);
-    return encounters.canAdd()
-        ? encounters.add(new LinkEncounter(context, properties, networkKey, true))
+    loaded.prepareEncounter();
+    return loaded.encounters.canAdd()
+        ? loaded.encounters.add(loaded.createEncounter(properties, networkKey, true))
         : null;
   }
 
@@ -277,50 +278,65 @@ public final class Node implements AutoCloseable {
    */
   public @Nullable Encounter acceptEncounter(LinkProperties properties, byte[] frame, int length) {
     List<byte[]> networkKeys = getNetworkKeys();
-    if (!encounters.canAdd()) {
+    if (!loaded.encounters.canAdd()) {
       return null;
     }
     for (byte[] networkKey : networkKeys) {
       boolean beacon = Beacon.isBeacon(networkKey, frame, length);
-      LinkEncounter encounter = new LinkEncounter(context, properties, networkKey, beacon);
+      LinkEncounter encounter = loaded.createEncounter(properties, networkKey, beacon);
       if (beacon || encounter.tryHandleFrame(frame, length)) {
-        return encounters.add(encounter);
+        loaded.prepareEncounter();
+        return loaded.encounters.add(encounter);
       }
     }
     return null;
   }
 
   public NodeStatus getStatus() {
-    NodeContext node = getContext();
+    LoadedNode node = refreshNode();
+    long nowSeconds = node.clock.getNowSeconds();
+    int zone = node.movement.getCurrentZone();
+    long cacheBytes =
+        node.copies.getCacheBytes(Label.LOCAL) + node.copies.getCacheBytes(Label.PRIVATE);
     return new NodeStatus(
         node.role,
         node.network.isAdHoc(),
         node.network.getSerialNumber(),
-        node.router.getCurrentZone(),
-        node.router.getHomeZone(),
-        node.envelopes.getIndex().getLiveCount(),
-        node.records.getLiveBytes(),
-        node.records.getDiskBytes(),
+        zone,
+        node.movement.getHomeZone(),
+        node.copies.getCopies(Label.LOCAL).getSize()
+            + node.copies.getCopies(Label.PRIVATE).getSize(),
+        node.records.getLiveBytes() + cacheBytes,
+        node.storage.getUsedBytes(),
         node.records.getCapacityBytes(),
-        encounters.getOpenCount(),
+        node.encounters.getOpenCount(),
         node.clock.isTrusted(),
-        node.doPeersDisagreeOnTime(),
+        node.peerClocks.doPeersDisagree(),
         node.records.getDamagedRegionCount(),
-        keyring.getStatus(node.clock.getNowSeconds()));
+        node.keyring.getStatus(nowSeconds),
+        node.needsPosition(),
+        node.role == Role.PHONE
+            && zone >= 0
+            && node.keyring.getZoneKeys(zone, nowSeconds).isEmpty(),
+        node.getPreferences().stationaryPosition() != null,
+        node.getPreferences().privateTravel(),
+        node.getPreferences().limits(),
+        node.movement.getStatedTrip(),
+        node.getLastEncounterSeconds());
   }
 
   public Counters getCounters() {
     return counters;
   }
 
-  /** Visits every carried envelope, for checkers and reports. */
+  /** Visits every carried envelope, once for each label. A blind relay knows only tags. */
   public void forEachEnvelope(EnvelopeVisitor visitor) {
-    EnvelopeIndex index = getContext().envelopes.getIndex();
-    for (int slot = 0; slot < index.getSlotCount(); slot++) {
-      if (index.isLive(slot)) {
-        long state = index.getState(slot);
+    LoadedNode node = refreshNode();
+    for (Label label : Label.VALUES) {
+      CopyIndex index = node.copies.getCopies(label);
+      for (int slot = 0; slot < index.getSize(); slot++) {
         visitor.visitEnvelope(
-            index.getAddress(slot), EnvelopeState.getZone(state), EnvelopeState.getCount(state));
+            index.getAddress(slot), index.getZone(slot), node.copies.getCount(index, slot));
       }
     }
   }
@@ -328,14 +344,11 @@ public final class Node implements AutoCloseable {
   /** Closes the encounters and commits what is staged. */
   @Override
   public void close() {
-    encounters.closeAll();
-    if (!context.records.isFailed()) {
-      context.records.commit();
-    }
+    loaded.close();
   }
 
   private List<byte[]> getNetworkKeys() {
-    NodeContext node = getContext();
-    return keyring.getNetworkKeys(node.clock.getNowSeconds());
+    LoadedNode node = refreshNode();
+    return node.keyring.getNetworkKeys(node.clock.getNowSeconds());
   }
 }

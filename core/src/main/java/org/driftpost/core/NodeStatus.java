@@ -2,8 +2,17 @@ package org.driftpost.core;
 
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.model.Trip;
+import org.driftpost.core.model.UsageLimits;
+import org.jspecify.annotations.Nullable;
 
-/** A snapshot of a node for its owner. A zone is -1 while unknown. */
+/**
+ * A snapshot of a node for its owner. A zone is -1 while unknown.
+ *
+ * @param positionNeeded whether the phone lacks a recent fix, and so only receives and carries
+ * @param zoneKeyMissing whether it is not enrolled in or next to its current zone
+ * @param lastEncounterSeconds the wall time of the latest encounter since the start, or 0
+ */
 public record NodeStatus(
     Role role,
     boolean adHocNetwork,
@@ -18,4 +27,11 @@ public record NodeStatus(
     boolean clockTrusted,
     boolean peersDisagreeOnTime,
     int damagedRegionCount,
-    EnrollmentStatus enrollment) {}
+    EnrollmentStatus enrollment,
+    boolean positionNeeded,
+    boolean zoneKeyMissing,
+    boolean stationary,
+    boolean privateTravel,
+    UsageLimits limits,
+    @Nullable Trip trip,
+    long lastEncounterSeconds) {}

@@ -57,6 +57,7 @@ class ClockFaultTest {
     }
     assertThat(carol.node.getCounters().get(Counter.ENVELOPES_DECLINED)).isPositive();
     int envelopeCount = carol.node.getStatus().envelopeCount();
+    carol.node.close();
     alice.send("carol", "waits for a trusted clock");
 
     SettableClock resetClock = new SettableClock(0);

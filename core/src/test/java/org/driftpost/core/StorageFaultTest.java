@@ -14,7 +14,6 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
@@ -150,10 +149,9 @@ class StorageFaultTest {
       }
       alice.storage.failAfter(Long.MAX_VALUE);
       network.clock.advanceSeconds(network.random.nextInt(8 * 3600));
-      long usedBytes = alice.node.getStatus().usedBytes();
       alice.node.close();
-      RecordStore recounted = RecordStore.open(alice.storage.copy(), NodeListener.NONE);
-      assertThat(usedBytes).isEqualTo(recounted.getLiveBytes());
+      long usedBytes = alice.node.getStatus().usedBytes();
+      assertThat(usedBytes).isEqualTo(new TestDevice(alice, round).node.getStatus().usedBytes());
       alice.restartAfterPowerLoss();
     }
   }

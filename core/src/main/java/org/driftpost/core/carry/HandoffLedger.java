@@ -1,73 +1,62 @@
 package org.driftpost.core.carry;
 
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
-import org.driftpost.core.network.Design;
-import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Setting;
-import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.routing.CountScaler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The count arithmetic of the four-step handoff, in protocol order. Each open handoff locks its
- * copies, so that they are neither offered twice, nor evicted, nor capped.
+ * copies, so that they are neither offered twice, nor removed, nor capped.
  */
 public final class HandoffLedger {
   /** The most copies that one handoff moves. */
   public static final int MAX_GIVEN_COUNT = 255;
 
   /** One side of one open handoff. */
-  public record Handoff(long id, int handle, int givenCount) {}
+  public record Handoff(long id, Label label, long address, int givenCount) {}
 
-  private final EnvelopeStore envelopes;
-  private final EnvelopeIndex index;
+  private final CopyStore copies;
   private final RandomSource random;
-  private final NodeListener listener;
   private final double adjustmentProbability;
   private final int countCap;
 
-  public HandoffLedger(EnvelopeStore envelopes, Platform platform, NetworkFile network) {
-    this.envelopes = envelopes;
-    index = envelopes.getIndex();
-    random = platform.random();
-    listener = platform.listener();
-    adjustmentProbability = network.get(Setting.ADJUSTMENT_PROBABILITY);
-    countCap = computeCountCap(network);
-  }
-
-  /** Returns the most copies that the node keeps of one envelope. */
-  public int getCountCap() {
-    return countCap;
-  }
-
-  private static int computeCountCap(NetworkFile network) {
-    if (network.getDesign() == Design.BASELINE) {
-      return MAX_GIVEN_COUNT;
-    }
-    double largestFirstCount =
-        Math.max(
-            Math.max(network.get(Setting.INITIAL_COPIES), 2 * network.get(Setting.WAIT_COPIES)),
-            Math.max(network.get(Setting.LOCAL_COPIES), network.get(Setting.TRANSIT_COPIES)));
-    return (int)
-        Math.min(MAX_GIVEN_COUNT, largestFirstCount * network.get(Setting.COUNT_CAP_FACTOR));
+  /** A node keeps at most {@code countCap} copies of an envelope under each label. */
+  public HandoffLedger(
+      CopyStore copies, RandomSource random, double adjustmentProbability, int countCap) {
+    this.copies = copies;
+    this.random = random;
+    this.adjustmentProbability = adjustmentProbability;
+    this.countCap = countCap;
   }
 
   /** Step 1, giver: reserves copies in memory. */
-  public Handoff reserve(long id, int slot, int givenCount) {
-    envelopes.changeLockedCount(slot, givenCount);
-    return new Handoff(id, index.getHandle(slot), givenCount);
+  public Handoff reserve(long id, Label label, long address, int givenCount) {
+    Handoff handoff = new Handoff(id, label, address, givenCount);
+    changeLockedCount(handoff, givenCount);
+    return handoff;
   }
 
-  /** Step 2, receiver: stages the provisional copies. Commit before acknowledging. */
-  public Handoff addProvisional(long id, byte[] buffer, int offset, int givenCount, int flags) {
+  /**
+   * Step 2, receiver: stages the provisional copies as local ones. Commit before acknowledging.
+   * Returns null if a different envelope with the same address has a count here.
+   */
+  public @Nullable Handoff addProvisional(long id, byte[] buffer, int offset, int givenCount) {
+    Handoff handoff = new Handoff(id, Label.LOCAL, Envelope.getAddress(buffer, offset), givenCount);
+    CopyIndex index = copies.getCopies(Label.LOCAL);
+    int slot = index.find(handoff.address());
     int bound = getAdjustmentBound(givenCount);
-    int slot = envelopes.add(buffer, offset, bound, flags);
-    envelopes.changeLockedCount(slot, bound);
-    listener.onHandoffStep(
-        id, index.getAddress(slot), HandoffStep.PROVISIONAL_ADD, givenCount, bound);
-    return new Handoff(id, index.getHandle(slot), givenCount);
+    if (slot == CopyIndex.ABSENT || !index.hasFlag(slot, CopyIndex.COUNTED)) {
+      copies.addCounted(index, buffer, offset, bound, 0);
+      reportStep(handoff, HandoffStep.PROVISIONAL_ADD, bound);
+    } else if (copies.hasPayload(index, slot, buffer, offset)) {
+      applyStep(handoff, HandoffStep.PROVISIONAL_ADD, bound);
+    } else {
+      return null;
+    }
+    changeLockedCount(handoff, bound);
+    return handoff;
   }
 
   /**
@@ -75,66 +64,35 @@ public final class HandoffLedger {
    * before confirming.
    */
   public boolean subtract(Handoff handoff) {
-    int slot = index.findByHandle(handoff.handle());
-    envelopes.changeLockedCount(slot, -handoff.givenCount());
-    applyStep(handoff, slot, HandoffStep.SUBTRACT, -handoff.givenCount());
-    boolean keptCopy =
-        envelopes.getAvailableCount(slot) > EnvelopeState.getRetainedCount(index.getState(slot));
-    finishHandoff(handoff, slot, RemovalReason.HANDED_OVER);
+    changeLockedCount(handoff, -handoff.givenCount());
+    applyStep(handoff, HandoffStep.SUBTRACT, -handoff.givenCount());
+    CopyIndex index = copies.getCopies(handoff.label());
+    boolean keptCopy = copies.getAvailableCount(index, index.find(handoff.address())) > 0;
+    finishHandoff(handoff, RemovalReason.HANDED_OVER);
     return keptCopy;
   }
 
   /** Step 4, receiver: stages the remaining copies and the secret adjustment. */
   public void addRemainder(Handoff handoff, boolean giverKeptCopy) {
-    int slot = index.findByHandle(handoff.handle());
     int bound = getAdjustmentBound(handoff.givenCount());
     // Custody of a single copy is exact, because an adjustment could remove the last one.
     boolean adjustable = giverKeptCopy || handoff.givenCount() > 1;
     int adjustment = adjustable ? sampleAdjustment(bound) : 0;
-    envelopes.changeLockedCount(slot, -bound);
-    applyStep(handoff, slot, HandoffStep.FINAL_ADD, handoff.givenCount() + adjustment - bound);
-    finishHandoff(handoff, slot, RemovalReason.ADJUSTED_TO_ZERO);
+    changeLockedCount(handoff, -bound);
+    applyStep(handoff, HandoffStep.FINAL_ADD, handoff.givenCount() + adjustment - bound);
+    finishHandoff(handoff, RemovalReason.ADJUSTED_TO_ZERO);
   }
 
   /** Giver: the handoff was declined or cut, so the reserved copies stay here. */
   public void releaseReservation(Handoff handoff) {
-    unlock(handoff, handoff.givenCount());
+    changeLockedCount(handoff, -handoff.givenCount());
+    finishHandoff(handoff, RemovalReason.HANDED_OVER);
   }
 
   /** Receiver: no confirmation came, so the provisional copies become ordinary ones. */
   public void releaseProvisional(Handoff handoff) {
-    unlock(handoff, getAdjustmentBound(handoff.givenCount()));
-  }
-
-  /** Stages the counts after a change of zone. It skips open handoffs and removes no envelope. */
-  public void rescaleCounts(CountScaler scaler) {
-    for (int slot = 0; slot < index.getSlotCount(); slot++) {
-      long state = index.getState(slot);
-      int count = EnvelopeState.getCount(state);
-      int retainedCount = EnvelopeState.getRetainedCount(state);
-      if (index.isLive(slot) && count > retainedCount && !envelopes.isLocked(slot)) {
-        rescaleCount(
-            slot,
-            retainedCount + scaler.scaleCount(EnvelopeState.getZone(state), count - retainedCount));
-      }
-    }
-  }
-
-  /** Stages that a retained copy becomes at least {@code count} ordinary ones. */
-  public void restoreRetained(int slot, int count) {
-    envelopes.clearFlags(slot, EnvelopeState.RETAINED);
-    int currentCount = EnvelopeState.getCount(index.getState(slot));
-    if (currentCount > 0 && !envelopes.isLocked(slot)) {
-      rescaleCount(slot, Math.max(count, currentCount));
-    }
-  }
-
-  private void rescaleCount(int slot, int count) {
-    int change = Math.min(countCap, count) - EnvelopeState.getCount(index.getState(slot));
-    if (change != 0) {
-      envelopes.changeCount(slot, change);
-      listener.onHandoffStep(0, index.getAddress(slot), HandoffStep.RESCALE, 0, change);
-    }
+    changeLockedCount(handoff, -getAdjustmentBound(handoff.givenCount()));
+    finishHandoff(handoff, RemovalReason.HANDED_OVER);
   }
 
   /** Returns a value of mean 0 in [-{@code bound}, {@code bound}]. */
@@ -146,26 +104,38 @@ public final class HandoffLedger {
     return draw < 0 ? draw : draw + 1;
   }
 
-  private void unlock(Handoff handoff, int lockedCount) {
-    int slot = index.findByHandle(handoff.handle());
-    envelopes.changeLockedCount(slot, -lockedCount);
-    finishHandoff(handoff, slot, RemovalReason.HANDED_OVER);
-  }
-
-  private void finishHandoff(Handoff handoff, int slot, RemovalReason reasonIfEmpty) {
-    long state = index.getState(slot);
-    int count = EnvelopeState.getCount(state);
-    if (count == 0 && !EnvelopeState.hasFlag(state, EnvelopeState.DEPOSITED)) {
-      envelopes.remove(slot, reasonIfEmpty);
-    } else if (count > countCap && !envelopes.isLocked(slot)) {
-      applyStep(handoff, slot, HandoffStep.CAP, countCap - count);
+  private void finishHandoff(Handoff handoff, RemovalReason reasonIfEmpty) {
+    CopyIndex index = copies.getCopies(handoff.label());
+    int slot = index.find(handoff.address());
+    int count = copies.getCount(index, slot);
+    if (count == 0) {
+      copies.remove(index, slot, reasonIfEmpty);
+    } else if (count > countCap && !copies.isLocked(index, slot)) {
+      applyStep(handoff, HandoffStep.CAP, countCap - count);
     }
   }
 
-  private void applyStep(Handoff handoff, int slot, HandoffStep step, int change) {
-    envelopes.changeCount(slot, change);
-    listener.onHandoffStep(
-        handoff.id(), index.getAddress(slot), step, handoff.givenCount(), change);
+  private void changeLockedCount(Handoff handoff, int change) {
+    copies.counted.changeLockedCount(getRecordId(handoff), change);
+  }
+
+  private void applyStep(Handoff handoff, HandoffStep step, int change) {
+    copies.counted.changeCount(getRecordId(handoff), change);
+    copies.reportCount(handoff.address());
+    reportStep(handoff, step, change);
+  }
+
+  private void reportStep(Handoff handoff, HandoffStep step, int change) {
+    copies.listener.onHandoffStep(
+        handoff.id(), handoff.address(), step, handoff.givenCount(), change);
+  }
+
+  private int getRecordId(Handoff handoff) {
+    CopyIndex index = copies.getCopies(handoff.label());
+    int slot = index.find(handoff.address());
+    assert slot != CopyIndex.ABSENT && index.hasFlag(slot, CopyIndex.COUNTED)
+        : "a copy with an open handoff was removed";
+    return index.getLocation(slot);
   }
 
   private static int getAdjustmentBound(int givenCount) {

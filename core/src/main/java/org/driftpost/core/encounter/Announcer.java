@@ -2,126 +2,92 @@ package org.driftpost.core.encounter;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.driftpost.core.carry.EnvelopeIndex;
+import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
-import org.driftpost.core.filter.BinaryFuseFilter;
-import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.policy.Selection;
 import org.jspecify.annotations.Nullable;
 
 /** The holder's side of one announcement: sends its pages, and answers requests for entries. */
 final class Announcer {
-  private static final int FILTER_CHUNK_BYTES = 1024;
   private static final int MAX_PENDING_REPLIES = 1024;
   private static final int MAX_REPLIES_PER_ENTRY = 4;
 
-  private final NodeContext node;
-  private final AnnouncementPlan plan;
+  private final CopyStore copies;
+  private final CopyReceiver receiver;
+  private final Selection selection;
+  private final AddressPrf salt;
+  private final int valueBits;
   private final int[] values;
-  private final long[] paddingAddresses;
 
-  /** The baseline design's whole filter; empty in the zoned design. */
-  private final byte[] filter;
-
-  private final int pageCount;
-
-  /** Indexes into {@link #values}. */
+  /** Positions in {@link #selection}. */
   private final ArrayDeque<Integer> pendingReplies = new ArrayDeque<>();
 
-  private int sentPageCount;
+  private int sentCount;
+  private boolean complete;
 
-  /** Overwrites the addresses of {@code plan}. */
-  Announcer(NodeContext node, AnnouncementPlan plan, byte[] salt) {
-    this.node = node;
-    this.plan = plan;
-    // Only the padding's addresses are needed later, so the hashes overwrite the addresses.
-    long[] hashes = plan.addresses().buffer;
-    values = new int[plan.addresses().size()];
-    paddingAddresses = Arrays.copyOfRange(hashes, plan.handles().size(), values.length);
-    new AddressPrf(salt).apply(hashes, 0, values.length, hashes, 0);
-    for (int i = 0; i < values.length; i++) {
-      values[i] = Page.getValue(hashes[i], plan.valueBits());
-    }
-    filter = node.baseline ? BinaryFuseFilter.build(hashes, values.length) : new byte[0];
-    pageCount =
-        node.baseline
-            ? countPages(filter.length, FILTER_CHUNK_BYTES)
-            : countPages(values.length, AnnouncementPlan.PAGE_ENTRY_COUNT);
+  /** One address test in 2^{@code marginBits} matches by chance. */
+  Announcer(
+      CopyStore copies,
+      CopyReceiver receiver,
+      Selection selection,
+      AddressPrf salt,
+      int marginBits) {
+    this.copies = copies;
+    this.receiver = receiver;
+    this.selection = selection;
+    this.salt = salt;
+    values = new int[Math.min(selection.getSize(), Page.MAX_PAGE_COUNT * Page.ENTRY_COUNT)];
+    valueBits = Page.getValueBits(values.length, marginBits);
   }
 
   boolean hasPage() {
-    return sentPageCount < pageCount;
+    return !complete;
   }
 
   byte[] createNextPage() {
-    int pageIndex = sentPageCount++;
-    byte[] content;
-    if (node.baseline) {
-      int start = pageIndex * FILTER_CHUNK_BYTES;
-      content =
-          Arrays.copyOfRange(filter, start, Math.min(filter.length, start + FILTER_CHUNK_BYTES));
-    } else {
-      int start = getPageStart(pageIndex);
-      content = RicePage.encode(values, start, getPageEnd(pageIndex) - start, plan.valueBits());
+    long[] hashes = new long[Math.min(Page.ENTRY_COUNT, values.length - sentCount)];
+    salt.apply(selection.getAddresses(), sentCount, hashes.length, hashes, 0);
+    for (long hash : hashes) {
+      values[sentCount++] = Page.getValue(hash, valueBits);
     }
-    return new Page(!hasPage(), plan.valueBits(), content).encode();
+    complete = sentCount == values.length;
+    int[] pageValues = Arrays.copyOfRange(values, sentCount - hashes.length, sentCount);
+    return new Page(complete, valueBits, pageValues).encode(RecordKind.PAGE);
   }
 
   void handleRequest(Request request) {
     for (long entry : request.entries()) {
-      int pageIndex = Request.getPageIndex(entry);
+      int start = Request.getPageIndex(entry) * Page.ENTRY_COUNT;
+      int end = Math.min(sentCount, start + Page.ENTRY_COUNT);
       int limit = Math.min(MAX_PENDING_REPLIES, pendingReplies.size() + MAX_REPLIES_PER_ENTRY);
-      int end = getPageEnd(pageIndex);
       int value = Request.getValue(entry);
-      for (int i = findValue(value, getPageStart(pageIndex), end);
-          i < end && pendingReplies.size() < limit;
-          i = findValue(value, i + 1, end)) {
-        pendingReplies.add(i);
+      for (int position = start; position < end; position++) {
+        if (values[position] == value && pendingReplies.size() < limit) {
+          pendingReplies.add(position);
+        }
       }
     }
   }
 
-  /** Returns the first index of {@code value}, or {@code end}. A loop without calls unrolls. */
-  private int findValue(int value, int start, int end) {
-    for (int i = start; i < end; i++) {
-      if (values[i] == value) {
-        return i;
-      }
-    }
-    return end;
-  }
-
-  /** Returns the next requested envelope. The holder keeps its copy. */
+  /** Returns the next requested item. The holder keeps its copy. */
   byte @Nullable [] pollReply() {
-    for (Integer entry = pendingReplies.poll(); entry != null; entry = pendingReplies.poll()) {
-      if (entry >= plan.handles().size()) {
-        long address = paddingAddresses[entry - plan.handles().size()];
-        return RecordKind.createRecord(RecordKind.REPLY, CoverEnvelope.create(node, address));
-      }
-      int slot = node.index.findByHandle(plan.handles().get(entry));
-      if (slot != EnvelopeIndex.ABSENT) {
-        byte[] record = new byte[1 + node.envelopes.getLength(slot)];
+    while (!pendingReplies.isEmpty()) {
+      int position = pendingReplies.remove();
+      CopyIndex index = selection.getIndex(position);
+      int slot = selection.findSlot(position);
+      byte[] record = new byte[1 + CacheItem.MAX_BYTES];
+      int length = slot == CopyIndex.ABSENT ? 0 : copies.read(index, slot, record, 1);
+      if (length > 0) {
         record[0] = RecordKind.REPLY;
-        node.envelopes.read(slot, record, 1);
-        return record;
+        receiver.markSent(index, slot);
+        return Arrays.copyOf(record, 1 + length);
       }
     }
     return null;
-  }
-
-  private int getPageStart(int pageIndex) {
-    return node.baseline ? 0 : pageIndex * AnnouncementPlan.PAGE_ENTRY_COUNT;
-  }
-
-  private int getPageEnd(int pageIndex) {
-    return node.baseline
-        ? values.length
-        : Math.min(values.length, (pageIndex + 1) * AnnouncementPlan.PAGE_ENTRY_COUNT);
-  }
-
-  private static int countPages(int length, int pageLength) {
-    return Math.max(1, (length + pageLength - 1) / pageLength);
   }
 }

@@ -3,7 +3,7 @@ package org.driftpost.core.encounter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One meeting with one peer. After any call on the node or one of its encounters, the host calls
+ * One encounter with one peer. After any call on the node or one of its encounters, the host calls
  * {@link #pollTransmit} whenever the link can take a frame, until it returns 0.
  */
 public interface Encounter {

@@ -1,64 +1,63 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.IntHashSet;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.carry.EnvelopeState;
-import org.driftpost.core.encounter.wire.Batch;
-import org.driftpost.core.encounter.wire.BatchAnswer;
-import org.driftpost.core.encounter.wire.Claim;
 import org.driftpost.core.encounter.wire.Hello;
-import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.Request;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.model.Role;
-import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
-/** The record protocol of one encounter: dispatches the peer's records, and orders this side's. */
+/** The record protocol of one encounter: starts rounds, dispatches records, and orders its own. */
 final class Exchange implements Link.Handler {
-  /** After this long, an envelope may be offered to the same peer again. */
-  private static final long EXCHANGE_MEMORY_MILLIS = 10 * 60_000;
-
   /** Bounds the answers that wait for a peer that does not read them. */
-  private static final int MAX_URGENT_RECORD_COUNT = 1024;
+  private static final int MAX_CONTROL_RECORD_COUNT = 1024;
 
-  /** What exists once the first hello has arrived. */
-  private record Parts(
-      Peer peer, HandoffGiver giver, HandoffReceiver receiver, List<Extension> extensions) {}
-
-  private final NodeContext node;
+  private final EncounterHost host;
+  private final RoundFactory rounds;
+  private final CopyReceiver receiver;
+  private final Platform platform;
+  private final Counters counters;
   private final LinkProperties link;
   private final RoundTimer timer;
-  private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
-
-  /** Envelopes given to or taken from this peer, which are not offered to it again. */
-  private final IntHashSet exchangedHandles = new IntHashSet();
-
-  private final ClaimMemory claims = new ClaimMemory();
+  private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>();
+  private final List<Extension> extensions = new ArrayList<>();
   private byte[] handshakeHash = new byte[0];
   private boolean initiator;
-  private @Nullable Parts parts;
+  private RoundFactory.@Nullable Session session;
 
-  /** Null from this side's hello until the peer's. */
+  /** Until the peer's hello, its records still belong to this round, and this side sends none. */
   private @Nullable Round round;
 
-  private int roundNumber = -1;
-  private int claimZone;
-  private int seenChangeCount;
-  private long exchangeMemoryEndMillis = Long.MIN_VALUE;
-  private boolean drained;
+  /** Set from this side's hello until the peer's. */
+  private @Nullable LinkProof pendingProof;
 
-  Exchange(NodeContext node, LinkProperties link) {
-    this.node = node;
+  private int roundNumber = -1;
+  private int seenChangeCount;
+  private boolean endSent;
+  private boolean endReceived;
+  private boolean drained;
+  private boolean lapsed;
+
+  Exchange(
+      EncounterHost host,
+      RoundFactory rounds,
+      CopyReceiver receiver,
+      Platform platform,
+      Counters counters,
+      LinkProperties link) {
+    this.host = host;
+    this.rounds = rounds;
+    this.receiver = receiver;
+    this.platform = platform;
+    this.counters = counters;
     this.link = link;
     timer = new RoundTimer(link);
   }
@@ -67,152 +66,116 @@ final class Exchange implements Link.Handler {
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     this.handshakeHash = handshakeHash;
     this.initiator = initiator;
-    node.counters.add(Counter.ENCOUNTERS, 1);
+    session = rounds.startSession(link, handshakeHash, initiator, this::addControlRecord);
+    counters.add(Counter.ENCOUNTERS, 1);
     startRound();
   }
 
   void startRound() {
-    long nowMillis = node.platform.clock().getMonotonicMillis();
-    timer.handleRoundStarted(nowMillis, seenChangeCount != node.changeCount);
-    if (nowMillis >= exchangeMemoryEndMillis) {
-      exchangeMemoryEndMillis = nowMillis + EXCHANGE_MEMORY_MILLIS;
-      exchangedHandles.clear();
-      claims.clear();
-    }
-    // Claims are relative to the zone, and a small network has nobody to hide among.
-    if (claimZone != node.router.getCurrentZone() || !node.privacyEnabled) {
-      claimZone = node.router.getCurrentZone();
-      claims.clear();
-    }
-    node.runDueTasks();
-    seenChangeCount = node.changeCount;
-    round = null;
+    timer.handleRoundStarted(
+        platform.clock().getMonotonicMillis(), seenChangeCount != receiver.getChangeCount());
+    lapsed |= host.hasStayLapsed();
+    host.runDueTasks();
+    seenChangeCount = receiver.getChangeCount();
     roundNumber++;
+    LinkProof proof = getSession().createProof();
+    pendingProof = proof;
+    int coarseTime = Hello.toCoarseTime(host.getNowSeconds());
     addControlRecord(
-        new Hello(node.role, roundNumber, Hello.toCoarseTime(node.clock.getNowSeconds())).encode());
+        new Hello(host.getRole(), roundNumber, coarseTime, getSession().createCodes(proof))
+            .encode());
   }
 
   /** Returns when the next round is due, or {@link Long#MAX_VALUE} while this one is running. */
   long getRoundDeadlineMillis() {
-    if (!drained || round == null || !round.isPeerFinished() || getParts().giver().hasOpenBatch()) {
-      return Long.MAX_VALUE;
-    }
-    return timer.getDeadlineMillis(seenChangeCount != node.changeCount);
+    boolean finished =
+        drained
+            && pendingProof == null
+            && endSent
+            && endReceived
+            && !getSession().handoffs.giver.hasOpenBatch();
+    return finished
+        ? timer.getDeadlineMillis(seenChangeCount != receiver.getChangeCount())
+        : Long.MAX_VALUE;
   }
 
   boolean isDrained() {
     return drained;
   }
 
+  /** Returns whether the encounter must end, because the stay in which it began has ended. */
+  boolean hasLapsed() {
+    return lapsed;
+  }
+
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
-    node.platform.listener().onRecord(handshakeHash, false, buffer, offset, length);
+    platform.listener().onRecord(handshakeHash, false, buffer, offset, length);
     drained = false;
-    if (urgentRecords.size() > MAX_URGENT_RECORD_COUNT) {
+    if (controlRecords.size() > MAX_CONTROL_RECORD_COUNT) {
       throw new MalformedDataException(
-          "the peer leaves " + urgentRecords.size() + " records unread");
+          "the peer leaves " + controlRecords.size() + " records unread");
     }
     try {
       ByteBuffer body = ByteBuffer.wrap(buffer, offset, length);
-      dispatchRecord(body.get(), body);
+      byte kind = body.get();
+      timer.handleRecord(kind, length);
+      if (kind == RecordKind.HELLO) {
+        handleHello(Hello.decode(body));
+      } else {
+        int changeCount = receiver.getChangeCount();
+        dispatchRecord(kind, body);
+        // What this peer has brought is news to the node's other encounters, but not to this one.
+        seenChangeCount += kind == RecordKind.DIRECT ? 0 : receiver.getChangeCount() - changeCount;
+      }
     } catch (BufferUnderflowException e) {
       throw new MalformedDataException("record of " + length + " bytes is truncated");
     }
+    receiver.commitIfDue();
   }
 
   private void dispatchRecord(byte kind, ByteBuffer body) {
-    switch (kind) {
-      case RecordKind.HELLO -> handleHello(Hello.decode(body));
-      case RecordKind.REPLY -> handleReply(body);
-      case RecordKind.BATCH ->
-          addControlRecord(getParts().receiver().handleBatch(Batch.decode(body)));
-      case RecordKind.ACKNOWLEDGMENT ->
-          addControlRecord(getParts().giver().handleAcknowledgment(BatchAnswer.decode(body)));
-      case RecordKind.CONFIRMATION -> handleConfirmation(BatchAnswer.decode(body));
-      default -> {
-        int extension = kind - RecordKind.FIRST_EXTENSION;
-        if (extension >= 0 && extension < getParts().extensions().size()) {
-          getParts()
-              .extensions()
-              .get(extension)
-              .handleRecord(body.array(), body.position(), body.remaining());
-        } else if (round != null) {
-          // Without a round, the record belongs to the previous one, and is obsolete.
-          dispatchRoundRecord(round, kind, body);
-        }
-      }
+    if (round == null) {
+      throw new MalformedDataException("record before the first hello");
     }
-  }
-
-  private void dispatchRoundRecord(Round current, byte kind, ByteBuffer body) {
-    switch (kind) {
-      case RecordKind.CLAIM -> current.handleClaim(Claim.decode(body));
-      case RecordKind.PAGE -> {
-        timer.handleAnnouncementBytes(body.remaining());
-        current.handlePage(Page.decode(body));
-      }
-      case RecordKind.REQUEST -> current.handleRequest(Request.decode(body));
-      case RecordKind.DIRECT -> current.handleDirect(body);
-      default -> {} // A later version may add kinds.
+    int extension = kind - RecordKind.FIRST_EXTENSION;
+    if (kind == RecordKind.ACKNOWLEDGMENT) {
+      getSession().handoffs.handleAcknowledgment(body);
+    } else if (kind == RecordKind.CONFIRMATION) {
+      getSession().handoffs.handleConfirmation(body);
+    } else if (kind == RecordKind.END) {
+      endReceived = true;
+    } else if (extension >= 0 && extension < extensions.size()) {
+      extensions.get(extension).handleRecord(body.array(), body.position(), body.remaining());
+    } else {
+      round.handleRecord(kind, body);
     }
   }
 
   private void handleHello(Hello hello) {
-    if (round != null) {
+    if (pendingProof == null) {
       startRound();
     }
-    if (hello.round() != (roundNumber & 0xff)) {
+    LinkProof proof = pendingProof;
+    if (proof == null || hello.round() != (roundNumber & 0xff)) {
       throw new MalformedDataException(
           "hello for round " + hello.round() + " in round " + roundNumber);
     }
-    if (parts == null) {
-      node.history.recordEncounter(hello.role());
-      node.history.recordPeerTime(hello.coarseTime());
-      parts = createParts(createPeer(hello.role()));
+    if (round == null) {
+      host.handlePeer(hello.coarseTime());
+      for (Extension.Factory factory : host.getExtensions()) {
+        extensions.add(factory.create(handshakeHash, initiator, hello.role()));
+      }
     }
-    parts.giver().startRound();
-    round = new Round(node, parts.peer(), roundNumber, claims, urgentRecords);
+    round = lapsed ? Round.EMPTY : getSession().createRound(roundNumber, proof, hello);
+    pendingProof = null;
+    endSent = false;
+    endReceived = false;
   }
 
-  private Peer createPeer(Role role) {
-    boolean phoneToRelay = !node.baseline && node.role == Role.PHONE && role == Role.RELAY;
-    boolean depositing =
-        phoneToRelay && node.random.nextDouble() < node.network.get(Setting.DEPOSIT_SHARE);
-    return new Peer(link, handshakeHash, initiator, role, phoneToRelay, depositing);
-  }
-
-  private Parts createParts(Peer peer) {
-    int flags = peer.phoneToRelay() ? EnvelopeState.EXCHANGED_WITH_RELAY : 0;
-    // Both sides derive the same ID for each handoff, and report it to their listeners.
-    ByteBuffer hash = ByteBuffer.wrap(handshakeHash);
-    long firstGivenId = hash.getLong(initiator ? 0 : Long.BYTES);
-    long firstReceivedId = hash.getLong(initiator ? Long.BYTES : 0);
-    List<Extension> extensions = new ArrayList<>();
-    for (Extension.Factory factory : node.extensions) {
-      extensions.add(factory.create(handshakeHash, initiator, peer.role()));
-    }
-    return new Parts(
-        peer,
-        new HandoffGiver(node, link, exchangedHandles, flags, firstGivenId),
-        new HandoffReceiver(node, exchangedHandles, flags, firstReceivedId),
-        extensions);
-  }
-
-  private void handleReply(ByteBuffer body) {
-    if (!body.hasRemaining() || Envelope.getLength(body.get(body.position())) != body.remaining()) {
-      throw new MalformedDataException(
-          "reply of " + body.remaining() + " bytes is not one envelope");
-    }
-    if (node.deliverIfOwn(body.array(), body.position())) {
-      node.records.commit();
-    }
-  }
-
-  private void handleConfirmation(BatchAnswer giverKeptCopy) {
-    getParts().receiver().handleConfirmation(giverKeptCopy);
-    // The new envelopes are news to the node's other encounters, but not to this one.
-    node.changeCount++;
-    seenChangeCount++;
+  /** Returns whether the peer has proved the worker key, or the network asks for no proof. */
+  boolean hasProvedPeer() {
+    return round instanceof PhoneRound;
   }
 
   @Override
@@ -220,56 +183,65 @@ final class Exchange implements Link.Handler {
     byte[] record = selectRecord();
     drained = record == null;
     if (record != null) {
-      if (record[0] == RecordKind.PAGE) {
-        timer.handleAnnouncementBytes(record.length);
-      }
-      node.platform.listener().onRecord(handshakeHash, true, record, 0, record.length);
+      receiver.commitIfDue();
+      timer.handleRecord(record[0], record.length);
+      counters.add(getCounter(record[0]), record.length);
+      platform.listener().onRecord(handshakeHash, true, record, 0, record.length);
     }
     return record;
   }
 
   /** The link may vanish at any frame, so the records go in order of value. */
   private byte @Nullable [] selectRecord() {
-    if (!urgentRecords.isEmpty() || round == null) {
-      return urgentRecords.poll();
+    if (!controlRecords.isEmpty() || round == null || pendingProof != null) {
+      return controlRecords.poll();
     }
-    byte[] delivery = round.pollDelivery();
-    if (delivery != null) {
-      return delivery;
+    byte[] record = round.pollUrgent();
+    for (int i = 0; record == null && i < extensions.size(); i++) {
+      byte[] body = extensions.get(i).pollRecord();
+      record = body == null ? null : RecordKind.createRecord(RecordKind.FIRST_EXTENSION + i, body);
     }
-    List<Extension> extensions = getParts().extensions();
-    for (int i = 0; i < extensions.size(); i++) {
-      byte[] record = extensions.get(i).pollRecord();
-      if (record != null) {
-        node.counters.add(Counter.CONTROL_BYTES, 1 + record.length);
-        return RecordKind.createRecord(RecordKind.FIRST_EXTENSION + i, record);
-      }
+    record = record != null ? record : round.pollBulk();
+    if (record == null && !endSent && round.isComplete()) {
+      endSent = true;
+      return new byte[] {RecordKind.END};
     }
-    return round.pollBulk(getParts().giver());
+    return record;
   }
 
   /** Ends the open handoffs, and commits what the encounter staged. */
   void close() {
-    if (parts != null) {
-      parts.giver().close();
-      parts.receiver().close();
-      // The host may close long after the last frame, and expiry is judged now.
-      node.clock.update();
-      node.carriedDelivery.deliverIfDue(node.clock.getNowSeconds());
+    if (session != null) {
+      session.handoffs.close();
     }
-    node.records.commit();
+    round = null;
+    host.handleEncounterClosed();
   }
 
   private void addControlRecord(byte[] record) {
-    node.counters.add(Counter.CONTROL_BYTES, record.length);
-    urgentRecords.add(record);
+    controlRecords.add(record);
     drained = false;
   }
 
-  private Parts getParts() {
-    if (parts == null) {
-      throw new MalformedDataException("record before the first hello");
+  private RoundFactory.Session getSession() {
+    if (session == null) {
+      throw new IllegalStateException("the link is not established");
     }
-    return parts;
+    return session;
+  }
+
+  private static Counter getCounter(byte kind) {
+    return switch (kind) {
+      case RecordKind.PAGE, RecordKind.INVENTORY -> Counter.ANNOUNCEMENT_BYTES;
+      case RecordKind.REQUEST -> Counter.REQUEST_BYTES;
+      case RecordKind.REPLY -> Counter.REPLY_BYTES;
+      case RecordKind.DIRECT -> Counter.DIRECT_BYTES;
+      case RecordKind.OFFER, RecordKind.OFFER_ANSWER -> Counter.OFFER_BYTES;
+      case RecordKind.BATCH -> Counter.SPRAY_BYTES;
+      case RecordKind.COPIES -> Counter.TRANSIT_BYTES;
+      case RecordKind.VACCINES -> Counter.VACCINE_BYTES;
+      case RecordKind.WRAPPED_ITEMS -> Counter.WRAPPED_BYTES;
+      default -> Counter.CONTROL_BYTES;
+    };
   }
 }

@@ -3,7 +3,10 @@ package org.driftpost.core.encounter;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,22 +14,34 @@ import org.jspecify.annotations.Nullable;
  * by order alone: after a skipped acknowledgment, the next would confirm the wrong batch.
  */
 public final class LinkEncounter implements Encounter {
-  private final NodeContext node;
+  private final EncounterHost host;
+  private final Clock clock;
+  private final Counters counters;
+  private final LinkProperties properties;
   private final Exchange exchange;
   private final Link link;
   private boolean closed;
   private Runnable closeListener = () -> {};
 
   public LinkEncounter(
-      NodeContext node, LinkProperties properties, byte[] networkKey, boolean initiator) {
-    this.node = node;
-    exchange = new Exchange(node, properties);
-    link =
-        new Link(initiator, networkKey, properties, node.platform.clock(), node.random, exchange);
+      EncounterHost host,
+      RoundFactory rounds,
+      CopyReceiver receiver,
+      Platform platform,
+      Counters counters,
+      LinkProperties properties,
+      byte[] networkKey,
+      boolean initiator) {
+    this.host = host;
+    this.counters = counters;
+    this.properties = properties;
+    clock = platform.clock();
+    exchange = new Exchange(host, rounds, receiver, platform, counters, properties);
+    link = new Link(initiator, networkKey, properties, clock, platform.random(), exchange);
   }
 
   /** Sets the action that each call of {@link #close} runs. */
-  public void setCloseListener(Runnable listener) {
+  void setCloseListener(Runnable listener) {
     closeListener = listener;
   }
 
@@ -35,10 +50,12 @@ public final class LinkEncounter implements Encounter {
     if (isClosed()) {
       return false;
     }
-    node.clock.update();
+    host.updateClock();
     try {
       boolean authentic = link.handleFrame(frame, length);
-      node.counters.add(Counter.FRAME_BYTES_RECEIVED, authentic ? length : 0);
+      counters.add(Counter.FRAME_BYTES_RECEIVED, authentic ? length : 0);
+      host.handleFrame(properties, authentic ? length : 0);
+      closeIfLapsed();
       return authentic;
     } catch (MalformedDataException e) {
       handleProtocolError();
@@ -62,8 +79,9 @@ public final class LinkEncounter implements Encounter {
       throw closeAfter(e);
     }
     if (length > 0) {
-      node.counters.add(Counter.FRAMES_SENT, 1);
-      node.counters.add(Counter.FRAME_BYTES_SENT, length);
+      host.handleFrame(properties, length);
+      counters.add(Counter.FRAMES_SENT, 1);
+      counters.add(Counter.FRAME_BYTES_SENT, length);
     }
     return length;
   }
@@ -84,9 +102,9 @@ public final class LinkEncounter implements Encounter {
     if (isClosed()) {
       return;
     }
-    node.clock.update();
+    host.updateClock();
     try {
-      if (node.platform.clock().getMonotonicMillis() >= getRoundDeadlineMillis()) {
+      if (clock.getMonotonicMillis() >= getRoundDeadlineMillis()) {
         exchange.startRound();
       }
       link.handleTimeout();
@@ -95,9 +113,18 @@ public final class LinkEncounter implements Encounter {
     } catch (RuntimeException e) {
       throw closeAfter(e);
     }
-    if (link.isClosed()) {
+    closeIfLapsed();
+  }
+
+  private void closeIfLapsed() {
+    if (link.isClosed() || exchange.hasLapsed()) {
       close();
     }
+  }
+
+  /** Returns whether the peer has proved that it is a phone. */
+  boolean hasProvedPeer() {
+    return exchange.hasProvedPeer();
   }
 
   @Override
@@ -107,7 +134,7 @@ public final class LinkEncounter implements Encounter {
 
   @Override
   public boolean isClosed() {
-    return closed || node.records.isFailed();
+    return closed || host.isFailed();
   }
 
   @Override
@@ -135,7 +162,7 @@ public final class LinkEncounter implements Encounter {
   }
 
   private void handleProtocolError() {
-    node.counters.add(Counter.PROTOCOL_ERRORS, 1);
+    counters.add(Counter.PROTOCOL_ERRORS, 1);
     close();
   }
 }

@@ -1,21 +1,30 @@
 package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.LongIntHashMap;
+import org.driftpost.core.time.NodeClock;
 
-/** Limits requests per address, since a holder can withhold an envelope to see who asks again. */
+/**
+ * Limits requests per tag, since a relay can withhold an envelope to see who asks again. Tags
+ * differ by site, so one relay cannot use up what the phone may request from the next.
+ */
 final class RequestLimiter {
   private static final int DAILY_LIMIT = 2;
   private static final long DAY_SECONDS = 24 * 3600;
 
+  private final NodeClock clock;
   private final LongIntHashMap requestCounts = new LongIntHashMap();
   private long day;
 
-  /** Counts a request for {@code address}, and returns whether the limit allows it. */
-  boolean tryAcquire(long address, long nowSeconds) {
-    if (nowSeconds / DAY_SECONDS != day) {
-      day = nowSeconds / DAY_SECONDS;
+  RequestLimiter(NodeClock clock) {
+    this.clock = clock;
+  }
+
+  /** Counts a request for {@code tag}, and returns whether the limit allows it. */
+  boolean tryAcquire(long tag) {
+    if (clock.getNowSeconds() / DAY_SECONDS != day) {
+      day = clock.getNowSeconds() / DAY_SECONDS;
       requestCounts.release();
     }
-    return requestCounts.addTo(address, 1) <= DAILY_LIMIT;
+    return requestCounts.addTo(tag, 1) <= DAILY_LIMIT;
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter;
 
+import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
 
@@ -40,8 +41,11 @@ final class RoundTimer {
         Math.min(MAX_INTERVAL_MILLIS, 2 * (afterChange ? MIN_INTERVAL_MILLIS : idleIntervalMillis));
   }
 
-  void handleAnnouncementBytes(int length) {
-    roundBytes += length;
+  /** Counts a record of either side that another round would repeat. */
+  void handleRecord(byte kind, int length) {
+    if (kind == RecordKind.PAGE || kind == RecordKind.OFFER) {
+      roundBytes += length;
+    }
   }
 
   /**

@@ -28,7 +28,7 @@ public final class Link {
 
   private final Clock clock;
   private final Handler handler;
-  private final int maxPlaintextBytes;
+  private final LinkProperties properties;
   private final LinkHandshake handshake;
   private final LinkTimers timers;
   private @Nullable Transport transport;
@@ -48,7 +48,7 @@ public final class Link {
     }
     this.clock = clock;
     this.handler = handler;
-    maxPlaintextBytes = properties.mtuBytes() - FrameCipher.OVERHEAD_BYTES;
+    this.properties = properties;
     handshake = new LinkHandshake(initiator, networkKey, random);
     timers = new LinkTimers(properties, clock.getMonotonicMillis());
   }
@@ -94,7 +94,7 @@ public final class Link {
   }
 
   private Transport establishTransport(FrameCipher cipher) {
-    Transport established = new Transport(cipher, maxPlaintextBytes, handler);
+    Transport established = new Transport(cipher, properties, handler);
     transport = established;
     handler.handleEstablished(handshake.getHandshakeHash(), handshake.isInitiator());
     return established;

@@ -10,11 +10,18 @@ package org.driftpost.core.link;
  *     zone by design
  */
 public record LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle, boolean remote) {
+  /** From this rate a relay streams its cache, and no phone needs to request anything. */
+  private static final int FAST_BYTES_PER_SECOND = 20_000;
+
   public LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle) {
     this(mtuBytes, bytesPerSecond, dutyCycle, false);
   }
 
   public LinkProperties(int mtuBytes, int bytesPerSecond) {
     this(mtuBytes, bytesPerSecond, 1);
+  }
+
+  public boolean isFast() {
+    return bytesPerSecond >= FAST_BYTES_PER_SECOND;
   }
 }

@@ -5,15 +5,22 @@ import static org.driftpost.core.link.FrameFormat.SEQUENCE_MASK;
 
 /** An established link's frames: an acknowledgment, then at most one segment of the stream. */
 final class Transport {
+  /** A fast link's window must refill while it drains, or each window costs an idle round trip. */
+  private static final int FAST_ACK_INTERVAL_SEGMENTS = 8;
+
+  private static final int FAST_BYTES_PER_SECOND = 100_000;
+
+  private final boolean fast;
   private final FrameCipher cipher;
   private final int maxPlaintextBytes;
   private final RecordWriter writer;
   private final SendWindow sendWindow = new SendWindow();
   private final ReceiveWindow receiveWindow;
 
-  Transport(FrameCipher cipher, int maxPlaintextBytes, Link.Handler handler) {
+  Transport(FrameCipher cipher, LinkProperties properties, Link.Handler handler) {
     this.cipher = cipher;
-    this.maxPlaintextBytes = maxPlaintextBytes;
+    maxPlaintextBytes = properties.mtuBytes() - FrameCipher.OVERHEAD_BYTES;
+    fast = properties.bytesPerSecond() >= FAST_BYTES_PER_SECOND;
     writer = new RecordWriter(handler);
     receiveWindow = new ReceiveWindow(new RecordReader(handler));
   }
@@ -67,11 +74,12 @@ final class Transport {
     return cipher.seal(frame, headerIndex + 1 + segment.length);
   }
 
-  /** Requests an acknowledgment only on the last frame of a burst. */
+  /** Requests an acknowledgment on the last frame of a burst, and within it on a fast link. */
   private byte encodeSegmentHeader(long sequence, boolean probeDue) {
     boolean moreFollows =
         sendWindow.hasLostSegment() || (writer.hasPartialRecord() && !sendWindow.isFull());
-    return (byte) ((probeDue || !moreFollows ? ACK_REQUEST : 0) | (int) (sequence & SEQUENCE_MASK));
+    boolean due = probeDue || !moreFollows || (fast && sequence % FAST_ACK_INTERVAL_SEGMENTS == 0);
+    return (byte) ((due ? ACK_REQUEST : 0) | (int) (sequence & SEQUENCE_MASK));
   }
 
   /** Writes a frame with only an acknowledgment if one is due, or returns 0. */

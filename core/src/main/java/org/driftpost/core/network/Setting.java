@@ -38,117 +38,31 @@ public enum Setting {
 
   // Routing.
 
-  /**
-   * The copies with which an envelope starts in the baseline design, or while the zone is unknown.
-   */
+  /** The copies with which an envelope starts in the baseline design. */
   INITIAL_COPIES(16, 1, 255),
 
-  /** The initial copies for the sender's zone, and the most that a carrier brings into a zone. */
-  LOCAL_COPIES(32, 1, 255),
-
-  /** Local copies and phone announcements grow with this power of the zone's population. */
-  ZONE_SIZE_EXPONENT(0.7, 0, 1),
-
-  /** The most copies that a carrier brings to each further site of a zone; 0 for none. */
-  SITE_COPIES(12, 0, 255),
-
-  /** The initial copies for another zone. */
-  TRANSIT_COPIES(54, 1, 255),
-
-  /**
-   * A node keeps at most this many times the largest initial count, which bounds the copies that
-   * one planted envelope becomes. An author's adjusted count is at most 1.5 times its initial one.
-   */
-  COUNT_CAP_FACTOR(1.5, 1.5, 255),
-
-  /** Scales the initial copies of a receipt, a trip update or a contact search. */
-  CONTROL_COPY_SHARE(0.25, 0, 1),
-
-  /** In its destination zone, a resident stops spraying an envelope at this count. */
-  WAIT_COPIES(2, 1, 127),
-
-  /** In transit, a count up to this goes to a better carrier undivided. */
-  CUSTODY_COPIES(12, 1, 255),
-
-  /** In transit, a count above this is also split with a carrier that is no better. */
-  SPREAD_COPIES(14, 1, 255),
-
-  /** The exponential growth of a count per unit of route cost covered; 0 conserves counts. */
-  COPY_GROWTH_RATE(0.3, 0, 1),
-
-  /** A stay this long away from home makes that zone the phone's second receiving zone. */
-  LONG_STAY_HOURS(7, 1, 24),
-
-  /** The UTC hour at which workers are asleep. A phone's zone at this hour becomes its home. */
-  NIGHT_HOUR_UTC(2, 0, 23),
-
-  /** The share of a phone's claims that name a random adjoining zone. */
-  RANDOM_CLAIM_SHARE(0.02, 0, 1),
-
-  // Encounters.
+  /** The counted copies with which a message starts in the zoned design. Cache copies follow. */
+  COUNTED_COPIES(4, 1, 127),
 
   /** The share of handoffs whose count gets a secret adjustment. */
   ADJUSTMENT_PROBABILITY(0.25, 0, 1),
 
-  /** Hash bits per entry of a phone's announcement; an entry takes 8.4 fewer on air. */
-  PHONE_ENTRY_BITS(20, 16, 31),
-
-  /** Hash bits per entry of a box's announcement, which is larger and gets more tests. */
-  RELAY_ENTRY_BITS(23, 16, 31),
-
-  /** The most entries in a phone's announcement. */
-  PHONE_ANNOUNCEMENT_ENTRIES(2048, 32, 65_536),
+  /** Scales the value that a copy must have to be worth a link's airtime. */
+  PRICE_FACTOR(1, 0.01, 100),
 
   /** The most airtime for a phone's announcement. */
-  PHONE_ANNOUNCEMENT_SECONDS(3.5, 0.1, 60),
+  PHONE_ANNOUNCEMENT_SECONDS(2.5, 0.1, 60),
 
-  /** The most airtime for a box's announcement. */
+  /** The most airtime for a relay's announcement on a slow link. */
   RELAY_ANNOUNCEMENT_SECONDS(11, 0.1, 60),
 
-  /** The mean number of entries, matches and decoys together, in a request to a phone. */
-  PHONE_REQUEST_MEAN(2, 1, 128),
+  /** The most that a relay streams to a phone in one round. */
+  RELAY_STREAM_BYTES(4e6, 1e4, 1e8),
 
-  /** The same for each page that a box announces. */
-  RELAY_REQUEST_MEAN(4, 1, 128),
+  /** The UTC hour at which workers are asleep. */
+  NIGHT_HOUR_UTC(2, 0, 23),
 
-  /** The most envelopes that a phone deposits with a box in one round. */
-  MAX_DEPOSITS(384, 0, 100_000),
-
-  /** The share of box visits at which a phone deposits. A visitor hides among those that do not. */
-  DEPOSIT_SHARE(0.5, 0, 1),
-
-  /** The share of box visits at which a visitor asks for an older age band, as residents do. */
-  DECOY_AGE_BAND_SHARE(0.15, 0, 1),
-
-  /** An envelope held for longer is likely in the box already, beyond its announcement. */
-  MAX_DEPOSIT_AGE_HOURS(36, 0, 100),
-
-  /**
-   * 1 if a phone never announces an envelope that it brought into its zone, and passes it whole to
-   * the first phone that stays. A peer may have planted it elsewhere, to recognize the phone here.
-   */
-  HIDE_IMPORTS(1, 0, 1),
-
-  /** With hide_imports: 1 if a phone gives all copies of an import in transit, or none. */
-  UNDIVIDED_IMPORTS(1, 0, 1),
-
-  /** With hide_imports: 1 if the imports that arrived in one minute are offered together. */
-  KEEP_BATCHES_WHOLE(1, 0, 1),
-
-  /**
-   * With hide_imports: the most imports of one arrival minute that a round offers. Off by default:
-   * a peer needs to see only one plant, and a low limit costs delivery. It is only for comparison
-   * (journal/privacy-defences.md).
-   */
-  MAX_IMPORTS_PER_SOURCE(1e6, 1, 1e6),
-
-  /**
-   * 1 to evict oldest first in the zoned design, as the baseline does. It admits every new envelope
-   * but loses last copies, so it is only for comparison (journal/eviction.md).
-   */
-  OLDEST_FIRST_EVICTION(0, 0, 1),
-
-  /** Scales every privacy delay. 0 also lifts the request limits, as in an ad hoc network. */
+  /** Scales every privacy delay. At 0 all keys derive from the network key, as in an ad hoc one. */
   PRIVACY_DELAY_SECONDS(4 * 3600, 0, 24 * 3600);
 
   final double defaultValue;

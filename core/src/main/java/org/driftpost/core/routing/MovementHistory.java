@@ -1,6 +1,6 @@
 package org.driftpost.core.routing;
 
-import static org.driftpost.core.routing.Router.NO_ZONE;
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -129,6 +129,10 @@ final class MovementHistory {
   int getSecondZone(long nowSeconds) {
     int zone = getStatedTripZone(nowSeconds);
     return zone == NO_ZONE && nowSeconds < secondZoneUntilSeconds ? secondZone : zone;
+  }
+
+  long getTripUntilSeconds() {
+    return tripUntilSeconds;
   }
 
   int getHomeZone() {

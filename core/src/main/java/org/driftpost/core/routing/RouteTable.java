@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.driftpost.core.network.ZoneMap;
 
 /**
@@ -12,18 +13,18 @@ import org.driftpost.core.network.ZoneMap;
  * and, at a peer's choice, any destination, so a row per destination would take memory quadratic in
  * the zone count. Thread-safe, because all nodes of a process share one table per zone map.
  */
-final class RouteTable {
+public final class RouteTable {
   /** The cost between two zones that no route joins. */
   static final float UNREACHABLE = 1e6f;
 
   /** The daily trips at which waiting for a carrier costs as much as the crossing. */
-  private static final float BREAK_EVEN_TRIPS = 200;
+  private static final float BREAK_EVEN_TRIPS =
+      org.driftpost.core.policy.Tuning.get("break_even", 50);
 
   private static final Map<ZoneMap, RouteTable> TABLES = new WeakHashMap<>();
 
   // The zone map is not referenced, so that its cache entry can be collected.
   private final int[][] neighbors;
-  private final int[][] dailyTrips;
   private final float[][] edgeCosts;
   private final int[] resolvedZones;
   private final AtomicReferenceArray<float[]> costsByOrigin;
@@ -31,14 +32,14 @@ final class RouteTable {
   private RouteTable(ZoneMap zones) {
     int zoneCount = zones.getZoneCount();
     neighbors = new int[zoneCount][];
-    dailyTrips = new int[zoneCount][];
+    int[][] dailyTrips = new int[zoneCount][];
     edgeCosts = new float[zoneCount][];
     resolvedZones = new int[zoneCount];
     costsByOrigin = new AtomicReferenceArray<>(zoneCount);
     int maxTrips = 1;
     for (int zone = 0; zone < zoneCount; zone++) {
       resolvedZones[zone] = zones.resolveZone(zone);
-      neighbors[zone] = zones.getNeighbors(zone);
+      neighbors[zone] = findNeighbors(zones, zone);
       dailyTrips[zone] = new int[neighbors[zone].length];
       for (int i = 0; i < neighbors[zone].length; i++) {
         dailyTrips[zone][i] = Math.max(1, zones.getDailyTrips(zone, neighbors[zone][i]));
@@ -50,9 +51,23 @@ final class RouteTable {
     for (int zone = 0; zone < zoneCount; zone++) {
       edgeCosts[zone] = new float[neighbors[zone].length];
       for (int i = 0; i < neighbors[zone].length; i++) {
-        edgeCosts[zone][i] = 1 + breakEvenTrips / dailyTrips[zone][i];
+        boolean gatewayRoute = isGateway(zones, zone) && isGateway(zones, neighbors[zone][i]);
+        edgeCosts[zone][i] = 1 + (gatewayRoute ? 0 : breakEvenTrips / dailyTrips[zone][i]);
       }
     }
+  }
+
+  /** Returns the adjoining zones, and from a gateway's zone also those of the other gateways. */
+  private static int[] findNeighbors(ZoneMap zones, int zone) {
+    int[] remoteZones = isGateway(zones, zone) ? zones.getGatewayZones() : new int[0];
+    return IntStream.concat(Arrays.stream(zones.getNeighbors(zone)), Arrays.stream(remoteZones))
+        .filter(neighbor -> neighbor != zone)
+        .distinct()
+        .toArray();
+  }
+
+  private static boolean isGateway(ZoneMap zones, int zone) {
+    return Arrays.stream(zones.getGatewayZones()).anyMatch(gatewayZone -> gatewayZone == zone);
   }
 
   static RouteTable getShared(ZoneMap zones) {
@@ -61,49 +76,21 @@ final class RouteTable {
     }
   }
 
-  int getZoneCount() {
+  public int getZoneCount() {
     return neighbors.length;
   }
 
-  int[] getNeighbors(int zone) {
-    return neighbors[zone];
-  }
-
-  boolean isAdjoining(int zone, int other) {
-    return Arrays.binarySearch(neighbors[zone], other) >= 0;
-  }
-
-  /** Returns the trips a day between two zones, or 0 unless they adjoin. */
-  int getDailyTrips(int zone, int other) {
-    int index = Arrays.binarySearch(neighbors[zone], other);
-    return index < 0 ? 0 : dailyTrips[zone][index];
-  }
-
   /** Returns {@code zone}, or its successor if it is retired. */
-  int resolveZone(int zone) {
+  public int resolveZone(int zone) {
     return resolvedZones[zone];
   }
 
-  /**
-   * Returns the cost that a move to {@code nextZone} saves, from 0 to 1 times the cost that the
-   * next hop of the cheapest route saves. Every move that saves cost is thus a usable path.
-   */
-  float getRelativeProgress(int zone, int nextZone, int destination) {
-    float cost = getCost(zone, destination);
-    float progress = cost - getCost(nextZone, destination);
-    if (progress <= 0) {
-      return 0;
-    }
-    float bestProgress = cost - getCost(getNextHop(zone, destination), destination);
-    return progress >= bestProgress ? 1 : progress / bestProgress;
-  }
-
-  float getCost(int zone, int destination) {
+  public float getCost(int zone, int destination) {
     return getCosts(zone)[destination];
   }
 
   /** Returns the next zone on the cheapest route, or {@code zone} if there is none. */
-  int getNextHop(int zone, int destination) {
+  public int getNextHop(int zone, int destination) {
     int bestZone = zone;
     float bestCost = zone == destination ? 0 : UNREACHABLE;
     for (int i = 0; i < neighbors[zone].length; i++) {
@@ -116,7 +103,20 @@ final class RouteTable {
     return bestZone;
   }
 
-  private float[] getCosts(int origin) {
+  /** Returns the least cost to each destination from {@code zone} or a zone one route away. */
+  public float[] computeCostsAfterOneMove(int zone) {
+    float[] costs = getCosts(zone).clone();
+    for (int neighbor : neighbors[zone]) {
+      float[] neighborCosts = getCosts(neighbor);
+      for (int destination = 0; destination < costs.length; destination++) {
+        costs[destination] = Math.min(costs[destination], neighborCosts[destination]);
+      }
+    }
+    return costs;
+  }
+
+  /** Returns the cost to each destination. The caller must not change the array. */
+  public float[] getCosts(int origin) {
     float[] costs = costsByOrigin.get(origin);
     if (costs == null) {
       costs = computeCosts(origin);

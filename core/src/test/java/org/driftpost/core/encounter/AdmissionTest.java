@@ -3,7 +3,7 @@ package org.driftpost.core.encounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
@@ -34,22 +34,15 @@ class AdmissionTest {
   }
 
   @Test
-  void oneVisitCannotPushOutTheStore() {
-    TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
-    fillStore(box, 0, 0);
-    Set<Long> before = box.getCounts().keySet();
-    assertThat(flood(box, 0, 0)).isPositive();
-    assertThat(box.getCounts().keySet().stream().filter(before::contains).count())
-        .isGreaterThan(before.size() * 9L / 10);
-    assertThat(box.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
-  }
-
-  @Test
-  void fullStoreDeclinesRatherThanEvictTransitEnvelopes() {
-    TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
-    fillStore(box, 1, 1);
-    assertThat(flood(box, 1, 1)).isZero();
-    assertThat(box.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isZero();
+  void cacheCopiesNeverEvictCountedOnes() {
+    TestDevice phone = network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
+    assertThat(flood(phone, 0, 1)).isPositive();
+    Map<Long, Integer> counted = phone.getCounts();
+    counted.values().removeIf(count -> count == 0);
+    fillStore(phone, 0, 0);
+    assertThat(phone.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isPositive();
+    assertThat(phone.getCounts()).containsAllEntriesOf(counted);
+    assertThat(phone.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
   }
 
   @Test
@@ -70,30 +63,30 @@ class AdmissionTest {
 
   @Test
   void envelopesAdmittedUnderAWrongClockDoNotFillTheStoreForEver() {
-    TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
+    TestDevice phone = network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
     long correctMillis = network.clock.getWallMillis();
     network.clock.setWallMillis(correctMillis + 3650 * 86_400_000L);
-    fillStore(box, 1, 1);
-    assertThat(flood(box, 1, 1)).isZero();
+    fillStore(phone, 1, 1);
+    assertThat(flood(phone, 1, 1)).isZero();
 
     network.clock.setWallMillis(correctMillis + 3_600_000);
-    box.node.confirmWallClock();
+    phone.node.confirmWallClock();
 
-    assertThat(flood(box, 1, 1)).isPositive();
+    assertThat(flood(phone, 1, 1)).isPositive();
   }
 
   @Test
   void storedCountEqualsCarriedPlusRemoved() {
-    TestDevice box = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
+    TestDevice phone = network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
     for (int day = 0; day < 5; day++) {
-      fillStore(box, 0, day % 2);
+      fillStore(phone, 0, day % 2);
       network.clock.advanceSeconds(2 * 24 * 3600);
     }
-    Counters counters = box.node.getCounters();
+    Counters counters = phone.node.getCounters();
     assertThat(counters.get(Counter.ENVELOPES_EXPIRED)).isPositive();
     assertThat(counters.get(Counter.ENVELOPES_STORED))
         .isEqualTo(
-            box.getCounts().size()
+            phone.getCounts().size()
                 + counters.get(Counter.ENVELOPES_EXPIRED)
                 + counters.get(Counter.ENVELOPES_EVICTED));
   }

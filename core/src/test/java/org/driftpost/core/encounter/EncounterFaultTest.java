@@ -33,7 +33,7 @@ class EncounterFaultTest {
     for (int visit = 0; visit < 400; visit++) {
       ScriptedPeer peer = new ScriptedPeer(network, Role.PHONE, TestLink.WIFI);
       assertThat(peer.announce(12, IntStream.range(0, 1024).toArray()).visit(bob).requests)
-          .isNotEmpty();
+          .allMatch(request -> request.entries().length == 1);
     }
     network.meet(bob, box);
 

@@ -105,7 +105,7 @@ class HandoffTest {
   }
 
   @Test
-  void countsOfOneEnvelopeAddUpToTheCapButAForgeryAtItsAddressIsSeparate() {
+  void countsOfOneEnvelopeAddUpToTheCapButAForgeryAtItsAddressIsDeclined() {
     TestNetwork network = createNetwork(0, 1);
     byte[] envelope = network.createEnvelope(0, 0);
     byte[] forgery = envelope.clone();
@@ -114,7 +114,7 @@ class HandoffTest {
     new ScriptedPeer(network, Role.PHONE, TestLink.WIFI)
         .offer(List.of(envelope, envelope, forgery), 200)
         .visit(receiver);
-    assertThat(receiver.node.getStatus().envelopeCount()).isEqualTo(2);
-    assertThat(sumCounts(receiver)).isEqualTo(HandoffLedger.MAX_GIVEN_COUNT + 200);
+    assertThat(receiver.node.getStatus().envelopeCount()).isEqualTo(1);
+    assertThat(sumCounts(receiver)).isEqualTo(HandoffLedger.MAX_GIVEN_COUNT);
   }
 }

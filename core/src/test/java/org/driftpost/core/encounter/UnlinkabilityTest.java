@@ -2,16 +2,14 @@ package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.filter.BinaryFuseFilter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
-import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -22,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class UnlinkabilityTest {
   private static final int ENVELOPE_COUNT = 1000;
   private static final int PAIR_COUNT = 60;
+  private static final int FAST_LINK_MARGIN_BITS = 14;
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(1).build(), 1);
   private final List<byte[]> envelopes = network.createEnvelopes(ENVELOPE_COUNT, 0, 0);
@@ -66,13 +65,13 @@ class UnlinkabilityTest {
   }
 
   private long countFilterMatches(ScriptedPeer peer, byte[] salt) {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(peer.pages.stream().mapToInt(page -> page.content().length).sum());
-    peer.pages.forEach(page -> bytes.put(page.content()));
-    BinaryFuseFilter filter = BinaryFuseFilter.decode(bytes.array());
+    int valueBits = peer.pages.get(0).valueBits();
     AddressPrf prf = new AddressPrf(salt);
     return envelopes.stream()
-        .filter(envelope -> filter.contains(prf.apply(Envelope.getAddress(envelope, 0))))
+        .filter(
+            envelope ->
+                peer.announcedValues.contains(
+                    Page.getValue(prf.apply(Envelope.getAddress(envelope, 0)), valueBits)))
         .count();
   }
 
@@ -97,7 +96,7 @@ class UnlinkabilityTest {
       expectedCount +=
           Math.scalb(
               (double) previous.size() * current.size(),
-              -network.file.getInt(Setting.PHONE_ENTRY_BITS));
+              -Page.getValueBits(ENVELOPE_COUNT, FAST_LINK_MARGIN_BITS));
       sharedCount += current.stream().filter(previous::contains).count();
       previous = current;
     }

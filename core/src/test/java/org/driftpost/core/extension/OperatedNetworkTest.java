@@ -9,7 +9,6 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -28,7 +27,7 @@ class OperatedNetworkTest {
   private static final List<RelaySite> SITES =
       List.of(createSite(0, 0, 200), createSite(10_000, 0, 200));
 
-  private final TestNetwork network = new TestNetwork(createBuilder(SITES).build(), 1);
+  private final TestNetwork network = new TestNetwork(createBuilder(SITES).build(), SIGNING_KEY, 1);
 
   @Test
   void updateOf300BoxesSpreadsThroughShortLossyEncountersAndSurvivesPowerLoss() {
@@ -36,8 +35,8 @@ class OperatedNetworkTest {
     SITES.forEach(site -> builder.keepRelay(site, site.position()));
     createRandomSites(298, 200_000, 1).forEach(builder::addRelay);
     NetworkFile update = builder.build();
-    TestDevice phone = addEnrolledPhone();
-    TestDevice source = addEnrolledPhone();
+    TestDevice phone = network.addPhone(0);
+    TestDevice source = network.addPhone(0);
     source.node.updateNetwork(update);
 
     int encounterCount = 0;
@@ -57,7 +56,7 @@ class OperatedNetworkTest {
   @Test
   void rotationShutsOutOnlyNodesThatMissTheOverlap() {
     TestDevice box = network.addRelay(0);
-    TestDevice present = addEnrolledPhone();
+    TestDevice present = network.addPhone(0);
     TestDevice absent = network.addPhone(0);
     long switchSeconds = network.clock.getWallMillis() / 1000 + DAY_SECONDS;
     present.node.updateNetwork(
@@ -75,7 +74,7 @@ class OperatedNetworkTest {
   }
 
   @Test
-  void phoneLearnsItsZoneFromRestartedBox() {
+  void restartedRelayKnowsItsZoneButNeverMovesAPhone() {
     TestDevice box = createUnplacedDevice(Role.RELAY);
     box.node.setRelayCredential(
         RelayCredential.issue(SIGNING_KEY, 1, TestNetwork.getPosition(1), createKey(3)));
@@ -84,7 +83,8 @@ class OperatedNetworkTest {
 
     network.meet(phone, box);
 
-    assertThat(phone.node.getStatus().currentZone()).isEqualTo(network.getZone(1));
+    assertThat(box.node.getStatus().currentZone()).isEqualTo(network.getZone(1));
+    assertThat(phone.node.getStatus().currentZone()).isEqualTo(-1);
   }
 
   /** The courier meets the operator only, so no handshake reply is certain to reach the box. */
@@ -121,11 +121,11 @@ class OperatedNetworkTest {
   void phoneWithoutTheUpdateSendsToNewZone() {
     NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
     SITES.forEach(site -> builder.keepRelay(site, site.position()));
-    TestDevice villager = addEnrolledPhone();
+    TestDevice villager = network.addPhone(0);
     villager.node.updateNetwork(builder.addRelay(createSite(20_000, 0, 200)).build());
     long untilSeconds = network.clock.getWallMillis() / 1000 + DAY_SECONDS;
-    TestDevice courier = addEnrolledPhone();
-    TestDevice sender = addEnrolledPhone();
+    TestDevice courier = network.addPhone(0);
+    TestDevice sender = network.addPhone(0);
     byte[] secret = createKey(4);
     sender.node.getMessenger().importChannel("villager", secret, true, 2);
     villager.node.getMessenger().importChannel("sender", secret, false, 0);
@@ -139,12 +139,6 @@ class OperatedNetworkTest {
     List<Integer> carriedZones = new ArrayList<>();
     courier.node.forEachEnvelope((address, zone, count) -> carriedZones.add(zone));
     assertThat(carriedZones).contains(2);
-  }
-
-  private TestDevice addEnrolledPhone() {
-    TestDevice phone = network.addPhone(0);
-    phone.node.enroll(new KeyAuthority(SIGNING_KEY, network.file).issueZoneCode(0));
-    return phone;
   }
 
   private TestDevice createUnplacedDevice(Role role) {

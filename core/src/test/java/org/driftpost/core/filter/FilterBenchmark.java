@@ -16,16 +16,12 @@ public class FilterBenchmark {
 
   private final int[] values =
       new Random(1).ints(PAGE_COUNT * PAGE_VALUES, 0, 1 << VALUE_BITS).toArray();
-  private final long[][] hashes = new long[PAGE_COUNT][];
   private final byte[][] pages = new byte[PAGE_COUNT][];
-  private final BinaryFuseFilter[] filters = new BinaryFuseFilter[PAGE_COUNT];
   private final int[] output = new int[PAGE_VALUES];
 
   public FilterBenchmark() {
     for (int i = 0; i < PAGE_COUNT; i++) {
-      hashes[i] = new Random(i).longs(PAGE_VALUES).toArray();
       pages[i] = RicePage.encode(values, i * PAGE_VALUES, PAGE_VALUES, VALUE_BITS);
-      filters[i] = BinaryFuseFilter.decode(BinaryFuseFilter.build(hashes[i], PAGE_VALUES));
     }
   }
 
@@ -45,25 +41,5 @@ public class FilterBenchmark {
       count += RicePage.decode(page, 0, page.length, VALUE_BITS, output);
     }
     return count;
-  }
-
-  @Benchmark
-  public int buildFuse() {
-    int byteCount = 0;
-    for (long[] keys : hashes) {
-      byteCount += BinaryFuseFilter.build(keys, PAGE_VALUES).length;
-    }
-    return byteCount;
-  }
-
-  @Benchmark
-  public int queryFuse() {
-    int hitCount = 0;
-    for (BinaryFuseFilter filter : filters) {
-      for (long hash : hashes[0]) {
-        hitCount += filter.contains(hash) ? 1 : 0;
-      }
-    }
-    return hitCount;
   }
 }

@@ -4,19 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
-import org.driftpost.core.filter.BinaryFuseFilter;
 import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.model.MalformedDataException;
 
-/** A Rice page that decodes must encode to the same bytes, and a filter must answer any query. */
+/** A Rice page that decodes must encode to the same bytes. */
 final class AnnouncementFuzzTarget implements FuzzTarget {
   @Override
   public List<byte[]> createSeeds() {
     Random random = new Random(1);
     return List.of(
         RicePage.encode(random.ints(100, 0, 1 << 22).toArray(), 0, 100, 22),
-        RicePage.encode(random.ints(300, 4000, 4096).toArray(), 0, 300, 12),
-        BinaryFuseFilter.build(random.longs(20).toArray(), 20));
+        RicePage.encode(random.ints(300, 4000, 4096).toArray(), 0, 300, 12));
   }
 
   @Override
@@ -29,11 +27,6 @@ final class AnnouncementFuzzTarget implements FuzzTarget {
       } catch (MalformedDataException expected) {
         // The only failure allowed.
       }
-    }
-    try {
-      new Random(1).longs(100).forEach(BinaryFuseFilter.decode(input)::contains);
-    } catch (MalformedDataException expected) {
-      // The only failure allowed.
     }
   }
 }

@@ -7,27 +7,27 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.encounter.LinkAdapter;
+import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
-import org.driftpost.core.encounter.wire.Claim;
 import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.filter.BinaryFuseFilter;
-import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.Design;
+import org.driftpost.core.policy.Claim;
+import org.driftpost.core.routing.Heading;
 
 /** A peer that speaks the wire protocol as a test tells it to, and logs what it receives. */
 public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
-  private static final byte[] STAY_CLAIM = {0x10, 0, 0};
-
   /** The values of the node's Golomb-Rice pages. */
   public final Set<Integer> announcedValues = new HashSet<>();
 
@@ -42,6 +42,8 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final Role role;
   private final LinkProperties properties;
   private final Link link;
+  private Keyring keyring;
+  private int site;
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private final ArrayDeque<byte[]> items = new ArrayDeque<>();
   private Page announcement = createPage(31, 1, 2, 3, 4, 5, 6, 7, 8);
@@ -54,13 +56,29 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     this.network = network;
     this.role = role;
     this.properties = properties;
-    byte[] key = network.file.getNetworkKeys(network.clock.getWallMillis() / 1000).get(0);
+    keyring = network.createKeyring(role, 0);
+    byte[] key = keyring.getNetworkKeys(network.clock.getWallMillis() / 1000).get(0);
     link = new Link(true, key, properties, network.clock, network.random, this);
   }
 
-  /** Offers {@code givenCount} copies of each envelope; 0 deposits it. */
+  /** Uses the keys of the village at {@code enrolledSite}, and claims to be at {@code newSite}. */
+  public ScriptedPeer setSites(int enrolledSite, int newSite) {
+    keyring = network.createKeyring(role, enrolledSite);
+    site = newSite;
+    return this;
+  }
+
+  /** Hands over {@code givenCount} copies of each envelope, with a weight of 1. */
   public ScriptedPeer offer(List<byte[]> envelopes, int givenCount) {
-    envelopes.forEach(envelope -> items.add(RecordKind.createRecord(givenCount, envelope)));
+    envelopes.forEach(
+        envelope ->
+            items.add(
+                ByteBuffer.allocate(Batch.HANDOFF_PREFIX_BYTES + envelope.length)
+                    .put((byte) givenCount)
+                    .put((byte) 0)
+                    .put((byte) CopyIndex.NO_HINT)
+                    .put(envelope)
+                    .array()));
     return this;
   }
 
@@ -77,7 +95,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   }
 
   private static Page createPage(int valueBits, int... values) {
-    return new Page(true, valueBits, RicePage.encode(values, 0, values.length, valueBits));
+    return new Page(true, valueBits, values);
   }
 
   /** Adds a record to send after the hello. */
@@ -110,25 +128,32 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     nodeSalt = Salt.deriveAnnouncementSalt(handshakeHash, !initiator, 0);
-
+    long nowSeconds = network.clock.getWallMillis() / 1000;
+    LinkProof proof =
+        new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
+    ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
+    new Claim(true, Heading.NONE, 0, 0, 0).encode(claim);
+    records.addFirst(announcement.encode(RecordKind.PAGE));
+    records.addFirst(claim.array());
     records.addFirst(
-        new Hello(role, 0, Hello.toCoarseTime(network.clock.getWallMillis() / 1000)).encode());
+        new Hello(role, 0, Hello.toCoarseTime(nowSeconds), proof.createCodes(network.random))
+            .encode());
   }
 
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
     ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
     switch (buffer[offset]) {
-      case RecordKind.HELLO -> answerHello(Hello.decode(body));
-      case RecordKind.CLAIM -> claims.add(Claim.decode(body));
+      case RecordKind.CLAIM ->
+          claims.add(Claim.decode(body, network.file.getZoneMap().getZoneCount()));
       case RecordKind.PAGE -> addPage(Page.decode(body));
       case RecordKind.REQUEST -> requests.add(Request.decode(body));
+      case RecordKind.OFFER ->
+          records.add(Offer.encodeAnswers(new byte[Offer.decode(body).entries().length]));
+      case RecordKind.COPIES -> addOffered(Batch.decodeCopies(body));
       case RecordKind.BATCH -> {
-        Batch batch = Batch.decode(body);
-        for (int start : batch.offsets()) {
-          offeredEnvelopes.add(
-              Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
-        }
+        Batch batch = Batch.decodeHandoffs(body);
+        addOffered(batch);
         records.add(
             new BatchAnswer(accepting ? (1 << batch.offsets().length) - 1 : 0)
                 .encode(RecordKind.ACKNOWLEDGMENT));
@@ -142,24 +167,17 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     }
   }
 
-  /** Claims to stay, and announces nothing that the node knows. */
-  private void answerHello(Hello hello) {
-    records.add(new Claim(0, STAY_CLAIM).encode());
-    if (network.file.getDesign() == Design.BASELINE) {
-      records.add(new Page(true, 31, BinaryFuseFilter.build(new long[0], 0)).encode());
-    } else if (hello.role() == Role.PHONE) {
-      records.add(announcement.encode());
+  private void addOffered(Batch batch) {
+    byte[] buffer = batch.buffer();
+    for (int start : batch.offsets()) {
+      offeredEnvelopes.add(
+          Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
     }
   }
 
   private void addPage(Page page) {
     pages.add(page);
-    if (network.file.getDesign() == Design.ZONED) {
-      int[] values = new int[1024];
-      int count =
-          RicePage.decode(page.content(), 0, page.content().length, page.valueBits(), values);
-      Arrays.stream(values, 0, count).forEach(announcedValues::add);
-    }
+    Arrays.stream(page.values()).forEach(announcedValues::add);
   }
 
   @Override
@@ -170,7 +188,8 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         batch.add(items.remove());
       }
       batchOpen = true;
-      return Batch.encode(batch);
+      return RecordKind.createRecord(
+          RecordKind.BATCH, org.bouncycastle.util.Arrays.concatenate(batch.toArray(new byte[0][])));
     }
     return records.poll();
   }

@@ -39,6 +39,12 @@ public final class TestDevice {
     node = Node.open(platform);
   }
 
+  /** Gives the node a fix at {@code site}, which stays valid until the next. */
+  public void moveTo(int site) {
+    node.setPosition(TestNetwork.getPosition(site));
+    node.setStationary(true);
+  }
+
   public void restartAfterPowerLoss() {
     storage.losePower();
     node = Node.open(platform);

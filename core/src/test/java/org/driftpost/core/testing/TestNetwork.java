@@ -3,6 +3,9 @@ package org.driftpost.core.testing;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -16,7 +19,15 @@ public final class TestNetwork {
   public final NetworkFile file;
   public final SeededRandom random;
 
+  private final KeyAuthority authority;
+
+  /** For a file from {@link #createBuilder}, or one whose keys are derived. */
   public TestNetwork(NetworkFile file, long seed) {
+    this(file, TestEnrollment.SIGNING_KEY, seed);
+  }
+
+  public TestNetwork(NetworkFile file, byte[] signingKey, long seed) {
+    authority = file.areKeysDerived() ? null : new KeyAuthority(signingKey, file);
     this.file = file;
     random = new SeededRandom(seed);
   }
@@ -53,8 +64,18 @@ public final class TestNetwork {
   public TestDevice addDevice(Role role, int site, long storageBytes, NodeListener listener) {
     TestDevice device =
         new TestDevice(file, role, storageBytes, clock, random.nextLong(), listener);
-    device.node.setPosition(getPosition(site));
+    if (!file.areKeysDerived() && role == Role.PHONE) {
+      device.node.enroll(authority.issueVillageCode(getPosition(site)));
+    }
+    device.moveTo(site);
     return device;
+  }
+
+  /** Returns the keys of a device at {@code site}: those of its village, if it is a phone. */
+  public Keyring createKeyring(Role role, int site) {
+    boolean enrolled = !file.areKeysDerived() && role == Role.PHONE;
+    return TestEnrollment.loadKeyring(
+        file, enrolled ? authority.issueVillageCode(getPosition(site)) : null, role);
   }
 
   /** Gives two devices an established channel. */

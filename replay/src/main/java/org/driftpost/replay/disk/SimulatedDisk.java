@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.platform.Storage;
 
 /**
@@ -53,7 +54,9 @@ public final class SimulatedDisk implements Storage {
   public void append(String name, byte[] source, int offset, int length) {
     SimulatedFile file = files.get(name);
     if (file == null) {
-      file = new SimulatedFile(pool);
+      file =
+          new SimulatedFile(
+              pool, name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log"));
       files.put(name, file);
     }
     file.append(source, offset, length);

@@ -4,6 +4,7 @@ import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 import static org.driftpost.replay.disk.TokenBuffer.NO_ENVELOPE;
 
 import com.carrotsearch.hppc.LongArrayList;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.envelope.Envelope;
 
 /**
@@ -21,6 +22,7 @@ final class SimulatedFile {
 
   private final SharedEnvelopes envelopes;
   private final ChunkList tokens;
+  private final boolean cacheFile;
 
   /** The first token that starts in each interval: its file position above its token offset. */
   private final LongArrayList seekPoints = new LongArrayList();
@@ -28,7 +30,9 @@ final class SimulatedFile {
   private int size;
   private int syncedSize;
 
-  SimulatedFile(ChunkPool pool) {
+  /** A {@code cacheFile} is a sequence of cache items, and any other file one of log entries. */
+  SimulatedFile(ChunkPool pool, boolean cacheFile) {
+    this.cacheFile = cacheFile;
     envelopes = pool.getEnvelopes();
     tokens = new ChunkList(pool);
   }
@@ -61,15 +65,23 @@ final class SimulatedFile {
     int literalEnd = Math.min(end, start + MAX_LITERAL_BYTES);
     int sizeClass = NO_ENVELOPE;
     int reference = SharedEnvelopes.NOT_SHARED;
-    for (int body = start + TYPE_TO_BODY_BYTES; body < literalEnd; body++) {
-      if (source[body - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE) {
-        int found = findSizeClass(source, body, end);
-        reference = found == NO_ENVELOPE ? reference : envelopes.acquire(found, source, body);
+    for (int body = cacheFile ? start : start + TYPE_TO_BODY_BYTES; body < literalEnd; ) {
+      int length = CacheItem.getLength(source[body]);
+      if ((cacheFile || source[body - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE)
+          && Envelope.isCurrentVersion(source[body])
+          && length <= end - body
+          && (cacheFile || getLengthField(source, body) == length)) {
+        reference = envelopes.acquire(Envelope.selectSizeClass(length), source, body);
         if (reference != SharedEnvelopes.NOT_SHARED) {
-          sizeClass = found;
+          sizeClass = Envelope.selectSizeClass(length);
           literalEnd = body;
         }
       }
+      if (cacheFile && body > start && body + length > literalEnd && body < literalEnd) {
+        // The next token must start at an item.
+        literalEnd = body;
+      }
+      body += cacheFile ? Math.max(1, length) : 1;
     }
     if (size / SEEK_INTERVAL_BYTES == seekPoints.size()) {
       seekPoints.add((long) size << Integer.SIZE | (tokens.getSize() + buffer.getSize()));
@@ -80,16 +92,10 @@ final class SimulatedFile {
     return contentLength;
   }
 
-  /** Returns the size class that the length field before {@code body} names, if the body fits. */
-  private static int findSizeClass(byte[] source, int body, int end) {
+  /** Returns the length that a log entry states for the body at {@code body}. */
+  private static int getLengthField(byte[] source, int body) {
     int field = body - TYPE_TO_BODY_BYTES + 1;
-    int length = source[field] << 16 | (source[field + 1] & 0xff) << 8 | (source[field + 2] & 0xff);
-    for (int sizeClass = 0; sizeClass < Envelope.SIZE_CLASS_COUNT; sizeClass++) {
-      if (length == Envelope.getSizeClassBytes(sizeClass) && length <= end - body) {
-        return sizeClass;
-      }
-    }
-    return NO_ENVELOPE;
+    return source[field] << 16 | (source[field + 1] & 0xff) << 8 | (source[field + 2] & 0xff);
   }
 
   /** The range lies within the file. */

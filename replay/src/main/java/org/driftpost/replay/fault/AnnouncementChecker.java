@@ -4,29 +4,23 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.stream.IntStream;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.filter.RicePage;
-import org.driftpost.core.network.Design;
 
 /** P4: two announcements of one identity, its clones included, share only what chance gives. */
 final class AnnouncementChecker implements Device.Observer {
   /** Per compared pair. A million runs compare under a billion pairs. */
   private static final double FALSE_ALARM_PROBABILITY = 1e-13;
 
-  private static final int FILTER_HEADER_BYTES = 3;
   private static final int COMPARED_PAGE_COUNT = 8;
 
   private final World world;
   private final String deviceName;
-  private final boolean baseline;
   private final Deque<int[]> recentPages = new ArrayDeque<>();
 
-  AnnouncementChecker(World world, String deviceName, Design design) {
+  AnnouncementChecker(World world, String deviceName) {
     this.world = world;
     this.deviceName = deviceName;
-    baseline = design == Design.BASELINE;
   }
 
   @Override
@@ -35,8 +29,8 @@ final class AnnouncementChecker implements Device.Observer {
       return;
     }
     Page page = Page.decode(ByteBuffer.wrap(buffer, offset + 1, length - 1));
-    int[] values = baseline ? getFingerprints(page.content()) : getEntries(page);
-    int valueBits = baseline ? Character.SIZE : page.valueBits();
+    int[] values = Arrays.stream(page.values()).distinct().toArray();
+    int valueBits = page.valueBits();
     for (int[] earlier : recentPages) {
       world.count(Statistic.COMPARED_ANNOUNCEMENT_PAIRS);
       // For independent values, P(at least k shared) <= mean^k / k!.
@@ -57,22 +51,5 @@ final class AnnouncementChecker implements Device.Observer {
     if (recentPages.size() > COMPARED_PAGE_COUNT) {
       recentPages.remove();
     }
-  }
-
-  private static int[] getEntries(Page page) {
-    int[] values = new int[RicePage.MAX_VALUES];
-    int count = RicePage.decode(page.content(), 0, page.content().length, page.valueBits(), values);
-    return Arrays.stream(values, 0, count).distinct().toArray();
-  }
-
-  /** Returns the distinct nonzero 16-bit words of a binary fuse filter, sorted. */
-  private static int[] getFingerprints(byte[] filter) {
-    ByteBuffer words = ByteBuffer.wrap(filter);
-    return IntStream.iterate(FILTER_HEADER_BYTES, i -> i + 1 < filter.length, i -> i + 2)
-        .map(words::getChar)
-        .filter(word -> word != 0)
-        .distinct()
-        .sorted()
-        .toArray();
   }
 }

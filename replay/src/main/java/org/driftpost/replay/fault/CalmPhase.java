@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.driftpost.core.carry.EnvelopeState;
+import org.driftpost.core.carry.CountedRecords;
 import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.SentMessage;
 import org.driftpost.core.envelope.Envelope;
@@ -200,11 +200,7 @@ final class CalmPhase {
     List<Long> states = new ArrayList<>();
     store.forEach(
         RecordType.ENVELOPE, (id, buffer, offset, length) -> states.add(store.getState(id)));
-    return states.stream()
-        .anyMatch(
-            state ->
-                !EnvelopeState.hasFlag(state, EnvelopeState.OWN)
-                    || !EnvelopeState.hasFlag(state, EnvelopeState.UNSENT));
+    return states.stream().anyMatch(state -> !CountedRecords.decodeUnsent(state));
   }
 
   private void meetInPairs() {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.Node;
-import org.driftpost.core.carry.EnvelopeState;
+import org.driftpost.core.carry.CountedRecords;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
@@ -196,7 +196,7 @@ final class DiskCountChecker implements Device.Observer {
         (id, buffer, offset, length) ->
             counts.merge(
                 Envelope.getAddress(buffer, offset),
-                EnvelopeState.getCount(store.getState(id)),
+                CountedRecords.decodeCount(store.getState(id)),
                 Integer::sum));
     counts.values().removeIf(count -> count == 0);
     return counts;

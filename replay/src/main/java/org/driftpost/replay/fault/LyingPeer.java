@@ -56,7 +56,7 @@ final class LyingPeer implements LinkEnd, Link.Handler {
       public void onRecord(byte[] hash, boolean sent, byte[] buffer, int offset, int length) {
         if (sent && buffer[offset] == RecordKind.BATCH) {
           for (int start :
-              Batch.decode(ByteBuffer.wrap(buffer, offset + 1, length - 1)).offsets()) {
+              Batch.decodeHandoffs(ByteBuffer.wrap(buffer, offset + 1, length - 1)).offsets()) {
             envelopes.add(
                 Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
           }
@@ -68,7 +68,8 @@ final class LyingPeer implements LinkEnd, Link.Handler {
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
     Role role = world.drawChance(0.25) ? Role.RELAY : Role.PHONE;
-    records.add(new Hello(role, 0, world.random.nextInt(1 << 16)).encode());
+    records.add(
+        new Hello(role, 0, world.random.nextInt(1 << 16), new byte[Hello.PROOF_BYTES]).encode());
   }
 
   @Override
@@ -112,9 +113,17 @@ final class LyingPeer implements LinkEnd, Link.Handler {
         i--) {
       byte[] envelope = drawEnvelope(0.6);
       byte givenCount = (byte) (floods ? 1 : world.drawSkewed(256));
-      items.add(ByteBuffer.allocate(1 + envelope.length).put(givenCount).put(envelope).array());
+      items.add(
+          ByteBuffer.allocate(3 + envelope.length)
+              .put(givenCount)
+              .putShort((short) 0)
+              .put(envelope)
+              .array());
     }
-    records.add(Batch.encode(items));
+    records.add(
+        RecordKind.createRecord(
+            RecordKind.BATCH,
+            org.bouncycastle.util.Arrays.concatenate(items.toArray(new byte[0][]))));
   }
 
   private byte[] drawEnvelope(double forgeryProbability) {

@@ -55,8 +55,7 @@ final class Population {
     Device device =
         new Device(world, network, name, role, capacityBytes, world.random.nextInt(siteCount));
     DeliveryChecker deliveryChecker = new DeliveryChecker(world, device, messagesByText);
-    AnnouncementChecker announcementChecker =
-        new AnnouncementChecker(world, name, network.getDesign());
+    AnnouncementChecker announcementChecker = new AnnouncementChecker(world, name);
     deliveryCheckers.put(device, deliveryChecker);
     announcementCheckers.put(device, announcementChecker);
 

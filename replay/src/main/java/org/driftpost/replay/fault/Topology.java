@@ -53,7 +53,7 @@ final class Topology {
             .setDesign(variant.design)
             .set(Setting.PRIVACY_DELAY_SECONDS, variant.privacyDelaySeconds)
             .set(Setting.INITIAL_COPIES, variant.copyCount)
-            .set(Setting.LOCAL_COPIES, variant.copyCount)
+            .set(Setting.COUNTED_COPIES, Math.min(127, variant.copyCount))
             .set(Setting.ADJUSTMENT_PROBABILITY, variant.adjustmentProbability);
     for (int site = 0; site < variant.siteCount; site++) {
       builder.addRelay(new RelaySite("site" + site, getPosition(site), SITE_WORKER_COUNT));

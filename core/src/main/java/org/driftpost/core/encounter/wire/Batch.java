@@ -1,50 +1,77 @@
 package org.driftpost.core.encounter.wire;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.List;
+import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
- * Step 1 of up to {@link #MAX_ITEM_COUNT} handoffs. Each item is the number of copies given (1
- * byte; 0 for a deposit), then the envelope, which starts at {@code offsets[i]} of {@code buffer}.
+ * The envelopes of a record, which start at {@code offsets} of {@code buffer}. Each follows its
+ * coarse weight and its progress hint, and in a handoff those follow the number of copies given.
  */
 public record Batch(byte[] buffer, int[] offsets) {
+  /** The most handoffs in one record. */
   public static final int MAX_ITEM_COUNT = 24;
 
   /** The most batches that a giver may have sent and not yet confirmed. */
   public static final int MAX_OPEN_COUNT = 4;
 
+  public static final int COPY_PREFIX_BYTES = 2;
+  public static final int HANDOFF_PREFIX_BYTES = 1 + COPY_PREFIX_BYTES;
+
+  private static final int AT_RELAY_BIT = 0x40;
+
   public int getGivenCount(int item) {
+    return buffer[offsets[item] - 3] & 0xff;
+  }
+
+  public float getShare(int item) {
+    return Weight.decodeCoarse(buffer[offsets[item] - 2] & 0xff);
+  }
+
+  /** Returns whether a relay of this zone is known to have had the envelope. */
+  public boolean isAtRelay(int item) {
+    return (buffer[offsets[item] - 2] & AT_RELAY_BIT) != 0;
+  }
+
+  /** Writes the two bytes before the envelope at {@code offset}. */
+  public static void writeAttributes(
+      byte[] target, int offset, int coarseWeight, boolean atRelay, int hint) {
+    target[offset - 2] = (byte) (coarseWeight | (atRelay ? AT_RELAY_BIT : 0));
+    target[offset - 1] = (byte) hint;
+  }
+
+  public int getHint(int item) {
     return buffer[offsets[item] - 1] & 0xff;
   }
 
-  public static byte[] encode(List<byte[]> items) {
-    int length = 1;
-    for (byte[] item : items) {
-      length += item.length;
+  /** Decodes what follows the kind byte of a handoff. The result shares the array of the body. */
+  public static Batch decodeHandoffs(ByteBuffer body) {
+    Batch batch = decode(body, HANDOFF_PREFIX_BYTES);
+    if (batch.offsets.length > MAX_ITEM_COUNT) {
+      throw new MalformedDataException(
+          "batch has " + batch.offsets.length + " items, limit " + MAX_ITEM_COUNT);
     }
-    ByteBuffer record = ByteBuffer.allocate(length).put(RecordKind.BATCH);
-    for (byte[] item : items) {
-      record.put(item);
-    }
-    return record.array();
+    return batch;
   }
 
-  /** Decodes what follows the kind byte. The result shares the array of {@code body}. */
-  public static Batch decode(ByteBuffer body) {
-    int[] offsets = new int[MAX_ITEM_COUNT];
-    int itemCount = 0;
+  /** As {@link #decodeHandoffs}, for cache copies. */
+  public static Batch decodeCopies(ByteBuffer body) {
+    return decode(body, COPY_PREFIX_BYTES);
+  }
+
+  private static Batch decode(ByteBuffer body, int prefixBytes) {
+    IntArrayList offsets = new IntArrayList();
     int position = body.position();
-    while (position + 1 < body.limit() && itemCount < MAX_ITEM_COUNT) {
-      offsets[itemCount++] = position + 1;
-      position += 1 + Envelope.getLength(body.get(position + 1));
+    while (position + prefixBytes < body.limit()) {
+      offsets.add(position + prefixBytes);
+      position += prefixBytes + Envelope.getLength(body.get(position + prefixBytes));
     }
     if (position != body.limit()) {
       throw new MalformedDataException(
           "batch of " + body.remaining() + " bytes is not whole items");
     }
-    return new Batch(body.array(), Arrays.copyOf(offsets, itemCount));
+    return new Batch(body.array(), offsets.toArray());
   }
 }

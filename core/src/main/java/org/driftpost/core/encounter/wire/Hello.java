@@ -7,21 +7,25 @@ import org.driftpost.core.model.Role;
 /**
  * Starts a round. {@code round} counts modulo 256; {@code coarseTime} is Unix time in units of
  * {@link #TIME_UNIT_SECONDS} modulo 65,536, too coarse for clock skew to identify a device.
+ *
+ * @param role what the sender says that it is; only {@code proof} is evidence
  */
-public record Hello(Role role, int round, int coarseTime) {
+public record Hello(Role role, int round, int coarseTime, byte[] proof) {
   public static final int TIME_UNIT_SECONDS = 6 * 3600;
-  private static final int VERSION = 1;
+  public static final int PROOF_BYTES = 24;
+  private static final int VERSION = 2;
 
   public static int toCoarseTime(long nowSeconds) {
     return (int) (nowSeconds / TIME_UNIT_SECONDS) & 0xffff;
   }
 
   public byte[] encode() {
-    return ByteBuffer.allocate(5)
+    return ByteBuffer.allocate(5 + PROOF_BYTES)
         .put(RecordKind.HELLO)
         .put((byte) (VERSION << 4 | (role == Role.RELAY ? 1 : 0)))
         .put((byte) round)
         .putShort((short) coarseTime)
+        .put(proof)
         .array();
   }
 
@@ -32,6 +36,9 @@ public record Hello(Role role, int round, int coarseTime) {
       throw new MalformedDataException("unsupported hello version " + (header >>> 4));
     }
     return new Hello(
-        (header & 1) == 1 ? Role.RELAY : Role.PHONE, body.get() & 0xff, body.getShort() & 0xffff);
+        (header & 1) == 1 ? Role.RELAY : Role.PHONE,
+        body.get() & 0xff,
+        body.getShort() & 0xffff,
+        RecordKind.readBytes(body, PROOF_BYTES));
   }
 }

@@ -1,23 +1,34 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.model.MalformedDataException;
 
-/**
- * A part of an announcement: a Golomb-Rice page of the top {@code valueBits} bits of each salted
- * hash, or in the baseline design a chunk of one binary fuse filter.
- */
-public record Page(boolean last, int valueBits, byte[] content) {
+/** A part of an announcement or an inventory: the top {@code valueBits} bits of salted hashes. */
+public record Page(boolean last, int valueBits, int[] values) {
+  /** The values of every page but the last. */
+  public static final int ENTRY_COUNT = RicePage.MAX_VALUES;
+
+  public static final int MAX_PAGE_COUNT = 128;
   private static final int LAST_FLAG = 0x80;
 
-  /** Returns the value by which an announcement and a request name {@code hash}. */
+  /** Returns the value by which a page, an offer or a request names {@code hash}. */
   public static int getValue(long hash, int valueBits) {
     return (int) (hash >>> (Long.SIZE - valueBits));
   }
 
-  public byte[] encode() {
+  /** Returns the width at which one test in 2^{@code marginBits} matches by chance. */
+  public static int getValueBits(int entryCount, int marginBits) {
+    int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(entryCount);
+    return Math.max(
+        RicePage.MIN_VALUE_BITS, Math.min(RicePage.MAX_VALUE_BITS, countBits + marginBits));
+  }
+
+  public byte[] encode(byte kind) {
+    byte[] content = RicePage.encode(values, 0, values.length, valueBits);
     return ByteBuffer.allocate(2 + content.length)
-        .put(RecordKind.PAGE)
+        .put(kind)
         .put((byte) (valueBits | (last ? LAST_FLAG : 0)))
         .put(content)
         .array();
@@ -27,9 +38,12 @@ public record Page(boolean last, int valueBits, byte[] content) {
   public static Page decode(ByteBuffer body) {
     int header = body.get() & 0xff;
     int valueBits = header & ~LAST_FLAG;
-    if (valueBits < 1 || valueBits >= Integer.SIZE) {
-      throw new MalformedDataException("page valueBits " + valueBits + " is outside 1 to 31");
+    int[] values = new int[ENTRY_COUNT];
+    int count = RicePage.decode(body.array(), body.position(), body.remaining(), valueBits, values);
+    boolean last = (header & LAST_FLAG) != 0;
+    if (count < ENTRY_COUNT && !last) {
+      throw new MalformedDataException("a page of " + count + " values is not the last");
     }
-    return new Page((header & LAST_FLAG) != 0, valueBits, RecordKind.readRemaining(body));
+    return new Page(last, valueBits, count == ENTRY_COUNT ? values : Arrays.copyOf(values, count));
   }
 }

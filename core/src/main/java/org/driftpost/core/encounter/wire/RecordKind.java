@@ -2,22 +2,31 @@ package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
 
-/** The first byte of each record of an encounter. */
+/** The first byte of each record of an encounter. docs/protocol/encounter.md has the layouts. */
 public final class RecordKind {
   public static final byte HELLO = 1;
   public static final byte CLAIM = 2;
   public static final byte PAGE = 3;
   public static final byte REQUEST = 4;
-
-  /** Followed by one envelope. */
   public static final byte REPLY = 5;
-
   public static final byte BATCH = 6;
   public static final byte ACKNOWLEDGMENT = 7;
   public static final byte CONFIRMATION = 8;
-
-  /** Followed by a record of the direct exchange. */
   public static final byte DIRECT = 9;
+  public static final byte OFFER = 10;
+  public static final byte OFFER_ANSWER = 11;
+  public static final byte COPIES = 12;
+  public static final byte VACCINES = 13;
+
+  /** The sender has nothing more to start in this round. */
+  public static final byte END = 14;
+
+  // Between a phone and a blind relay.
+  public static final byte RELAY_CLAIM = 15;
+  public static final byte VISIT_CLAIM = 16;
+  public static final byte INVENTORY = 17;
+  public static final byte WRAPPED_ITEMS = 18;
+  public static final byte CURSOR = 19;
 
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;
@@ -29,8 +38,8 @@ public final class RecordKind {
     return ByteBuffer.allocate(1 + body.length).put((byte) kind).put(body).array();
   }
 
-  static byte[] readRemaining(ByteBuffer body) {
-    byte[] bytes = new byte[body.remaining()];
+  public static byte[] readBytes(ByteBuffer body, int length) {
+    byte[] bytes = new byte[length];
     body.get(bytes);
     return bytes;
   }

@@ -1,0 +1,344 @@
+package org.driftpost.core.carry;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.zip.CRC32;
+import org.bouncycastle.util.Pack;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payloads of cache copies, in append-only segment files that are never synced. A file is a
+ * sequence of {@link CacheItem}s, in which a checksum ends each write. An I/O error costs one
+ * segment, and never reaches the caller. A location is a segment's slot above an offset.
+ */
+final class CacheLog {
+  static final int NO_LOCATION = -1;
+
+  /** Keeps the number of the smallest items within {@link CopyIndex#SLOT_BITS}. */
+  static final long MAX_BYTES = 192L << 20;
+
+  /** The share of the space that live items may fill. Compaction writes 3 times what it frees. */
+  static final double UTILIZATION = 0.85;
+
+  private static final String SUFFIX = ".log";
+  private static final int OFFSET_BITS = 24;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+  private static final int MAX_SEGMENT_COUNT = 127;
+  private static final int SEGMENTS_PER_CAPACITY = 48;
+  private static final int MAX_BUFFER_BYTES = 16 * 1024;
+  private static final byte[] EMPTY = {};
+
+  /** One file. Its size includes the buffered bytes. */
+  static final class Segment {
+    final int slot;
+    final long sequence;
+    final String name;
+    int size;
+    int liveBytes;
+    boolean failed;
+
+    Segment(int slot, long sequence) {
+      this.slot = slot;
+      this.sequence = sequence;
+      name = String.format(Locale.ROOT, "%s%010d%s", SharedStorage.CACHE_PREFIX, sequence, SUFFIX);
+    }
+  }
+
+  private final SharedStorage storage;
+  private final List<CopyIndex> indexes;
+  private final int segmentBytes;
+
+  /** What the durable log may grow by without deleting a cache file. */
+  private final long marginBytes;
+
+  private final List<Segment> segments = new ArrayList<>();
+  private final @Nullable Segment[] segmentsBySlot = new Segment[MAX_SEGMENT_COUNT];
+  private @Nullable Segment head;
+  private byte[] buffer = EMPTY;
+  private int bufferedBytes;
+  private long nextSequence;
+
+  /** {@code indexes} hold the locations, which compaction changes. */
+  CacheLog(SharedStorage storage, long capacityBytes, List<CopyIndex> indexes) {
+    this.storage = storage;
+    this.indexes = indexes;
+    segmentBytes =
+        (int)
+            Math.max(
+                4 * CacheItem.MAX_BYTES,
+                Math.min(MAX_BYTES, capacityBytes) / SEGMENTS_PER_CAPACITY);
+    marginBytes = Math.min(capacityBytes / 8, 80_000 + capacityBytes / 64);
+  }
+
+  static int toLocation(Segment segment, int offset) {
+    return segment.slot << OFFSET_BITS | offset;
+  }
+
+  static int getSegmentSlot(int location) {
+    return location >>> OFFSET_BITS;
+  }
+
+  static int getOffset(int location) {
+    return location & OFFSET_MASK;
+  }
+
+  /** Returns the segments, oldest first. */
+  List<Segment> getSegments() {
+    return segments;
+  }
+
+  /** Registers the files of an earlier run. They get no further appends. */
+  void findSegments() {
+    for (String name : storage.listCacheFiles()) {
+      String digits = name.substring(SharedStorage.CACHE_PREFIX.length()).replace(SUFFIX, "");
+      if (name.endsWith(SUFFIX) && digits.matches("[0-9]{10}")) {
+        nextSequence = Long.parseLong(digits);
+        if (segments.size() < MAX_SEGMENT_COUNT - 1 && storage.getKnownSize(name) <= OFFSET_MASK) {
+          addSegment().size = (int) storage.getKnownSize(name);
+        } else {
+          deleteFile(name);
+        }
+      }
+    }
+  }
+
+  /** Returns the items of {@code segment} up to the first write whose checksum fails. */
+  byte[] readVerified(Segment segment) {
+    byte[] content = new byte[segment.size];
+    if (!readFile(segment, 0, content, 0, content.length)) {
+      return EMPTY;
+    }
+    int verifiedEnd = 0;
+    for (int offset = 0; offset < content.length; ) {
+      int length = CacheItem.getLength(content[offset]);
+      if (length == 0 || offset + length > content.length) {
+        break;
+      }
+      if (content[offset] == CacheItem.CHECKSUM) {
+        if (Pack.bigEndianToInt(content, offset + 1)
+            != computeChecksum(content, verifiedEnd, offset)) {
+          break;
+        }
+        verifiedEnd = offset + length;
+      }
+      offset += length;
+    }
+    return verifiedEnd == content.length ? content : Arrays.copyOf(content, verifiedEnd);
+  }
+
+  /** Returns the bytes that live items and their saved state may take, beside a log of any size. */
+  long getBudgetBytes(long bytesBesideLog) {
+    return (long) (Math.max(0, getLimitBytes(bytesBesideLog)) * UTILIZATION);
+  }
+
+  /** Appends an item, and returns its location or {@link #NO_LOCATION}. It may move other items. */
+  int append(byte[] source, int offset, int length) {
+    if ((head == null || head.size + length > segmentBytes) && !prepareSegment()) {
+      return NO_LOCATION;
+    }
+    return appendToHead(source, offset, length);
+  }
+
+  /** Copies an item to {@code target}, and returns whether it could be read. */
+  boolean read(int location, byte[] target, int offset, int length) {
+    Segment segment = getSegment(location);
+    int bufferOffset = getOffset(location) - (segment.size - bufferedBytes);
+    if (segment == head && bufferOffset >= 0) {
+      System.arraycopy(buffer, bufferOffset, target, offset, length);
+      return true;
+    }
+    return readFile(segment, getOffset(location), target, offset, length);
+  }
+
+  /** Counts {@code change} bytes at {@code location} as live, or as garbage if it is negative. */
+  void changeLiveBytes(int location, int change) {
+    getSegment(location).liveBytes += change;
+  }
+
+  /** Writes the buffer, and drops the segments that are empty or lost, with their copies. */
+  void flush() {
+    writeBuffer();
+    buffer = EMPTY;
+    for (int i = segments.size() - 1; i >= 0; i--) {
+      Segment segment = segments.get(i);
+      if (segment.failed
+          || segment.liveBytes == 0
+          || storage.getKnownSize(segment.name) != segment.size) {
+        removeSegment(segment, null);
+      }
+    }
+  }
+
+  /** Compacts until the files fit beside the durable log, and are at most a third garbage. */
+  void collectGarbage() {
+    flush();
+    long liveBytes = 0;
+    for (Segment segment : segments) {
+      liveBytes += segment.liveBytes;
+    }
+    compactDownTo(
+        Math.min(getLimitBytes(storage.getBytesBesideLog()), 2 * (liveBytes + segmentBytes)));
+    flush();
+  }
+
+  /** Deletes the oldest segment, with its copies. */
+  void removeOldestSegment() {
+    flush();
+    if (!segments.isEmpty()) {
+      removeSegment(segments.get(0), null);
+    }
+  }
+
+  void deleteFile(String name) {
+    try {
+      storage.delete(name);
+    } catch (IOException absentOrUndeletable) {
+      // The next start finds a file that remains, and tries again.
+    }
+  }
+
+  private long getLimitBytes(long bytesBesideLog) {
+    return Math.min(MAX_BYTES, bytesBesideLog - marginBytes);
+  }
+
+  /** Frees space for a whole segment if compaction can, and returns whether it is there. */
+  private boolean prepareSegment() {
+    flush();
+    head = null;
+    return compactDownTo(getLimitBytes(storage.getBytesBesideLog()) - segmentBytes);
+  }
+
+  private boolean compactDownTo(long limitBytes) {
+    for (int attempt = segments.size(); ; attempt--) {
+      boolean hasFreeSlots = segments.size() < MAX_SEGMENT_COUNT - 2;
+      if (hasFreeSlots && storage.getCacheBytes() + bufferedBytes <= limitBytes) {
+        return true;
+      }
+      Segment victim = findVictim(hasFreeSlots);
+      if (victim == null || attempt == 0) {
+        return false;
+      }
+      byte[] content = new byte[victim.size];
+      removeSegment(victim, readFile(victim, 0, content, 0, content.length) ? content : null);
+    }
+  }
+
+  /** Returns the segment with the most garbage, or for a free slot the one with the least data. */
+  private @Nullable Segment findVictim(boolean byGarbage) {
+    Segment victim = null;
+    int bestGain = byGarbage ? segmentBytes / 32 : Integer.MIN_VALUE;
+    for (Segment segment : segments) {
+      int gain = (byGarbage ? segment.size : 0) - segment.liveBytes;
+      if (segment != head && gain > bestGain) {
+        victim = segment;
+        bestGain = gain;
+      }
+    }
+    return victim;
+  }
+
+  /** Deletes a segment. Its live items move to the head if its {@code content} is given. */
+  private void removeSegment(Segment segment, byte @Nullable [] content) {
+    if (segment == head) {
+      head = null;
+      bufferedBytes = 0;
+    }
+    deleteFile(segment.name);
+    for (CopyIndex index : indexes) {
+      for (int slot = index.getSize() - 1; slot >= 0 && segment.liveBytes > 0; slot--) {
+        int location = index.getLocation(slot);
+        if (getSegmentSlot(location) == segment.slot && !index.hasFlag(slot, CopyIndex.COUNTED)) {
+          int length = index.getLength(slot);
+          segment.liveBytes -= length;
+          if (content == null) {
+            index.remove(slot);
+          } else {
+            index.setLocation(slot, appendToHead(content, getOffset(location), length));
+          }
+        }
+      }
+    }
+    segments.remove(segment);
+    segmentsBySlot[segment.slot] = null;
+  }
+
+  private int appendToHead(byte[] source, int offset, int length) {
+    Segment segment = head;
+    if (segment == null || segment.size + length > segmentBytes) {
+      writeBuffer();
+      segment = addSegment();
+      head = segment;
+    } else if (bufferedBytes + length > MAX_BUFFER_BYTES) {
+      writeBuffer();
+    }
+    int neededBytes = bufferedBytes + length + CacheItem.CHECKSUM_BYTES;
+    if (buffer.length < neededBytes) {
+      buffer = Arrays.copyOf(buffer, Math.max(2048, 2 * neededBytes));
+    }
+    System.arraycopy(source, offset, buffer, bufferedBytes, length);
+    bufferedBytes += length;
+    segment.size += length;
+    segment.liveBytes += length;
+    return toLocation(segment, segment.size - length);
+  }
+
+  private void writeBuffer() {
+    Segment segment = head;
+    if (segment == null || bufferedBytes == 0) {
+      return;
+    }
+    // The durable log may have reclaimed the file.
+    segment.failed |= storage.getKnownSize(segment.name) != segment.size - bufferedBytes;
+    buffer[bufferedBytes] = CacheItem.CHECKSUM;
+    Pack.intToBigEndian(computeChecksum(buffer, 0, bufferedBytes), buffer, bufferedBytes + 1);
+    int length = bufferedBytes + CacheItem.CHECKSUM_BYTES;
+    segment.size += CacheItem.CHECKSUM_BYTES;
+    bufferedBytes = 0;
+    try {
+      if (!segment.failed) {
+        storage.append(segment.name, buffer, 0, length);
+      }
+    } catch (IOException e) {
+      segment.failed = true;
+    }
+  }
+
+  private boolean readFile(Segment segment, int position, byte[] target, int offset, int length) {
+    try {
+      if (!segment.failed) {
+        storage.read(segment.name, position, target, offset, length);
+      }
+    } catch (IOException e) {
+      segment.failed = true;
+    }
+    return !segment.failed;
+  }
+
+  private Segment addSegment() {
+    int slot = 0;
+    while (segmentsBySlot[slot] != null) {
+      slot++;
+    }
+    Segment segment = new Segment(slot, nextSequence++);
+    segmentsBySlot[slot] = segment;
+    segments.add(segment);
+    return segment;
+  }
+
+  private Segment getSegment(int location) {
+    Segment segment = segmentsBySlot[getSegmentSlot(location)];
+    if (segment == null) {
+      throw new IllegalStateException("cache location " + location + " has no segment");
+    }
+    return segment;
+  }
+
+  private static int computeChecksum(byte[] bytes, int start, int end) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, start, end - start);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,358 @@
+package org.driftpost.core.carry;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * Copies by address, as dense parallel arrays, so that planning an encounter is a sequential scan.
+ * A removal moves the last entry into the freed slot: keep addresses across calls, not slots.
+ */
+public final class CopyIndex {
+  public static final int ABSENT = -1;
+
+  /** The progress hint of a copy that is not known to have been anywhere. */
+  public static final int NO_HINT = 0xff;
+
+  /** The copy has a count, and is a record of the durable store. */
+  public static final int COUNTED = 1;
+
+  /** This node wrote the envelope, or released the vaccine. */
+  public static final int AUTHORED = 2;
+
+  /** An authored vaccine that no link may see yet. */
+  public static final int DELAYED = 4;
+
+  /** A relay of this zone is known to have had the envelope; any relay, if it is authored. */
+  public static final int AT_RELAY = 8;
+
+  /** An authored envelope whose loss costs little. It shares the bit of a flag of vaccines. */
+  public static final int CONTROL = DELAYED;
+
+  /** At a relay: the wrapped item is for the relay's own zone. */
+  public static final int FOR_THIS_ZONE = 16;
+
+  /** At a relay: the wrapped item is a vaccine. */
+  public static final int WRAPPED_VACCINE = 32;
+
+  /** A relay wrote the envelope, and would recognize it in an upload by its size and expiry. */
+  public static final int FROM_RELAY = 64;
+
+  /** Leaves bits of an int for a rank beside the slot. */
+  public static final int SLOT_BITS = 22;
+
+  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
+  private static final int LENGTH_BITS = 9;
+  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
+  private static final int HINT_BITS = 8;
+  private static final int EXPIRY_BITS = 21;
+  private static final int EXPIRY_MASK = (1 << EXPIRY_BITS) - 1;
+  private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
+  private static final int MAX_BACKOFF = 7;
+  private static final int MIN_SPARE_COUNT = 16;
+
+  /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
+  private final long tableMultiplier;
+
+  private long[] addresses = new long[0];
+
+  /** A record ID if the copy is counted, and otherwise a location in the {@link CacheLog}. */
+  private int[] locations = new int[0];
+
+  private char[] weights = new char[0];
+  private char[] zones = new char[0];
+
+  /** From the high bits: the back-off, the expiry hour, the hint. */
+  private int[] expiriesAndHints = new int[0];
+
+  private char[] flagsAndLengths = new char[0];
+
+  /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
+  private int[] table = new int[1];
+
+  private int size;
+  private long cacheBytes;
+  private long countedBytes;
+
+  CopyIndex(long tableSeed) {
+    tableMultiplier = tableSeed | 1;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the disk space of the cache copies. */
+  public long getCacheBytes() {
+    return cacheBytes;
+  }
+
+  /** Returns what the counted copies that others wrote take of the durable store. */
+  public long getCountedBytes() {
+    return countedBytes;
+  }
+
+  public long getAddress(int slot) {
+    return addresses[slot];
+  }
+
+  /** Returns the addresses by slot, for bulk hashing. The caller must not change the array. */
+  public long[] getAddresses() {
+    return addresses;
+  }
+
+  public int getWeightCode(int slot) {
+    return weights[slot];
+  }
+
+  public float getWeight(int slot) {
+    return Weight.decode(weights[slot]);
+  }
+
+  public void setWeight(int slot, float weight) {
+    weights[slot] = (char) Weight.encode(weight);
+  }
+
+  /** Returns the destination zone; at a relay, the number of the upload that brought the item. */
+  public int getZone(int slot) {
+    return zones[slot];
+  }
+
+  /** Returns the expiry in hours since the Unix epoch. */
+  public int getExpiryHour(int slot) {
+    return expiriesAndHints[slot] >>> HINT_BITS & EXPIRY_MASK;
+  }
+
+  /** Returns how many offers of the copy in a row have found it held, up to 7. */
+  public int getBackoff(int slot) {
+    return expiriesAndHints[slot] >>> BACKOFF_SHIFT;
+  }
+
+  public void setBackoff(int slot, int backoff) {
+    expiriesAndHints[slot] =
+        (expiriesAndHints[slot] & ((1 << BACKOFF_SHIFT) - 1))
+            | Math.min(MAX_BACKOFF, backoff) << BACKOFF_SHIFT;
+  }
+
+  /** Returns the lowest quantized route cost that the envelope is known to have had. */
+  public int getHint(int slot) {
+    return expiriesAndHints[slot] & NO_HINT;
+  }
+
+  public void setHint(int slot, int hint) {
+    expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
+  }
+
+  public int getLength(int slot) {
+    return flagsAndLengths[slot] & LENGTH_MASK;
+  }
+
+  /** Returns whether the copy has any of {@code flags}. */
+  public boolean hasFlag(int slot, int flags) {
+    return (getFlags(slot) & flags) != 0;
+  }
+
+  /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
+  public void setFlag(int slot, int flag, boolean value) {
+    int bits = flag << LENGTH_BITS;
+    flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
+  }
+
+  /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */
+  public int getChargedBytes(int slot) {
+    return hasFlag(slot, COUNTED)
+        ? CountedRecords.getChargedBytes(getLength(slot))
+        : getLength(slot) + CacheState.ENTRY_BYTES;
+  }
+
+  /** Returns the slot of {@code address}, or {@link #ABSENT}. */
+  public int find(long address) {
+    int tag = getTag(address);
+    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
+      int slot = (table[i] & SLOT_MASK) - 1;
+      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
+        return slot;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** As {@link #find(long)}, but without a table lookup if the copy is still at {@code oldSlot}. */
+  public int find(long address, int oldSlot) {
+    return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
+  }
+
+  /** Returns the slots of the copies for {@code zone}. The loop has no unpredictable branch. */
+  public IntArrayList findByZone(int zone) {
+    IntArrayList slots = new IntArrayList(size + 1);
+    int[] buffer = slots.buffer;
+    int count = 0;
+    for (int slot = 0; slot < size; slot++) {
+      buffer[count] = slot;
+      count += ((zones[slot] ^ (char) zone) - 1) >>> (Integer.SIZE - 1);
+    }
+    slots.elementsCount = count;
+    return slots;
+  }
+
+  /** Returns the slots of the copies that are heavier than their zone's entry of the array. */
+  public IntArrayList findHeavier(int[] weightCodesByZone) {
+    IntArrayList slots = new IntArrayList(size + 1);
+    int[] buffer = slots.buffer;
+    int count = 0;
+    for (int slot = 0; slot < size; slot++) {
+      buffer[count] = slot;
+      count += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
+    }
+    slots.elementsCount = count;
+    return slots;
+  }
+
+  /** Returns every slot. */
+  public IntArrayList findAll() {
+    IntArrayList slots = new IntArrayList(size);
+    slots.elementsCount = size;
+    Arrays.setAll(slots.buffer, slot -> slot);
+    return slots;
+  }
+
+  public boolean contains(long address) {
+    return find(address) != ABSENT;
+  }
+
+  int getFlags(int slot) {
+    return flagsAndLengths[slot] >>> LENGTH_BITS;
+  }
+
+  int getLocation(int slot) {
+    return locations[slot];
+  }
+
+  void setLocation(int slot, int location) {
+    locations[slot] = location;
+  }
+
+  /** Adds a copy of an absent address, with the least weight and no hint, and returns its slot. */
+  int add(long address, int location, int length, int zone, int expiryHour, int flags) {
+    assert !contains(address) : "the address is already in the index";
+    if (size == addresses.length) {
+      resize(size + size / 4 + MIN_SPARE_COUNT);
+    }
+    int slot = size++;
+    addresses[slot] = address;
+    locations[slot] = location;
+    weights[slot] = (char) Weight.encode(0);
+    zones[slot] = (char) zone;
+    expiriesAndHints[slot] = Math.min(EXPIRY_MASK, expiryHour) << HINT_BITS | NO_HINT;
+    flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
+    insertIntoTable(slot);
+    chargeBytes(slot, 1);
+    return slot;
+  }
+
+  /** Adds the copy at {@code slot} of {@code source}, whose payload it then shares. */
+  int addFrom(CopyIndex source, int slot) {
+    int added =
+        add(
+            source.addresses[slot],
+            source.locations[slot],
+            source.getLength(slot),
+            source.zones[slot],
+            source.getExpiryHour(slot),
+            source.getFlags(slot));
+    weights[added] = source.weights[slot];
+    setHint(added, source.getHint(slot));
+    return added;
+  }
+
+  void remove(int slot) {
+    chargeBytes(slot, -1);
+    removeFromTable(findTableIndex(slot));
+    int last = --size;
+    if (slot != last) {
+      table[findTableIndex(last)] += slot - last;
+      addresses[slot] = addresses[last];
+      locations[slot] = locations[last];
+      weights[slot] = weights[last];
+      zones[slot] = zones[last];
+      expiriesAndHints[slot] = expiriesAndHints[last];
+      flagsAndLengths[slot] = flagsAndLengths[last];
+    }
+  }
+
+  void clear() {
+    size = 0;
+    cacheBytes = 0;
+    countedBytes = 0;
+    resize(0);
+  }
+
+  /** Returns spare memory once it exceeds what one growth step leaves. */
+  void trimToSize() {
+    if (addresses.length > size + size / 3 + 2 * MIN_SPARE_COUNT) {
+      resize(size + size / 8);
+    }
+  }
+
+  private void chargeBytes(int slot, int sign) {
+    if (!hasFlag(slot, COUNTED)) {
+      cacheBytes += (long) sign * getChargedBytes(slot);
+    } else if (!hasFlag(slot, AUTHORED)) {
+      countedBytes += (long) sign * getChargedBytes(slot);
+    }
+  }
+
+  private void resize(int capacity) {
+    addresses = Arrays.copyOf(addresses, capacity);
+    locations = Arrays.copyOf(locations, capacity);
+    weights = Arrays.copyOf(weights, capacity);
+    zones = Arrays.copyOf(zones, capacity);
+    expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
+    flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
+    table = new int[capacity + capacity / 3 + 1];
+    for (int slot = 0; slot < size; slot++) {
+      insertIntoTable(slot);
+    }
+  }
+
+  private void insertIntoTable(int slot) {
+    int i = getHomeIndex(addresses[slot]);
+    while (table[i] != 0) {
+      i = getNextIndex(i);
+    }
+    table[i] = getTag(addresses[slot]) | (slot + 1);
+  }
+
+  private int findTableIndex(int slot) {
+    int i = getHomeIndex(addresses[slot]);
+    while ((table[i] & SLOT_MASK) != slot + 1) {
+      i = getNextIndex(i);
+    }
+    return i;
+  }
+
+  /** Backward-shift deletion: later entries of the cluster move up, so no tombstone is needed. */
+  private void removeFromTable(int tableIndex) {
+    int gap = tableIndex;
+    for (int i = getNextIndex(gap); table[i] != 0; i = getNextIndex(i)) {
+      int home = getHomeIndex(addresses[(table[i] & SLOT_MASK) - 1]);
+      boolean staysReachable = gap < i ? home > gap && home <= i : home > gap || home <= i;
+      if (!staysReachable) {
+        table[gap] = table[i];
+        gap = i;
+      }
+    }
+    table[gap] = 0;
+  }
+
+  private int getHomeIndex(long address) {
+    return (int) ((((address * tableMultiplier) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
+  }
+
+  private int getNextIndex(int tableIndex) {
+    return tableIndex + 1 == table.length ? 0 : tableIndex + 1;
+  }
+
+  private int getTag(long address) {
+    return (int) (address * tableMultiplier) & ~SLOT_MASK;
+  }
+}

@@ -1,0 +1,167 @@
+package org.driftpost.core.carry;
+
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+
+/** Builds a {@link CopyStore} from the durable records, the cache files and the saved state. */
+public final class CopyLoader {
+  /** The weight of a cache copy whose state was lost: enough to be offered on a fast link. */
+  private static final float DEFAULT_WEIGHT = 0.004f;
+
+  /** The weight of each counted copy whose state was lost. */
+  private static final float DEFAULT_WEIGHT_PER_COUNT = 0.125f;
+
+  private final CopyStore store;
+  private final CacheState state;
+  private final boolean sameStay;
+  private final boolean keepsWrapped;
+  private boolean labelsMixed;
+
+  private CopyLoader(CopyStore store, CacheState state, long stayId, boolean keepsWrapped) {
+    this.store = store;
+    this.state = state;
+    this.keepsWrapped = keepsWrapped;
+    sameStay = state.getStayId() == stayId && !keepsWrapped;
+  }
+
+  /** What a store is loaded from. */
+  public record Sources(
+      SharedStorage storage, RecordStore records, NodeClock clock, ZoneMap zones) {}
+
+  /**
+   * Loads the copies. Those saved in another stay than {@code stayId} are private.
+   *
+   * @param keepsWrapped whether the node is a blind relay, whose local label is for wrapped items
+   */
+  public static CopyStore load(
+      Sources sources, Platform platform, Counters counters, long stayId, boolean keepsWrapped) {
+    CopyStore store =
+        new CopyStore(
+            sources.storage, sources.records, sources.clock, sources.zones, platform, counters);
+    CopyLoader loader =
+        new CopyLoader(store, CacheState.load(sources.storage), stayId, keepsWrapped);
+    sources.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
+    if (loader.labelsMixed) {
+      store.endStay();
+    }
+    store.log.findSegments();
+    store.log.getSegments().forEach(loader::loadSegment);
+    store.indexes.forEach(CopyIndex::trimToSize);
+    loader.reportCounts();
+    return store;
+  }
+
+  private void loadCounted(int id, byte[] buffer, int offset, int length) {
+    if (length == 0 || Envelope.getLength(buffer[offset]) != length) {
+      throw new MalformedDataException("the length does not match the size class");
+    }
+    long address = Envelope.getAddress(buffer, offset);
+    int attributes = state.getCountedAttributes(id, address);
+    boolean authored = store.counted.isAuthored(id);
+    CopyIndex index = store.getCopies(authored ? Label.PRIVATE : getLabel(attributes));
+    if (index.contains(address)) {
+      index = makeSpaceForSecondRecord(index, address, authored);
+      if (index.contains(address)) {
+        store.discard(index, index.find(address));
+      }
+    }
+    int flags = CopyIndex.COUNTED | (authored ? CopyIndex.AUTHORED : 0);
+    int slot = store.indexEnvelope(index, buffer, offset, id, flags);
+    if (attributes == CacheState.UNKNOWN) {
+      index.setWeight(slot, DEFAULT_WEIGHT + DEFAULT_WEIGHT_PER_COUNT * store.counted.getCount(id));
+    } else {
+      CacheState.applyWeightAndHint(attributes, index, slot);
+      int atRelay = CacheState.getFlags(attributes) & CopyIndex.AT_RELAY;
+      index.setFlag(slot, atRelay, sameStay || authored);
+      index.setFlag(slot, CacheState.getFlags(attributes) & CopyIndex.CONTROL, true);
+    }
+  }
+
+  /**
+   * Both labels held a record of one envelope, and the state that told them apart is lost. Returns
+   * the index for the second one; the labels are merged after loading.
+   */
+  private CopyIndex makeSpaceForSecondRecord(CopyIndex taken, long address, boolean authored) {
+    labelsMixed = true;
+    CopyIndex local = store.getCopies(Label.LOCAL);
+    if (taken == local) {
+      return store.getCopies(Label.PRIVATE);
+    }
+    if (!authored || local.contains(address)) {
+      return authored ? taken : local;
+    }
+    local.addFrom(taken, taken.find(address));
+    taken.remove(taken.find(address));
+    return taken;
+  }
+
+  private void loadSegment(CacheLog.Segment segment) {
+    byte[] content = store.log.readVerified(segment);
+    for (int offset = 0; offset < content.length; offset += CacheItem.getLength(content[offset])) {
+      int attributes = state.getAttributes(segment, offset);
+      if (content[offset] != CacheItem.CHECKSUM && attributes != CacheState.DEAD) {
+        loadItem(content, offset, CacheLog.toLocation(segment, offset), attributes);
+      }
+    }
+  }
+
+  private void loadItem(byte[] content, int offset, int location, int attributes) {
+    boolean known = attributes != CacheState.UNKNOWN;
+    int flags = known ? CacheState.getFlags(attributes) : 0;
+    CopyIndex index;
+    int slot = CopyIndex.ABSENT;
+    if (CacheItem.isWrapped(content[offset])) {
+      index = store.getCopies(Label.LOCAL);
+      if (keepsWrapped && !index.contains(CacheItem.getTag(content, offset))) {
+        slot = store.indexWrapped(content, offset, location, 0);
+      }
+    } else if (CacheItem.isVaccine(content[offset])) {
+      index = store.getVaccines(getLabel(attributes));
+      long address = Vaccine.computeAddress(content, offset + 1);
+      if (!index.contains(address)) {
+        // A vaccine of unknown origin may be this node's own, which no relay may get.
+        flags = known ? flags : CopyIndex.AUTHORED | CopyIndex.DELAYED;
+        slot = store.indexVaccine(index, address, content, offset, location, flags);
+        index.setWeight(slot, 1);
+      }
+    } else {
+      index = store.getCopies(getLabel(attributes));
+      if (!index.contains(Envelope.getAddress(content, offset))) {
+        flags &= sameStay ? flags : ~CopyIndex.AT_RELAY;
+        slot = store.indexEnvelope(index, content, offset, location, flags);
+        index.setWeight(slot, DEFAULT_WEIGHT);
+      }
+    }
+    if (slot != CopyIndex.ABSENT) {
+      store.log.changeLiveBytes(location, index.getLength(slot));
+      if (known) {
+        CacheState.applyWeightAndHint(attributes, index, slot);
+      }
+    }
+  }
+
+  private Label getLabel(int attributes) {
+    return sameStay && attributes != CacheState.UNKNOWN
+        ? CacheState.getLabel(attributes)
+        : Label.PRIVATE;
+  }
+
+  private void reportCounts() {
+    for (Label label : Label.VALUES) {
+      CopyIndex index = store.getCopies(label);
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        if (index.hasFlag(slot, CopyIndex.COUNTED)) {
+          long address = index.getAddress(slot);
+          store.listener.onEnvelopeLoaded(address, store.getTotalCount(address));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,413 @@
+package org.driftpost.core.carry;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * The envelopes and vaccines that a node carries, in one index for each kind and {@link Label}. The
+ * labels share nothing, so that what one holds cannot show in the other. Changes to counted copies
+ * are staged, and the caller commits. Any change may move slots. Not thread-safe.
+ */
+public final class CopyStore {
+  private static final int HOUR_SECONDS = 3600;
+  private static final int MAX_PLAUSIBLE_HOURS = Envelope.MAX_REMAINING_SECONDS / HOUR_SECONDS + 24;
+
+  final CountedRecords counted;
+  final CacheLog log;
+  final NodeListener listener;
+
+  /** Local copies, private copies, local vaccines, private vaccines. */
+  final List<CopyIndex> indexes;
+
+  private final SharedStorage storage;
+  private final RecordStore records;
+  private final NodeClock clock;
+  private final ZoneMap zones;
+  private final Counters counters;
+  private int scannedConfirmedHour;
+  private int scannedHour;
+
+  /** Creates an empty store, which {@link CopyLoader} fills. */
+  CopyStore(
+      SharedStorage storage,
+      RecordStore records,
+      NodeClock clock,
+      ZoneMap zones,
+      Platform platform,
+      Counters counters) {
+    this.storage = storage;
+    this.records = records;
+    this.clock = clock;
+    this.zones = zones;
+    this.counters = counters;
+    listener = platform.listener();
+    counted = new CountedRecords(records);
+    long seed = platform.random().nextLong();
+    indexes =
+        Arrays.asList(
+            new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
+    log = new CacheLog(storage, records.getCapacityBytes(), indexes);
+  }
+
+  /** Returns the envelopes of {@code label}. A blind relay's wrapped items are local. */
+  public CopyIndex getCopies(Label label) {
+    return indexes.get(label.ordinal());
+  }
+
+  public CopyIndex getVaccines(Label label) {
+    return indexes.get(2 + label.ordinal());
+  }
+
+  public int getNowHour() {
+    return (int) (clock.getNowSeconds() / HOUR_SECONDS);
+  }
+
+  /** Returns what the cache copies and vaccines of both labels may take now. */
+  public long getCacheBudgetBytes() {
+    return records.hasDiskSpace() ? log.getBudgetBytes(storage.getBytesBesideLog()) : 0;
+  }
+
+  /**
+   * Returns what carried copies could take beside the owner's data. Unlike {@link
+   * #getCacheBudgetBytes}, it does not depend on what the node carries.
+   */
+  public long getNominalBudgetBytes() {
+    long ownerBytes = records.getLiveBytes() - getCountedBytes();
+    return log.getBudgetBytes(records.getCapacityBytes() - ownerBytes * 5 / 4);
+  }
+
+  /** Returns what others' counted copies take of the durable store. */
+  public long getCountedBytes() {
+    return getCopies(Label.LOCAL).getCountedBytes() + getCopies(Label.PRIVATE).getCountedBytes();
+  }
+
+  public long getCacheBytes(Label label) {
+    return getCopies(label).getCacheBytes() + getVaccines(label).getCacheBytes();
+  }
+
+  /** Copies the item to {@code target}, and returns its length, or 0 if it cannot be read. */
+  public int read(CopyIndex index, int slot, byte[] target, int offset) {
+    if (index.hasFlag(slot, CopyIndex.COUNTED)) {
+      return records.read(index.getLocation(slot), target, offset);
+    }
+    int length = index.getLength(slot);
+    return log.read(index.getLocation(slot), target, offset, length) ? length : 0;
+  }
+
+  /** Returns the count, which is 0 for a cache copy. */
+  public int getCount(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.COUNTED) ? counted.getCount(index.getLocation(slot)) : 0;
+  }
+
+  /** Returns the copies that no open handoff has locked. */
+  public int getAvailableCount(CopyIndex index, int slot) {
+    int count = getCount(index, slot);
+    return count == 0 ? 0 : count - counted.getLockedCount(index.getLocation(slot));
+  }
+
+  /** Returns whether an open handoff keeps the copy from being removed. */
+  public boolean isLocked(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.COUNTED)
+        && counted.getLockedCount(index.getLocation(slot)) > 0;
+  }
+
+  /** Returns whether this node wrote the envelope, and no other device has taken it. */
+  public boolean isUnsent(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.AUTHORED)
+        && index.hasFlag(slot, CopyIndex.COUNTED)
+        && counted.isUnsent(index.getLocation(slot));
+  }
+
+  /** Stages that another device has the authored envelope; returns whether that is news. */
+  public boolean markSent(long address) {
+    CopyIndex index = getCopies(Label.PRIVATE);
+    int slot = index.find(address);
+    boolean news = slot != CopyIndex.ABSENT && isUnsent(index, slot);
+    if (news) {
+      counted.markSent(index.getLocation(slot));
+    }
+    return news;
+  }
+
+  /** Returns the addresses of the counted copies that {@code filter} accepts, oldest first. */
+  public long[] listCounted(CopyIndex index, IntPredicate filter) {
+    LongArrayList keys = new LongArrayList();
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      if (index.hasFlag(slot, CopyIndex.COUNTED) && !isLocked(index, slot) && filter.test(slot)) {
+        keys.add(counted.getArrivalMinutes(index.getLocation(slot)) << Integer.SIZE | slot);
+      }
+    }
+    long[] result = keys.toArray();
+    Arrays.sort(result);
+    Arrays.setAll(result, i -> index.getAddress((int) result[i]));
+    return result;
+  }
+
+  /** Stores a cache copy of an envelope that {@code label} lacks; returns its slot, or absent. */
+  public int addCached(Label label, byte[] buffer, int offset) {
+    int location = log.append(buffer, offset, CacheItem.getLength(buffer[offset]));
+    if (location == CacheLog.NO_LOCATION) {
+      return CopyIndex.ABSENT;
+    }
+    reportStored(buffer, offset);
+    return indexEnvelope(getCopies(label), buffer, offset, location, 0);
+  }
+
+  /** Stores a wrapped item whose tag is absent, and returns its slot, or absent. */
+  public int addWrapped(byte[] buffer, int offset, int uploadNumber) {
+    int location = log.append(buffer, offset, CacheItem.getLength(buffer[offset]));
+    if (location == CacheLog.NO_LOCATION) {
+      return CopyIndex.ABSENT;
+    }
+    counters.add(Counter.ENVELOPES_STORED, 1);
+    return indexWrapped(buffer, offset, location, uploadNumber);
+  }
+
+  /** Stages an envelope of this node, and returns its slot among the private copies, or absent. */
+  public int addAuthored(byte[] envelope, int count) {
+    CopyIndex index = getCopies(Label.PRIVATE);
+    int slot = index.find(Envelope.getAddress(envelope, 0));
+    if (slot != CopyIndex.ABSENT && isLocked(index, slot)) {
+      return CopyIndex.ABSENT;
+    }
+    if (slot != CopyIndex.ABSENT) {
+      // Only a restore reuses an address, and the old envelope may then have come back.
+      remove(index, slot, RemovalReason.RESTORED);
+    }
+    return addCounted(index, envelope, 0, count, CopyIndex.AUTHORED);
+  }
+
+  /** Stages a counted copy in place of any cache copy in {@code index}, and returns its slot. */
+  int addCounted(CopyIndex index, byte[] buffer, int offset, int count, int flags) {
+    long address = Envelope.getAddress(buffer, offset);
+    int id = counted.insert(buffer, offset, count, flags != 0, clock.getNowSeconds());
+    int cachedSlot = index.find(address);
+    if (cachedSlot != CopyIndex.ABSENT) {
+      discard(index, cachedSlot);
+    }
+    reportStored(buffer, offset);
+    int slot = indexEnvelope(index, buffer, offset, id, flags | CopyIndex.COUNTED);
+    reportCount(address);
+    return slot;
+  }
+
+  /**
+   * Applies a vaccine to the copy that {@code label} holds at {@code address}, and returns whether
+   * it deleted one. The caller decides whether to keep the vaccine.
+   */
+  public boolean applyVaccine(Label label, long address, byte[] vaccine, int offset) {
+    CopyIndex index = getCopies(label);
+    int slot = index.find(address);
+    int zone = Vaccine.getZone(vaccine, offset);
+    if (slot == CopyIndex.ABSENT
+        || isLocked(index, slot)
+        || resolveZone(zone) != index.getZone(slot)
+        || !Vaccine.isValidFor(
+            vaccine, offset, zone, (long) index.getExpiryHour(slot) * HOUR_SECONDS)) {
+      return false;
+    }
+    remove(index, slot, RemovalReason.VACCINATED);
+    return true;
+  }
+
+  /** Stores a vaccine with the highest weight, unless {@code label} has it or has no space. */
+  public void addVaccine(Label label, byte[] vaccine, int offset, int expiryHour, int flags) {
+    CopyIndex index = getVaccines(label);
+    long address = Vaccine.computeAddress(vaccine, offset);
+    if (!index.contains(address)) {
+      byte[] item = CacheItem.createVaccine(vaccine, offset, expiryHour);
+      int location = log.append(item, 0, item.length);
+      if (location != CacheLog.NO_LOCATION) {
+        index.setWeight(indexVaccine(index, address, item, 0, location, flags), 1);
+      }
+    }
+  }
+
+  public void remove(CopyIndex index, int slot, RemovalReason reason) {
+    long address = index.getAddress(slot);
+    boolean wasCounted = index.hasFlag(slot, CopyIndex.COUNTED);
+    discard(index, slot);
+    if (wasCounted) {
+      reportCount(address);
+    }
+    if (index == getCopies(Label.LOCAL) || index == getCopies(Label.PRIVATE)) {
+      counters.add(reason.getCounter(), 1);
+      listener.onEnvelopeRemoved(address, reason);
+    }
+  }
+
+  /** Gives a private cache copy the local label, which lacks its address; returns its slot. */
+  public int moveToLocal(int privateSlot) {
+    int slot = getCopies(Label.LOCAL).addFrom(getCopies(Label.PRIVATE), privateSlot);
+    getCopies(Label.PRIVATE).remove(privateSlot);
+    return slot;
+  }
+
+  /** Frees a cache copy that another entry has made redundant. */
+  public void removeRedundant(CopyIndex index, int slot) {
+    assert !index.hasFlag(slot, CopyIndex.COUNTED) : "a counted copy is never redundant";
+    discard(index, slot);
+  }
+
+  /** Removes the count of a counted copy, and keeps a cache copy if there is space. */
+  public void demote(Label label, long address, RemovalReason reason) {
+    CopyIndex index = getCopies(label);
+    int slot = index.find(address);
+    byte[] envelope = new byte[index.getLength(slot)];
+    read(index, slot, envelope, 0);
+    float weight = index.getWeight(slot);
+    int hint = index.getHint(slot);
+    remove(index, slot, reason);
+    int location = log.append(envelope, 0, envelope.length);
+    if (location != CacheLog.NO_LOCATION) {
+      slot = indexEnvelope(index, envelope, 0, location, 0);
+      index.setWeight(slot, weight);
+      index.setHint(slot, hint);
+    }
+  }
+
+  /** Removes the unlocked entries of {@code index} that {@code filter} accepts. */
+  public void removeIf(CopyIndex index, IntPredicate filter, RemovalReason reason) {
+    for (int slot = index.getSize() - 1; slot >= 0; slot--) {
+      if (filter.test(slot) && !isLocked(index, slot)) {
+        remove(index, slot, reason);
+      }
+    }
+  }
+
+  public void removeAll(RemovalReason reason) {
+    indexes.forEach(index -> removeIf(index, slot -> true, reason));
+    log.flush();
+  }
+
+  /** Removes what uptime has confirmed to be expired. It scans at most once an hour. */
+  public void removeExpired() {
+    int confirmedHour = (int) (clock.getConfirmedSeconds() / HOUR_SECONDS);
+    if (confirmedHour != scannedConfirmedHour || getNowHour() != scannedHour) {
+      scannedConfirmedHour = confirmedHour;
+      scannedHour = getNowHour();
+      // Under a wrong clock the node admits any expiry, which must not hold its space for ever.
+      int maxHour = clock.isTrusted() ? scannedHour + MAX_PLAUSIBLE_HOURS : Integer.MAX_VALUE;
+      for (CopyIndex index : indexes) {
+        removeIf(
+            index,
+            slot -> index.getExpiryHour(slot) > maxHour && !index.hasFlag(slot, CopyIndex.AUTHORED),
+            RemovalReason.EVICTED);
+        removeIf(index, slot -> index.getExpiryHour(slot) <= confirmedHour, RemovalReason.EXPIRED);
+        index.trimToSize();
+      }
+    }
+  }
+
+  /** Makes every local copy private. No handoff may be open. */
+  public void endStay() {
+    new LabelMerger(this).mergeLocalIntoPrivate();
+  }
+
+  /** Writes the buffered cache copies, and frees disk space if it is short. */
+  public void flush() {
+    if (!records.hasDiskSpace()) {
+      log.removeOldestSegment();
+    }
+    log.collectGarbage();
+  }
+
+  /** Saves the weights and labels. The local label holds only while {@code stayId} is current. */
+  public void saveState(long stayId) {
+    log.flush();
+    CacheState.save(storage, log, indexes, stayId);
+  }
+
+  int indexEnvelope(CopyIndex index, byte[] buffer, int offset, int location, int flags) {
+    return index.add(
+        Envelope.getAddress(buffer, offset),
+        location,
+        CacheItem.getLength(buffer[offset]),
+        resolveZone(Envelope.getZone(buffer, offset)),
+        (int) (Envelope.getExpirySeconds(buffer, offset) / HOUR_SECONDS),
+        flags);
+  }
+
+  int indexVaccine(
+      CopyIndex index, long address, byte[] item, int offset, int location, int flags) {
+    int zone = resolveZone(Vaccine.getZone(item, offset + 1));
+    int expiryHour = CacheItem.getVaccineExpiryHour(item, offset);
+    return index.add(address, location, CacheItem.VACCINE_BYTES, zone, expiryHour, flags);
+  }
+
+  int indexWrapped(byte[] buffer, int offset, int location, int uploadNumber) {
+    int flags =
+        (CacheItem.isForThisZone(buffer, offset) ? CopyIndex.FOR_THIS_ZONE : 0)
+            | (CacheItem.isVaccine(buffer[offset]) ? CopyIndex.WRAPPED_VACCINE : 0);
+    CopyIndex index = getCopies(Label.LOCAL);
+    int slot =
+        index.add(
+            CacheItem.getTag(buffer, offset),
+            location,
+            CacheItem.getLength(buffer[offset]),
+            uploadNumber,
+            CacheItem.getWrapExpiryHour(buffer, offset, getNowHour()),
+            flags);
+    index.setWeight(slot, CacheItem.getPriority(buffer, offset));
+    return slot;
+  }
+
+  /** Frees an entry and its payload, without a report. */
+  void discard(CopyIndex index, int slot) {
+    releasePayload(index, slot);
+    index.remove(slot);
+  }
+
+  void releasePayload(CopyIndex index, int slot) {
+    if (index.hasFlag(slot, CopyIndex.COUNTED)) {
+      records.remove(index.getLocation(slot));
+    } else {
+      log.changeLiveBytes(index.getLocation(slot), -index.getLength(slot));
+    }
+  }
+
+  /** Returns whether the entry holds exactly the envelope at {@code offset}. */
+  boolean hasPayload(CopyIndex index, int slot, byte[] buffer, int offset) {
+    byte[] stored = new byte[index.getLength(slot)];
+    read(index, slot, stored, 0);
+    int end = offset + CacheItem.getLength(buffer[offset]);
+    return Arrays.equals(stored, Arrays.copyOfRange(buffer, offset, end));
+  }
+
+  /** Returns the count that both labels hold together. */
+  int getTotalCount(long address) {
+    int total = 0;
+    for (Label label : Label.VALUES) {
+      int slot = getCopies(label).find(address);
+      total += slot == CopyIndex.ABSENT ? 0 : getCount(getCopies(label), slot);
+    }
+    return total;
+  }
+
+  void reportCount(long address) {
+    listener.onCountChanged(address, getTotalCount(address));
+  }
+
+  private void reportStored(byte[] buffer, int offset) {
+    counters.add(Counter.ENVELOPES_STORED, 1);
+    listener.onEnvelopeStored(
+        Envelope.getAddress(buffer, offset), Envelope.getZone(buffer, offset));
+  }
+
+  /** A retired zone is replaced by its successor, and one that this node does not know by 0. */
+  private int resolveZone(int zone) {
+    return zone < zones.getZoneCount() ? zones.resolveZone(zone) : 0;
+  }
+}

@@ -1,0 +1,84 @@
+package org.driftpost.core.carry;
+
+import org.driftpost.core.model.RemovalReason;
+
+/** Moves the local copies and vaccines to the private label, at the end of a stay. */
+final class LabelMerger {
+  private final CopyStore store;
+  private final CopyIndex localCopies;
+  private final CopyIndex privateCopies;
+  private final CopyIndex localVaccines;
+  private final CopyIndex privateVaccines;
+
+  LabelMerger(CopyStore store) {
+    this.store = store;
+    localCopies = store.getCopies(Label.LOCAL);
+    privateCopies = store.getCopies(Label.PRIVATE);
+    localVaccines = store.getVaccines(Label.LOCAL);
+    privateVaccines = store.getVaccines(Label.PRIVATE);
+  }
+
+  void mergeLocalIntoPrivate() {
+    store.removeIf(localCopies, this::isVaccinated, RemovalReason.VACCINATED);
+    for (int slot = localCopies.getSize() - 1; slot >= 0; slot--) {
+      int privateSlot = privateCopies.find(localCopies.getAddress(slot));
+      if (privateSlot == CopyIndex.ABSENT) {
+        privateCopies.addFrom(localCopies, slot);
+      } else {
+        mergeCopy(slot, privateSlot);
+      }
+    }
+    localCopies.clear();
+    for (int slot = 0; slot < localVaccines.getSize(); slot++) {
+      int privateSlot = privateVaccines.find(localVaccines.getAddress(slot));
+      if (privateSlot != CopyIndex.ABSENT) {
+        store.discard(privateVaccines, privateSlot);
+      }
+      privateVaccines.addFrom(localVaccines, slot);
+    }
+    localVaccines.clear();
+    for (int slot = 0; slot < privateCopies.getSize(); slot++) {
+      privateCopies.setBackoff(slot, 0);
+      if (!privateCopies.hasFlag(slot, CopyIndex.AUTHORED)) {
+        privateCopies.setFlag(slot, CopyIndex.AT_RELAY, false);
+      }
+    }
+  }
+
+  private boolean isVaccinated(int localSlot) {
+    int slot = privateVaccines.find(localCopies.getAddress(localSlot));
+    return slot != CopyIndex.ABSENT && !privateVaccines.hasFlag(slot, CopyIndex.DELAYED);
+  }
+
+  private void mergeCopy(int localSlot, int privateSlot) {
+    float weight = localCopies.getWeight(localSlot) + privateCopies.getWeight(privateSlot);
+    int hint = Math.min(localCopies.getHint(localSlot), privateCopies.getHint(privateSlot));
+    int keptSlot = privateSlot;
+    if (!localCopies.hasFlag(localSlot, CopyIndex.COUNTED)) {
+      store.releasePayload(localCopies, localSlot);
+    } else if (!privateCopies.hasFlag(privateSlot, CopyIndex.COUNTED)) {
+      store.discard(privateCopies, privateSlot);
+      keptSlot = privateCopies.addFrom(localCopies, localSlot);
+    } else {
+      mergeCounts(localSlot, privateSlot);
+    }
+    privateCopies.setWeight(keptSlot, weight);
+    privateCopies.setHint(keptSlot, hint);
+  }
+
+  private void mergeCounts(int localSlot, int privateSlot) {
+    byte[] envelope = new byte[localCopies.getLength(localSlot)];
+    store.read(localCopies, localSlot, envelope, 0);
+    if (store.hasPayload(privateCopies, privateSlot, envelope, 0)) {
+      store.counted.changeCount(
+          privateCopies.getLocation(privateSlot), store.getCount(localCopies, localSlot));
+      store.releasePayload(localCopies, localSlot);
+      return;
+    }
+    // One of the two is forged, and an index holds one envelope per address: the older stays.
+    long address = localCopies.getAddress(localSlot);
+    store.releasePayload(localCopies, localSlot);
+    store.listener.onCountChanged(address, store.getCount(privateCopies, privateSlot));
+    store.listener.onEnvelopeRemoved(address, RemovalReason.EVICTED);
+  }
+}

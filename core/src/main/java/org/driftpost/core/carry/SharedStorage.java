@@ -1,0 +1,108 @@
+package org.driftpost.core.carry;
+
+import com.carrotsearch.hppc.ObjectLongHashMap;
+import java.io.IOException;
+import java.util.TreeSet;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.ForwardingStorage;
+
+/**
+ * The storage of the durable log and the cache together. The log may use the whole capacity: when
+ * it needs space that the cache occupies, cache files are deleted, oldest first.
+ */
+public final class SharedStorage extends ForwardingStorage {
+  /** Starts the name of every disposable file. */
+  public static final String CACHE_PREFIX = "cache-";
+
+  private final ObjectLongHashMap<String> sizes = new ObjectLongHashMap<>();
+  private final TreeSet<String> cacheNames = new TreeSet<>();
+  private long capacityBytes = Long.MAX_VALUE;
+  private long cacheBytes;
+  private long logBytes;
+
+  public SharedStorage(Storage storage) {
+    super(storage);
+  }
+
+  /** Measures the files, and from then on keeps their sum within {@code newCapacityBytes}. */
+  public void enforceCapacity(long newCapacityBytes) throws IOException {
+    capacityBytes = newCapacityBytes;
+    for (String name : listFiles()) {
+      try {
+        setSize(name, getSize(name));
+      } catch (IOException e) {
+        if (!name.startsWith(CACHE_PREFIX)) {
+          throw e;
+        }
+        super.delete(name);
+      }
+    }
+    reclaimSpace(0);
+  }
+
+  /** Returns the space that the log leaves, used by the cache or not. */
+  long getBytesBesideLog() {
+    return capacityBytes - logBytes;
+  }
+
+  public long getUsedBytes() {
+    return cacheBytes + logBytes;
+  }
+
+  long getCacheBytes() {
+    return cacheBytes;
+  }
+
+  /** Returns the names of the cache files in ascending order. */
+  String[] listCacheFiles() {
+    return cacheNames.toArray(new String[0]);
+  }
+
+  /** Returns the size of a file without I/O, or 0 if it does not exist. */
+  long getKnownSize(String name) {
+    return sizes.get(name);
+  }
+
+  @Override
+  public void append(String name, byte[] source, int offset, int length) throws IOException {
+    if (!name.startsWith(CACHE_PREFIX)) {
+      reclaimSpace(length);
+    } else if (getUsedBytes() + length > capacityBytes) {
+      throw new IOException(length + " cache bytes exceed the capacity of " + capacityBytes);
+    }
+    // A failed call may have appended a prefix, so the size errs on the large side.
+    setSize(name, sizes.get(name) + length);
+    super.append(name, source, offset, length);
+  }
+
+  @Override
+  public void truncate(String name, long size) throws IOException {
+    super.truncate(name, size);
+    setSize(name, Math.min(size, sizes.get(name)));
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    // A failed append may have created no file, and a cache file is never read again anyway.
+    setSize(name, 0);
+    sizes.remove(name);
+    cacheNames.remove(name);
+    super.delete(name);
+  }
+
+  private void reclaimSpace(int neededBytes) throws IOException {
+    while (getUsedBytes() + neededBytes > capacityBytes && !cacheNames.isEmpty()) {
+      delete(cacheNames.first());
+    }
+  }
+
+  private void setSize(String name, long size) {
+    long change = size - sizes.put(name, size);
+    if (name.startsWith(CACHE_PREFIX)) {
+      cacheNames.add(name);
+      cacheBytes += change;
+    } else {
+      logBytes += change;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.driftpost.core.carry;
+
+import org.driftpost.core.platform.RandomSource;
+
+/**
+ * Encodings of a weight, a number between 0 and 2 that estimates how rare an envelope is nearby.
+ * Both are the leading bits of a float, which are piecewise linear in its logarithm and order like
+ * it.
+ */
+public final class Weight {
+  /** Stored codes are below this. */
+  public static final int CODE_LIMIT = 1 << 15;
+
+  /** Coarse codes count half octaves down from 1, and are below this. */
+  public static final int COARSE_CODE_LIMIT = 64;
+
+  private static final int CODE_SHIFT = 15;
+  private static final int MANTISSA_BITS = 23;
+  private static final int COARSE_SHIFT = MANTISSA_BITS - 1;
+  private static final int ONE_BITS = Float.floatToRawIntBits(1f);
+  private static final int MIN_CODE = Float.floatToRawIntBits(1e-12f) >>> CODE_SHIFT;
+
+  private Weight() {}
+
+  /** Returns the stored code. Values from 2 share the highest. */
+  public static int encode(float weight) {
+    int code = (Float.floatToRawIntBits(weight) + (1 << (CODE_SHIFT - 1))) >> CODE_SHIFT;
+    return Math.max(MIN_CODE, Math.min(CODE_LIMIT - 1, code));
+  }
+
+  public static float decode(int code) {
+    return Float.intBitsToFloat(code << CODE_SHIFT);
+  }
+
+  /** Returns the code that goes on air. Random rounding keeps the mean, and hides the value. */
+  public static int encodeCoarse(float weight, RandomSource random) {
+    int noise = (int) (random.nextLong() >>> (Long.SIZE - COARSE_SHIFT));
+    return encodeCoarse(Float.intBitsToFloat(Float.floatToRawIntBits(weight) + noise));
+  }
+
+  /** Returns the coarse code of {@code weight}, rounded down. */
+  public static int encodeCoarse(float weight) {
+    int code = (ONE_BITS >> COARSE_SHIFT) - (Float.floatToRawIntBits(weight) >> COARSE_SHIFT);
+    return Math.max(0, Math.min(COARSE_CODE_LIMIT - 1, code));
+  }
+
+  /** Returns a power of two next to {@code weight}, whose mean is {@code weight}. */
+  public static float roundToPowerOfTwo(float weight, RandomSource random) {
+    int noise = (int) (random.nextLong() >>> (Long.SIZE - MANTISSA_BITS));
+    return Float.intBitsToFloat(
+        (Float.floatToRawIntBits(weight) + noise) >> MANTISSA_BITS << MANTISSA_BITS);
+  }
+
+  public static float decodeCoarse(int code) {
+    return Float.intBitsToFloat(ONE_BITS - (code % COARSE_CODE_LIMIT << COARSE_SHIFT));
+  }
+
+  /** Approximates {@code weight} to the power {@code exponent}, identically on every platform. */
+  public static float raise(float weight, float exponent) {
+    int logarithm = Math.min(0, Float.floatToRawIntBits(weight) - ONE_BITS);
+    return Float.intBitsToFloat(ONE_BITS + (int) (logarithm * exponent));
+  }
+}

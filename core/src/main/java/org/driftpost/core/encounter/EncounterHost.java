@@ -1,0 +1,36 @@
+package org.driftpost.core.encounter;
+
+import java.util.List;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Role;
+
+/** The node, as its encounters see it outside their rounds. */
+public interface EncounterHost {
+  Role getRole();
+
+  /** Reads the host's clocks. */
+  void updateClock();
+
+  long getNowSeconds();
+
+  /** Applies what time has made due. New own envelopes are durable before they can leave. */
+  void runDueTasks();
+
+  /** Returns whether the stay in which the open encounters began has lapsed for want of a fix. */
+  boolean hasStayLapsed();
+
+  /** Returns whether a storage error has ended the encounters. */
+  boolean isFailed();
+
+  /** Returns the side protocols in wire order. */
+  List<Extension.Factory> getExtensions();
+
+  /** Records a peer's first hello, with its time in units of 6 hours. */
+  void handlePeer(int coarseTime);
+
+  /** Records a frame that was sent or received. */
+  void handleFrame(LinkProperties link, int length);
+
+  /** Commits what an encounter has staged. */
+  void handleEncounterClosed();
+}

@@ -1,0 +1,127 @@
+package org.driftpost.core.encounter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.ZoneKey;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.LinkClass;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and verifies the proofs of one round. A hello has three codes, each random without its
+ * key: of the worker key, of the worker key with the prover's zone, and of the zone key. A peer
+ * that cannot verify the third gets a signature.
+ */
+public final class LinkProof {
+  private static final byte[] SIGNATURE_LABEL = "driftpost/2/link/resident".getBytes(UTF_8);
+
+  private final Keyring keyring;
+  private final long nowSeconds;
+  private final int zone;
+  private final byte[] handshakeHash;
+  private final boolean initiator;
+  private final List<byte[]> workerKeys;
+  private final List<ZoneKey> zoneKeys;
+
+  /** {@code zone} is this node's, or none without a recent fix. */
+  public LinkProof(
+      Keyring keyring, long nowSeconds, int zone, byte[] handshakeHash, boolean initiator) {
+    this.keyring = keyring;
+    this.nowSeconds = nowSeconds;
+    this.zone = zone;
+    this.handshakeHash = handshakeHash;
+    this.initiator = initiator;
+    workerKeys = keyring.getWorkerKeys(nowSeconds);
+    zoneKeys = zone == NO_ZONE ? List.of() : keyring.getZoneKeys(zone, nowSeconds);
+  }
+
+  public byte[] createCodes(RandomSource random) {
+    ByteBuffer codes = ByteBuffer.wrap(random.nextBytes(Hello.PROOF_BYTES));
+    if (!workerKeys.isEmpty()) {
+      codes.putLong(computeWorkerCode(workerKeys.get(0), initiator));
+      codes.putLong(computePositionCode(workerKeys.get(0), initiator, zone));
+      if (!zoneKeys.isEmpty()) {
+        codes.putLong(computeZoneCode(initiator));
+      }
+    }
+    return codes.array();
+  }
+
+  /**
+   * Returns what the peer's codes prove. A peer in another zone proves nothing, since a relay can
+   * tunnel frames, unless the link is {@code remote} by design.
+   */
+  public LinkClass verifyCodes(byte[] codes, boolean remote) {
+    for (byte[] key : workerKeys) {
+      if (Pack.bigEndianToLong(codes, 0) != computeWorkerCode(key, !initiator)) {
+        continue;
+      }
+      long positionCode = Pack.bigEndianToLong(codes, Long.BYTES);
+      if (zone != NO_ZONE && positionCode == computePositionCode(key, !initiator, zone)) {
+        boolean resident =
+            !zoneKeys.isEmpty()
+                && Pack.bigEndianToLong(codes, 2 * Long.BYTES) == computeZoneCode(!initiator);
+        return resident ? LinkClass.RESIDENT : LinkClass.WORKER;
+      }
+      if (remote
+          || zone == NO_ZONE
+          || positionCode == computePositionCode(key, !initiator, NO_ZONE)) {
+        return LinkClass.WORKER;
+      }
+    }
+    return LinkClass.RELAY;
+  }
+
+  /** Returns this side's signature under the zone key, or null without that key. */
+  public byte @Nullable [] createSignature() {
+    return zoneKeys.isEmpty() ? null : zoneKeys.get(0).sign(createMessage(initiator));
+  }
+
+  public boolean verifySignature(byte[] signature) {
+    return zone != NO_ZONE
+        && keyring.verifyZoneSignature(zone, createMessage(!initiator), signature, nowSeconds);
+  }
+
+  private long computeWorkerCode(byte[] key, boolean prover) {
+    return toCode(Kdf.derive(key, "driftpost/2/link/worker", handshakeHash, toByte(prover)));
+  }
+
+  private long computePositionCode(byte[] key, boolean prover, int proverZone) {
+    return toCode(
+        Kdf.derive(
+            key,
+            "driftpost/2/link/position",
+            handshakeHash,
+            toByte(prover),
+            Pack.intToBigEndian(proverZone)));
+  }
+
+  private long computeZoneCode(boolean prover) {
+    return toCode(
+        zoneKeys.get(0).deriveKey("driftpost/2/link/zone", handshakeHash, toByte(prover)));
+  }
+
+  private byte[] createMessage(boolean prover) {
+    return ByteBuffer.allocate(SIGNATURE_LABEL.length + handshakeHash.length + 1 + Integer.BYTES)
+        .put(SIGNATURE_LABEL)
+        .put(handshakeHash)
+        .put(toByte(prover))
+        .putInt(zone)
+        .array();
+  }
+
+  private static long toCode(byte[] hash) {
+    return Pack.bigEndianToLong(hash, 0);
+  }
+
+  private static byte[] toByte(boolean value) {
+    return new byte[] {(byte) (value ? 1 : 0)};
+  }
+}

@@ -1,0 +1,286 @@
+package org.driftpost.core.encounter;
+
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.channel.DirectExchange;
+import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.encounter.wire.RelayClaim;
+import org.driftpost.core.encounter.wire.Salt;
+import org.driftpost.core.encounter.wire.VisitClaim;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.ZoneKey;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.policy.Claim;
+import org.driftpost.core.policy.Forwarding;
+import org.driftpost.core.policy.LinkClass;
+import org.driftpost.core.policy.RelayCache;
+import org.driftpost.core.policy.RelayVisit;
+import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.routing.MovementTracker;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the round that fits what a peer has proved, and hands each step the parts that it uses.
+ */
+public final class RoundFactory {
+  /** On a link that stays up, a relay repeats its inventory and its own envelopes this often. */
+  private static final long REPEAT_MILLIS = 10 * 60_000;
+
+  private final NetworkFile network;
+  private final Keyring keyring;
+  private final MovementTracker movement;
+  private final RoutingPolicy policy;
+  private final CopyStore copies;
+  private final HandoffLedger ledger;
+  private final Endpoint endpoint;
+  private final CopyReceiver receiver;
+  private final NodeClock clock;
+  private final Platform platform;
+  private final Counters counters;
+  private final RequestLimiter requestLimiter;
+
+  /** A phone's cursor at the relay of its current site. */
+  private final StreamCursor visitCursor = new StreamCursor();
+
+  public RoundFactory(
+      NetworkFile network,
+      Keyring keyring,
+      MovementTracker movement,
+      RoutingPolicy policy,
+      CopyStore copies,
+      HandoffLedger ledger,
+      Endpoint endpoint,
+      CopyReceiver receiver,
+      NodeClock clock,
+      Platform platform,
+      Counters counters) {
+    this.network = network;
+    this.keyring = keyring;
+    this.movement = movement;
+    this.policy = policy;
+    this.copies = copies;
+    this.ledger = ledger;
+    this.endpoint = endpoint;
+    this.receiver = receiver;
+    this.clock = clock;
+    this.platform = platform;
+    this.counters = counters;
+    requestLimiter = new RequestLimiter(clock);
+  }
+
+  /** Forgets what a relay could use to recognize the phone in its next stay. */
+  public void handleStayEnded() {
+    visitCursor.clear();
+  }
+
+  /** Starts the rounds of one established link. {@code answers} gets the handoffs' records. */
+  Session startSession(
+      LinkProperties link, byte[] handshakeHash, boolean initiator, Consumer<byte[]> answers) {
+    return new Session(link, handshakeHash, initiator, answers);
+  }
+
+  private int getZone() {
+    return movement.isZoneCertain() ? movement.getCurrentZone() : NO_ZONE;
+  }
+
+  private long getNowMillis() {
+    return platform.clock().getMonotonicMillis();
+  }
+
+  private @Nullable SiteCipher createCipher(int zone, int site) {
+    List<ZoneKey> keys = keyring.getZoneKeys(zone, clock.getNowSeconds());
+    return keys.isEmpty() ? null : new SiteCipher(keys, site);
+  }
+
+  /** What the rounds of one link share. */
+  final class Session {
+    final Handoffs handoffs;
+    private final LinkProperties link;
+    private final byte[] handshakeHash;
+    private final boolean initiator;
+
+    /** A relay's cursor for this link. */
+    private final StreamCursor linkCursor = new StreamCursor();
+
+    private long repeatMillis = Long.MIN_VALUE;
+
+    private Session(
+        LinkProperties link, byte[] handshakeHash, boolean initiator, Consumer<byte[]> answers) {
+      this.link = link;
+      this.handshakeHash = handshakeHash;
+      this.initiator = initiator;
+      // Both sides derive the same ID for each handoff, and report it to their listeners.
+      ByteBuffer hash = ByteBuffer.wrap(handshakeHash);
+      long firstGivenId = hash.getLong(initiator ? 0 : Long.BYTES);
+      long firstReceivedId = hash.getLong(initiator ? Long.BYTES : 0);
+      handoffs =
+          new Handoffs(
+              new HandoffGiver(copies, ledger, receiver, firstGivenId),
+              new HandoffReceiver(copies, ledger, policy, receiver, counters, firstReceivedId),
+              answers);
+    }
+
+    LinkProof createProof() {
+      return new LinkProof(keyring, clock.getNowSeconds(), getZone(), handshakeHash, initiator);
+    }
+
+    byte[] createCodes(LinkProof proof) {
+      return policy.hasLinkClasses()
+          ? proof.createCodes(platform.random())
+          : new byte[Hello.PROOF_BYTES];
+    }
+
+    Round createRound(int number, LinkProof proof, Hello hello) {
+      RoundLink roundLink =
+          new RoundLink(
+              link,
+              proof,
+              new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, number)),
+              new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, !initiator, number)),
+              handoffs);
+      RelayCache cache = policy.getRelayCache();
+      if (cache != null) {
+        return hello.role() == Role.PHONE ? createRelayRound(cache, roundLink) : Round.EMPTY;
+      }
+      RelayVisit visit = hello.role() == Role.RELAY ? policy.createRelayVisit(link) : null;
+      if (visit != null) {
+        return createVisitRound(visit, roundLink);
+      }
+      LinkClass peerClass =
+          policy.hasLinkClasses()
+              ? proof.verifyCodes(hello.proof(), link.remote())
+              : LinkClass.RESIDENT;
+      return peerClass == LinkClass.RELAY
+          ? Round.EMPTY
+          : createPhoneRound(number, peerClass, hello.role(), roundLink);
+    }
+
+    private Round createPhoneRound(
+        int number, LinkClass provedClass, Role peerRole, RoundLink roundLink) {
+      Claim own = policy.createClaim(link);
+      DirectExchange direct =
+          endpoint.startDirectExchange(
+              Salt.deriveDirectSalt(handshakeHash, initiator, number),
+              Salt.deriveDirectSalt(handshakeHash, !initiator, number),
+              link.bytesPerSecond());
+      return new PhoneRound(
+          roundLink.proof(),
+          provedClass,
+          own,
+          network.getZoneMap().getZoneCount(),
+          direct,
+          (peerClass, peer) ->
+              createExchange(
+                  policy.createForwarding(link, peerClass, own, peer), peerRole, roundLink));
+    }
+
+    private Round createExchange(Forwarding forwarding, Role peerRole, RoundLink roundLink) {
+      Requester requester = createRequester(roundLink);
+      if (forwarding.getDisclosure().requests()) {
+        requester.expectMessages(link.isFast() ? Role.RELAY : peerRole, null);
+      }
+      OfferSender offers =
+          new OfferSender(
+              copies,
+              receiver,
+              handoffs.giver,
+              forwarding,
+              platform.random(),
+              roundLink.ownSalt(),
+              link);
+      boolean withDecoys = network.getInt(Setting.PRIVACY_DELAY_SECONDS) > 0;
+      return new PhoneExchange(
+          copies, receiver, roundLink, forwarding, requester, offers, withDecoys);
+    }
+
+    private Round createRelayRound(RelayCache cache, RoundLink roundLink) {
+      Position position = movement.getFreshPosition();
+      int site = position == null ? 0 : network.getZoneMap().findSite(position);
+      boolean repeating = tryRepeat();
+      RelayRound round =
+          new RelayRound(
+              copies,
+              receiver,
+              cache,
+              roundLink,
+              new RelayClaim(repeating && link.isFast(), getZone(), site),
+              linkCursor.get(site, getNowMillis()),
+              cursor -> linkCursor.set(site, cursor, getNowMillis()));
+      if (repeating) {
+        round.addPlainEnvelopes();
+      }
+      return round;
+    }
+
+    private Round createVisitRound(RelayVisit visit, RoundLink roundLink) {
+      VisitRound round =
+          new VisitRound(
+              copies,
+              receiver,
+              visit,
+              roundLink,
+              createAccess(visit, roundLink.proof()),
+              createRequester(roundLink),
+              network.getZoneMap());
+      if (tryRepeat()) {
+        round.allowPlainEnvelopes();
+      }
+      return round;
+    }
+
+    /**
+     * Without a fresh fix the phone only downloads, and its claim is the same whatever keys it has:
+     * a signature, a cursor or a ciphertext of the last site would show where it came from.
+     */
+    private VisitRound.Access createAccess(RelayVisit visit, LinkProof proof) {
+      Position position = movement.getFreshPosition();
+      boolean located = position != null || movement.hasOneZone();
+      byte[] randomSignature = platform.random().nextBytes(ZoneKey.SIGNATURE_BYTES);
+      byte[] signature = located ? proof.createSignature() : null;
+      int site = position == null ? 0 : network.getZoneMap().findSite(position);
+      VisitClaim claim =
+          new VisitClaim(
+              visit.wantsStream() && (signature != null || !located),
+              position == null ? RelayCache.NO_CURSOR : visitCursor.get(site, getNowMillis()),
+              signature == null ? randomSignature : signature);
+      return new VisitRound.Access(
+          relay ->
+              position == null
+                  ? createCipher(relay.zone(), relay.site())
+                  : createCipher(getZone(), site),
+          signature != null,
+          located && movement.isInReceivingZone(),
+          claim,
+          cursor -> {
+            if (position != null) {
+              visitCursor.set(site, cursor, getNowMillis());
+            }
+          },
+          requestLimiter);
+    }
+
+    private Requester createRequester(RoundLink roundLink) {
+      return new Requester(endpoint, counters, platform.random(), roundLink.peerSalt());
+    }
+
+    private boolean tryRepeat() {
+      boolean due = getNowMillis() >= repeatMillis;
+      repeatMillis = due ? getNowMillis() + REPEAT_MILLIS : repeatMillis;
+      return due;
+    }
+  }
+}

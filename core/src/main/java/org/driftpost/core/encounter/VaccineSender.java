@@ -1,0 +1,86 @@
+package org.driftpost.core.encounter;
+
+import com.carrotsearch.hppc.LongArrayDeque;
+import com.carrotsearch.hppc.LongHashSet;
+import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.RecordBuilder;
+import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.policy.Forwarding;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the visible vaccines that match what the peer offers or announces. */
+final class VaccineSender {
+  /** Vaccines take at most this fraction of a round's payload budget. */
+  private static final int BUDGET_DIVISOR = 6;
+
+  private final CopyStore copies;
+  private final Forwarding forwarding;
+  private final LinkProperties link;
+  private final LongHashSet matchedAddresses = new LongHashSet();
+  private final LongArrayDeque pendingAddresses = new LongArrayDeque();
+  private final long maxCount;
+
+  VaccineSender(CopyStore copies, Forwarding forwarding, LinkProperties link) {
+    this.copies = copies;
+    this.forwarding = forwarding;
+    this.link = link;
+    maxCount = forwarding.getPayloadBudgetBytes() / BUDGET_DIVISOR / Vaccine.BYTES;
+  }
+
+  /**
+   * Queues the vaccines that match {@code table}, and reports each match.
+   *
+   * @param announcement whether the table holds only the zones that an announcement covers
+   */
+  void addMatches(
+      ValueTable table, AddressPrf salt, boolean announcement, ValueTable.MatchHandler handler) {
+    for (Label label : forwarding.getDisclosure().labels()) {
+      CopyIndex index = copies.getVaccines(label);
+      table.scan(
+          index,
+          announcement ? forwarding.findAnnounced(index) : null,
+          salt,
+          (slot, position) -> {
+            if (!index.hasFlag(slot, CopyIndex.DELAYED)) {
+              handler.handleMatch(slot, position);
+              long address = index.getAddress(slot);
+              if (matchedAddresses.size() < maxCount && matchedAddresses.add(address)) {
+                pendingAddresses.addLast(address);
+              }
+            }
+          });
+    }
+  }
+
+  byte @Nullable [] pollRecord() {
+    if (pendingAddresses.isEmpty()) {
+      return null;
+    }
+    RecordBuilder record = new RecordBuilder(RecordKind.VACCINES, link);
+    byte[] item = new byte[CacheItem.VACCINE_BYTES];
+    while (!pendingAddresses.isEmpty() && !record.isFull()) {
+      if (readVaccine(pendingAddresses.removeFirst(), item)) {
+        System.arraycopy(item, 1, record.getBuffer(), record.getSize(), Vaccine.BYTES);
+        record.addBytes(Vaccine.BYTES);
+      }
+    }
+    return record.poll();
+  }
+
+  private boolean readVaccine(long address, byte[] item) {
+    for (Label label : forwarding.getDisclosure().labels()) {
+      CopyIndex index = copies.getVaccines(label);
+      int slot = index.find(address);
+      if (slot != CopyIndex.ABSENT) {
+        return copies.read(index, slot, item, 0) > 0;
+      }
+    }
+    return false;
+  }
+}

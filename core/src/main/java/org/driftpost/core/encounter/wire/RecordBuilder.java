@@ -1,0 +1,56 @@
+package org.driftpost.core.encounter.wire;
+
+import java.util.Arrays;
+import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkProperties;
+import org.jspecify.annotations.Nullable;
+
+/** Collects items into one record, which callers write in place. */
+public final class RecordBuilder {
+  private static final int MAX_ITEM_BYTES = CacheItem.MAX_BYTES + Batch.HANDOFF_PREFIX_BYTES;
+
+  /** A record takes about this long on air, which bounds what a cut link wastes. */
+  private static final double RECORD_SECONDS = 0.3;
+
+  private final byte[] buffer;
+  private final int targetBytes;
+  private int size = 1;
+
+  public RecordBuilder(byte kind, LinkProperties link) {
+    targetBytes =
+        (int)
+            Math.max(
+                MAX_ITEM_BYTES,
+                Math.min(
+                    Link.MAX_RECORD_BYTES - MAX_ITEM_BYTES,
+                    link.bytesPerSecond() * RECORD_SECONDS));
+    buffer = new byte[targetBytes + MAX_ITEM_BYTES];
+    buffer[0] = kind;
+  }
+
+  /** Returns the array to write to. Unless the record is full, any item fits at its size. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public boolean isFull() {
+    return size >= targetBytes;
+  }
+
+  /** Includes the {@code length} bytes that the caller has written. */
+  public void addBytes(int length) {
+    size += length;
+  }
+
+  /** Returns the record, or null if it has no item, and empties the builder. */
+  public byte @Nullable [] poll() {
+    byte[] record = size == 1 ? null : Arrays.copyOf(buffer, size);
+    size = 1;
+    return record;
+  }
+}

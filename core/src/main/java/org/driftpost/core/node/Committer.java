@@ -1,0 +1,42 @@
+package org.driftpost.core.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.store.RecordStore;
+
+/** The one place at which the node and its encounters commit. */
+final class Committer {
+  private final RecordStore records;
+  private final List<Runnable> dependentActions = new ArrayList<>();
+  private boolean due;
+
+  Committer(RecordStore records) {
+    this.records = records;
+  }
+
+  /** Notes that something staged must be durable before the next record leaves. */
+  void requestCommit() {
+    due = true;
+  }
+
+  /** Runs {@code action} once what is staged now is durable, and never if that fails. */
+  void runAfterCommit(Runnable action) {
+    dependentActions.add(action);
+  }
+
+  void commitIfDue() {
+    if (due) {
+      commit();
+    }
+  }
+
+  void commit() {
+    due = false;
+    records.commit();
+    if (!dependentActions.isEmpty()) {
+      List<Runnable> actions = new ArrayList<>(dependentActions);
+      dependentActions.clear();
+      actions.forEach(Runnable::run);
+    }
+  }
+}

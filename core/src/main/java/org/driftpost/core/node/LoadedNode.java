@@ -1,0 +1,366 @@
+package org.driftpost.core.node;
+
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.core.carry.CopyLoader;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.carry.SharedStorage;
+import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.encounter.EncounterHost;
+import org.driftpost.core.encounter.EncounterTable;
+import org.driftpost.core.encounter.Extension;
+import org.driftpost.core.encounter.LinkEncounter;
+import org.driftpost.core.encounter.RoundFactory;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.policy.Policies;
+import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.policy.UsageMeter;
+import org.driftpost.core.routing.MovementTracker;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Wires the parts of an open node, and runs its timers and its stays. Only {@code Node} uses it,
+ * and replaces it after a storage error or a network update.
+ */
+public final class LoadedNode implements EncounterHost {
+  /** A crash loses the weights and labels of at most this period. */
+  private static final long STATE_SAVE_MILLIS = 6 * 3_600_000;
+
+  public final Role role;
+  public final NetworkFile network;
+  public final SharedStorage storage;
+  public final RecordStore records;
+  public final NodeClock clock;
+  public final Keyring keyring;
+  public final MovementTracker movement;
+  public final CopyStore copies;
+  public final Endpoint endpoint;
+  public final EncounterTable encounters;
+  public final PeerClocks peerClocks = new PeerClocks();
+
+  private final Platform platform;
+  private final Counters counters;
+  private final Committer committer;
+  private final UsageMeter usage;
+  private final RoutingPolicy policy;
+  private final OwnCopies ownCopies;
+  private final ReceivedCopies receivedCopies;
+  private final RoundFactory rounds;
+  private List<Extension.Factory> extensions = List.of();
+  private Preferences preferences;
+
+  /** False from when the zone became uncertain until the next fix. */
+  private boolean staying = true;
+
+  private boolean stateChanged;
+  private long stateSavedMillis;
+  private long lastEncounterSeconds;
+
+  /** Loads the parts; stages a new identity if {@code create} is set. */
+  public LoadedNode(
+      Platform platform,
+      SharedStorage storage,
+      RecordStore records,
+      Counters counters,
+      boolean create) {
+    this.platform = platform;
+    this.storage = storage;
+    this.records = records;
+    this.counters = counters;
+    enforceCapacity(storage, records);
+    role = NodeRecords.readRole(records);
+    network = NodeRecords.readNetwork(records);
+    preferences = Preferences.load(records);
+    committer = new Committer(records);
+    clock = new NodeClock(platform.clock(), records);
+    clock.update();
+    keyring = new Keyring(records, network, role);
+    movement = new MovementTracker(network, role, records, clock, platform.clock());
+    restorePosition();
+    copies =
+        CopyLoader.load(
+            new CopyLoader.Sources(storage, records, clock, network.getZoneMap()),
+            platform,
+            counters,
+            movement.getStayId(),
+            Policies.isBlindRelay(network, role));
+    usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
+    usage.setLimits(preferences.limits());
+    policy =
+        Policies.createRoutingPolicy(
+            network, role, records, clock, copies, movement, usage, platform);
+    HandoffLedger ledger =
+        new HandoffLedger(
+            copies,
+            platform.random(),
+            network.get(Setting.ADJUSTMENT_PROBABILITY),
+            policy.getCountCap());
+    ownCopies =
+        new OwnCopies(
+            records, copies, ledger, policy, movement, committer, clock, platform.random());
+    endpoint =
+        new Endpoint(
+            create,
+            network,
+            records,
+            clock,
+            platform.random(),
+            platform.listener(),
+            counters,
+            ownCopies);
+    receivedCopies =
+        new ReceivedCopies(network, copies, policy, endpoint, ownCopies, committer, clock);
+    rounds =
+        new RoundFactory(
+            network,
+            keyring,
+            movement,
+            policy,
+            copies,
+            ledger,
+            endpoint,
+            receivedCopies,
+            clock,
+            platform,
+            counters);
+    encounters = new EncounterTable(platform.clock());
+    encounters.setPrefersProvedPeers(role == Role.PHONE);
+    stateSavedMillis = platform.clock().getMonotonicMillis();
+    if (records.isRollbackPossible()) {
+      // A lost deduplication entry or address index has the same effect as an old disk.
+      endpoint.handleRestore();
+      commit();
+    }
+  }
+
+  private static void enforceCapacity(SharedStorage storage, RecordStore records) {
+    try {
+      storage.enforceCapacity(records.getCapacityBytes());
+    } catch (IOException e) {
+      throw new StorageException("Cannot measure the store: " + e.getMessage(), e);
+    }
+  }
+
+  private void restorePosition() {
+    Position home = keyring.getHomePosition();
+    Position fixed =
+        role == Role.RELAY
+            ? NodeRecords.readRelayPosition(records)
+            : preferences.stationaryPosition();
+    fixed = fixed == null && role == Role.RELAY ? home : fixed;
+    if (fixed != null) {
+      movement.recordFix(fixed);
+      movement.setStationary(true);
+    } else if (home != null) {
+      movement.initializeHome(home);
+    }
+  }
+
+  /** Sets the side protocols, in wire order. */
+  public void setExtensions(List<Extension.Factory> factories) {
+    extensions = factories;
+  }
+
+  public void commit() {
+    committer.commit();
+  }
+
+  /** Frees space for the owner's data, and returns whether it now fits. */
+  public boolean reserveSpace(int recordBytes) {
+    return ownCopies.reserveSpace(recordBytes);
+  }
+
+  /** Stages a record of which the store has at most one, or refuses if it is full. */
+  public void putRecord(RecordType type, byte[] body, String description) {
+    if (!reserveSpace(RecordStore.getRecordBytes(body.length))) {
+      throw new RefusedException(
+          "the store has no free space for " + description + " of " + body.length + " bytes");
+    }
+    NodeRecords.put(records, type, body);
+  }
+
+  public Preferences getPreferences() {
+    return preferences;
+  }
+
+  public void setPreferences(Preferences changed) {
+    if (!changed.equals(preferences)) {
+      putRecord(RecordType.PREFERENCES, changed.encode(), "the preferences");
+      commit();
+      preferences = changed;
+      usage.setLimits(changed.limits());
+    }
+  }
+
+  /** Records a fix. One in another zone, or after the zone was uncertain, starts a new stay. */
+  public void setPosition(Position position) {
+    int previousZone = movement.getCurrentZone();
+    boolean leaving =
+        previousZone != MovementTracker.NO_ZONE
+            && previousZone != network.getZoneMap().findZone(position);
+    if (leaving || !staying) {
+      encounters.closeAll();
+    }
+    if (!position.equals(preferences.stationaryPosition())) {
+      setStationary(false);
+    }
+    movement.recordFix(position);
+    if (leaving || !staying) {
+      endStay();
+    }
+    staying = true;
+    if (leaving && preferences.privateTravel()) {
+      copies.removeAll(RemovalReason.WITHDRAWN);
+      endpoint.resealPending();
+      commit();
+    }
+  }
+
+  public void setStationary(boolean stationary) {
+    Position position = stationary ? movement.getLatestPosition() : null;
+    if (stationary && position == null) {
+      throw new RefusedException("a node needs a position before it can be declared stationary");
+    }
+    if (role == Role.PHONE) {
+      setPreferences(preferences.withStationaryPosition(position));
+      movement.setStationary(stationary);
+    }
+  }
+
+  /** Returns whether the phone lacks the fix without which it passes nothing on. */
+  public boolean needsPosition() {
+    return policy.hasLinkClasses() && !movement.isZoneCertain();
+  }
+
+  /** Ends the stay if it has lapsed. Without a fix, what each encounter brings becomes private. */
+  public void prepareEncounter() {
+    if (needsPosition() && (staying || encounters.getOpenCount() == 0)) {
+      encounters.closeAll();
+      endStay();
+      staying = false;
+    }
+  }
+
+  public LinkEncounter createEncounter(LinkProperties link, byte[] networkKey, boolean initiator) {
+    return new LinkEncounter(
+        this, rounds, receivedCopies, platform, counters, link, networkKey, initiator);
+  }
+
+  private void endStay() {
+    if (policy.getRelayCache() == null) {
+      copies.endStay();
+      policy.handleStayEnded();
+      rounds.handleStayEnded();
+      stateChanged = true;
+    }
+  }
+
+  /** Ends the encounters, commits, and saves the weights and labels. */
+  public void close() {
+    encounters.closeAll();
+    if (!records.isFailed()) {
+      commit();
+      ownCopies.runDueTasks();
+      commit();
+      if (stateChanged || ownCopies.getChangeCount() > 0) {
+        saveState();
+      }
+    }
+  }
+
+  private void saveState() {
+    copies.saveState(staying ? movement.getStayId() : Long.MAX_VALUE);
+    stateChanged = false;
+    stateSavedMillis = platform.clock().getMonotonicMillis();
+  }
+
+  /** Returns the wall time of the latest encounter since the node was opened, or 0. */
+  public long getLastEncounterSeconds() {
+    return lastEncounterSeconds;
+  }
+
+  /** Continues with what a replaced instance knew only in memory. */
+  public void copyTransientState(LoadedNode previous) {
+    movement.copyFix(previous.movement);
+    lastEncounterSeconds = previous.lastEncounterSeconds;
+  }
+
+  @Override
+  public void runDueTasks() {
+    copies.removeExpired();
+    movement.runDueTasks();
+    policy.runDueTasks();
+    receivedCopies.deliverCarriedIfDue();
+    endpoint.runDueTasks();
+    committer.commitIfDue();
+    ownCopies.runDueTasks();
+  }
+
+  @Override
+  public Role getRole() {
+    return role;
+  }
+
+  @Override
+  public void updateClock() {
+    clock.update();
+  }
+
+  @Override
+  public long getNowSeconds() {
+    return clock.getNowSeconds();
+  }
+
+  @Override
+  public boolean hasStayLapsed() {
+    return staying && needsPosition();
+  }
+
+  @Override
+  public boolean isFailed() {
+    return records.isFailed();
+  }
+
+  @Override
+  public List<Extension.Factory> getExtensions() {
+    return extensions;
+  }
+
+  @Override
+  public void handlePeer(int coarseTime) {
+    peerClocks.recordPeerTime(coarseTime, clock.getNowSeconds());
+    lastEncounterSeconds = clock.getWallSeconds();
+    stateChanged = true;
+  }
+
+  @Override
+  public void handleFrame(LinkProperties link, int length) {
+    usage.recordFrame(link, length);
+  }
+
+  @Override
+  public void handleEncounterClosed() {
+    // The host may close long after the last frame, and expiry is judged now.
+    clock.update();
+    receivedCopies.deliverCarriedIfDue();
+    commit();
+    ownCopies.runDueTasks();
+    copies.flush();
+    if (platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
+      saveState();
+    }
+  }
+}

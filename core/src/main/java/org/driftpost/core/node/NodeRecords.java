@@ -1,0 +1,83 @@
+package org.driftpost.core.node;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.store.RecordBody;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/** The records of which a store has at most one, such as the node's role and network file. */
+public final class NodeRecords {
+  private static final byte NODE_RECORD_VERSION = 1;
+
+  private NodeRecords() {}
+
+  public static void insert(RecordStore records, Role role, NetworkFile network) {
+    byte[] nodeBody = {NODE_RECORD_VERSION, (byte) (role == Role.RELAY ? 1 : 0)};
+    records.insert(RecordType.NODE, nodeBody, 0, nodeBody.length, 0);
+    byte[] networkBody = network.encode();
+    records.insert(RecordType.NETWORK, networkBody, 0, networkBody.length, 0);
+  }
+
+  static Role readRole(RecordStore records) {
+    return decodeRecord(records, RecordType.NODE, NodeRecords::decodeRole);
+  }
+
+  static NetworkFile readNetwork(RecordStore records) {
+    return decodeRecord(records, RecordType.NETWORK, NetworkFile::decode);
+  }
+
+  /** Returns the position in a relay's credential, or null if it has none. */
+  static @Nullable Position readRelayPosition(RecordStore records) {
+    return findRecordId(records, RecordType.RELAY_CREDENTIAL) < 0
+        ? null
+        : decodeRecord(
+                records,
+                RecordType.RELAY_CREDENTIAL,
+                body -> RelayCredential.decode(body, 0, body.length))
+            .getPosition();
+  }
+
+  /** Stages the one record of {@code type}. */
+  public static void put(RecordStore records, RecordType type, byte[] body) {
+    int id = findRecordId(records, type);
+    if (id < 0) {
+      records.insert(type, body, 0, body.length, 0);
+    } else {
+      records.replace(id, body);
+    }
+  }
+
+  private static Role decodeRole(byte[] body) {
+    ByteBuffer input = RecordBody.open(body, 0, body.length, NODE_RECORD_VERSION);
+    return input.get() == 1 ? Role.RELAY : Role.PHONE;
+  }
+
+  private static int findRecordId(RecordStore records, RecordType type) {
+    int[] recordId = {-1};
+    records.forEach(type, (id, buffer, offset, length) -> recordId[0] = id);
+    return recordId[0];
+  }
+
+  private static <T> T decodeRecord(
+      RecordStore records, RecordType type, Function<byte[], T> decoder) {
+    List<T> values = new ArrayList<>();
+    records.forEach(
+        type,
+        (id, buffer, offset, length) ->
+            values.add(decoder.apply(Arrays.copyOfRange(buffer, offset, offset + length))));
+    if (values.isEmpty()) {
+      throw new StorageException("the store has no " + type + " record", null);
+    }
+    return values.get(0);
+  }
+}

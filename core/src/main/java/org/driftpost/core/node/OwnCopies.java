@@ -1,0 +1,174 @@
+package org.driftpost.core.node;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.HandoffLedger;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.channel.Carrier;
+import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.CountedEviction;
+import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.routing.MovementTracker;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+
+/** Carries the envelopes and vaccines that the node's channels create. */
+final class OwnCopies implements Carrier {
+  private final RecordStore records;
+  private final CopyStore copies;
+  private final HandoffLedger ledger;
+  private final RoutingPolicy policy;
+  private final MovementTracker movement;
+  private final Committer committer;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final CountedEviction eviction;
+
+  /** Withdrawn envelopes that an open handoff has kept from being removed. */
+  private final LongArrayList lockedWithdrawals = new LongArrayList();
+
+  /** Vaccines whose delivery is durable, and that wait for a point at which slots may move. */
+  private final List<PendingVaccine> committedVaccines = new ArrayList<>();
+
+  private final List<DelayedVaccine> delayedVaccines = new ArrayList<>();
+  private int changeCount;
+
+  private record PendingVaccine(byte[] vaccine, int expiryHour) {}
+
+  private record DelayedVaccine(long address, long releaseSeconds) {}
+
+  OwnCopies(
+      RecordStore records,
+      CopyStore copies,
+      HandoffLedger ledger,
+      RoutingPolicy policy,
+      MovementTracker movement,
+      Committer committer,
+      NodeClock clock,
+      RandomSource random) {
+    this.records = records;
+    this.copies = copies;
+    this.ledger = ledger;
+    this.policy = policy;
+    this.movement = movement;
+    this.committer = committer;
+    this.clock = clock;
+    this.random = random;
+    eviction = new CountedEviction(records, copies);
+    CopyIndex vaccines = copies.getVaccines(Label.PRIVATE);
+    for (int slot = 0; slot < vaccines.getSize(); slot++) {
+      if (vaccines.hasFlag(slot, CopyIndex.DELAYED)) {
+        delayVaccine(vaccines.getAddress(slot));
+      }
+    }
+  }
+
+  /** Returns a number that changes with each new envelope. */
+  int getChangeCount() {
+    return changeCount;
+  }
+
+  @Override
+  public boolean reserveSpace(int recordBytes) {
+    return records.hasDiskSpace()
+        && eviction.reserveForOwner(recordBytes)
+        && records.canStage(recordBytes);
+  }
+
+  @Override
+  public void addOwnEnvelope(byte[] envelope, boolean control) {
+    int count = policy.getInitialCount(control);
+    count += policy.adjustsInitialCount() ? ledger.sampleAdjustment(count / 2) : 0;
+    int slot = copies.addAuthored(envelope, count);
+    if (slot != CopyIndex.ABSENT) {
+      copies.getCopies(Label.PRIVATE).setWeight(slot, policy.getInitialWeight(control));
+      copies.getCopies(Label.PRIVATE).setFlag(slot, CopyIndex.CONTROL, control);
+    }
+    committer.requestCommit();
+    changeCount++;
+  }
+
+  @Override
+  public void removeOwnEnvelope(long address) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    int slot = index.find(address);
+    if (slot != CopyIndex.ABSENT && copies.isLocked(index, slot)) {
+      lockedWithdrawals.add(address);
+    } else if (slot != CopyIndex.ABSENT) {
+      copies.remove(index, slot, RemovalReason.WITHDRAWN);
+    }
+  }
+
+  @Override
+  public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
+    if (policy.hasCache()) {
+      PendingVaccine pending = new PendingVaccine(vaccine, (int) (expirySeconds / 3600));
+      committer.runAfterCommit(() -> committedVaccines.add(pending));
+    }
+  }
+
+  @Override
+  public int getHomeZone() {
+    return movement.getHomeZone();
+  }
+
+  @Override
+  public int getTripZone() {
+    return movement.getTripZone();
+  }
+
+  /** Stores and releases the vaccines that are due, and finishes withdrawals. */
+  void runDueTasks() {
+    if (!lockedWithdrawals.isEmpty()) {
+      long[] addresses = lockedWithdrawals.toArray();
+      lockedWithdrawals.clear();
+      for (long address : addresses) {
+        removeOwnEnvelope(address);
+      }
+    }
+    for (PendingVaccine pending : committedVaccines) {
+      long address = Vaccine.computeAddress(pending.vaccine, 0);
+      if (!copies.getVaccines(Label.PRIVATE).contains(address)) {
+        copies.addVaccine(
+            Label.PRIVATE,
+            pending.vaccine,
+            0,
+            pending.expiryHour,
+            CopyIndex.AUTHORED | CopyIndex.DELAYED);
+        delayVaccine(address);
+      }
+    }
+    committedVaccines.clear();
+    long nowSeconds = clock.getNowSeconds();
+    delayedVaccines.removeIf(
+        delayed -> {
+          boolean due = delayed.releaseSeconds <= nowSeconds;
+          if (due) {
+            releaseVaccine(delayed.address);
+          }
+          return due;
+        });
+  }
+
+  private void delayVaccine(long address) {
+    long delaySeconds = (long) (2 * random.nextDouble() * policy.getMeanVaccineDelaySeconds());
+    delayedVaccines.add(new DelayedVaccine(address, clock.getNowSeconds() + delaySeconds));
+  }
+
+  /** A local copy stays, since its absence would show the recipient to a worker link. */
+  private void releaseVaccine(long address) {
+    CopyIndex vaccines = copies.getVaccines(Label.PRIVATE);
+    int slot = vaccines.find(address);
+    byte[] item = new byte[CacheItem.VACCINE_BYTES];
+    if (slot != CopyIndex.ABSENT && copies.read(vaccines, slot, item, 0) > 0) {
+      vaccines.setFlag(slot, CopyIndex.DELAYED, false);
+      copies.applyVaccine(Label.PRIVATE, address, item, 1);
+    }
+  }
+}

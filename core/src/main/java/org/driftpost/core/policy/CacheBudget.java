@@ -1,0 +1,136 @@
+package org.driftpost.core.policy;
+
+import java.util.function.Supplier;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.routing.MovementTracker;
+
+/**
+ * Divides a phone's cache between the labels, and evicts by value. The local label has a budget
+ * that nothing private affects, and the private label uses the rest.
+ */
+final class CacheBudget {
+  private static final float RESIDENT_LOCAL_SHARE = Tuning.get("home_share", 0.8);
+
+  /** A visitor's load is mostly what it brought. */
+  private static final float VISITOR_LOCAL_SHARE = Tuning.get("away_share", 0.5);
+
+  private static final float VACCINE_SHARE = Tuning.get("vaccine_share", 0.1);
+
+  /** Each round scans the vaccines, and the oldest ones rarely match any more. */
+  private static final int MAX_VACCINE_BYTES = (int) Tuning.get("vaccine_bytes", 200_000);
+
+  /** One eviction frees this fraction more than is needed, so that scans are rare. */
+  private static final int SLACK_DIVISOR = 32;
+
+  private static final float MAX_ADMISSION_VALUE = 0.1f;
+
+  /** A copy must beat the latest victim by this factor, or it would be the next. */
+  private static final float ADMISSION_FACTOR = Tuning.get("admission", 4);
+
+  private static final float ADMISSION_DECAY_PER_SWEEP = 0.7f;
+
+  private final CopyStore copies;
+  private final MovementTracker movement;
+  private final Supplier<Valuation> valuations;
+  private float evictedValue;
+
+  CacheBudget(CopyStore copies, MovementTracker movement, Supplier<Valuation> valuations) {
+    this.copies = copies;
+    this.movement = movement;
+    this.valuations = valuations;
+  }
+
+  /** Returns the lowest value that is worth storing as a local copy. */
+  float getAdmissionValue() {
+    long budgetBytes = getLocalBudgetBytes();
+    boolean full = getLocalBytes() >= budgetBytes - 2 * budgetBytes / SLACK_DIVISOR;
+    return full ? ADMISSION_FACTOR * evictedValue : 0;
+  }
+
+  /** Frees {@code length} bytes for the local label, and returns whether they fit. */
+  boolean reserve(int length) {
+    long localBudgetBytes = getLocalBudgetBytes();
+    limitVaccines(Label.LOCAL, localBudgetBytes);
+    long localExcess = getLocalBytes() + length - localBudgetBytes;
+    if (localExcess > 0) {
+      float value = evictCopies(Label.LOCAL, localExcess + localBudgetBytes / SLACK_DIVISOR);
+      evictedValue = Math.min(MAX_ADMISSION_VALUE, value);
+    }
+    long budgetBytes = copies.getCacheBudgetBytes();
+    for (int i = Label.values().length - 1; i >= 0 && getCacheBytes() + length > budgetBytes; i--) {
+      Label label = Label.values()[i];
+      if (label == Label.PRIVATE) {
+        limitVaccines(label, budgetBytes - copies.getCacheBytes(Label.LOCAL));
+      }
+      evictCopies(label, getCacheBytes() + length - budgetBytes + budgetBytes / SLACK_DIVISOR);
+    }
+    return getLocalBytes() + length <= localBudgetBytes && getCacheBytes() + length <= budgetBytes;
+  }
+
+  /** Ages the admission value: copies have expired, so a lower value may fit again. */
+  void handleSweep() {
+    evictedValue *= ADMISSION_DECAY_PER_SWEEP;
+  }
+
+  void handleStayEnded() {
+    evictedValue = 0;
+    limitVaccines(Label.PRIVATE, copies.getCacheBudgetBytes());
+  }
+
+  private long getLocalBudgetBytes() {
+    float share = movement.isInReceivingZone() ? RESIDENT_LOCAL_SHARE : VISITOR_LOCAL_SHARE;
+    return (long) (copies.getNominalBudgetBytes() * (double) (movement.hasOneZone() ? 1 : share));
+  }
+
+  private long getLocalBytes() {
+    return copies.getCacheBytes(Label.LOCAL) + copies.getCopies(Label.LOCAL).getCountedBytes();
+  }
+
+  private long getCacheBytes() {
+    return copies.getCacheBytes(Label.LOCAL) + copies.getCacheBytes(Label.PRIVATE);
+  }
+
+  /** A vaccine's weight only falls with its age, so the oldest go. */
+  private void limitVaccines(Label label, long budgetBytes) {
+    CopyIndex index = copies.getVaccines(label);
+    long limitBytes =
+        (long) Math.max(0, Math.min(MAX_VACCINE_BYTES, budgetBytes * (double) VACCINE_SHARE));
+    if (index.getCacheBytes() > limitBytes) {
+      long excessBytes = index.getCacheBytes() - limitBytes + limitBytes / 8;
+      ValueEviction.evict(copies, index, excessBytes, index::getWeight);
+    }
+  }
+
+  private float evictCopies(Label label, long bytes) {
+    CopyIndex index = copies.getCopies(label);
+    if (index.getCacheBytes() == 0) {
+      return 0;
+    }
+    Valuation valuation = valuations.get();
+    float[] utilities =
+        valuation.computeUtilities(
+            new Claim(movement.isInReceivingZone(), movement.predictHeading(), 0, 0, 0));
+    int homeZone = movement.getHomeZone();
+    return ValueEviction.evict(
+        copies,
+        index,
+        bytes,
+        slot -> {
+          int destination = index.getZone(slot);
+          float hubUtility =
+              index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.HUB_UTILITY / 2;
+          return index.getWeight(slot)
+              * (utilities[destination] + hubUtility)
+              * getTimeAndAgeFactor(
+                  valuation.getRemainingHours(index, slot),
+                  destination == homeZone || valuation.isLocal(destination));
+        });
+  }
+
+  static float getTimeAndAgeFactor(int remainingHours, boolean local) {
+    return Valuation.getTimeFactor(remainingHours)
+        * (local ? 1 : Valuation.getAgeFactor(remainingHours));
+  }
+}

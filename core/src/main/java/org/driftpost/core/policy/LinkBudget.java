@@ -1,0 +1,57 @@
+package org.driftpost.core.policy;
+
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+
+/** What a link's airtime costs, and how much of it one round may use. */
+final class LinkBudget {
+  private static final float RADIO_PRICE = Tuning.get("radio_price", 0.02);
+  private static final float WIFI_PRICE = Tuning.get("wifi_price", 0.002);
+
+  /** The rates in bytes per second at which the two prices apply. Others are interpolated. */
+  private static final double RADIO_RATE = 2700;
+
+  private static final double WIFI_RATE = 250_000;
+
+  /** About the share of the time for which a phone would transmit without a duty cycle. */
+  private static final double NEEDED_DUTY_CYCLE = 0.02;
+
+  final boolean fast;
+  private final NetworkFile network;
+  private final double bytesPerSecond;
+  private final int throttle;
+
+  LinkBudget(NetworkFile network, LinkProperties link, int throttle) {
+    this.network = network;
+    this.throttle = throttle;
+    fast = link.isFast();
+    bytesPerSecond =
+        link.bytesPerSecond() * Math.min(1, link.dutyCycle() / NEEDED_DUTY_CYCLE) / (1 << throttle);
+  }
+
+  boolean isThrottled() {
+    return throttle > 1;
+  }
+
+  /** Returns the bytes that {@code seconds} of airtime allow. */
+  int getBytes(double seconds) {
+    return (int) Math.min(Integer.MAX_VALUE, bytesPerSecond * seconds);
+  }
+
+  /** Returns the bytes that the airtime in {@code seconds}, a setting, allows. */
+  int getBytes(Setting seconds) {
+    return getBytes(network.get(seconds));
+  }
+
+  /** Returns the least value for which a copy is worth its airtime. */
+  float getPrice() {
+    double position =
+        StrictMath.log(bytesPerSecond / RADIO_RATE) / StrictMath.log(WIFI_RATE / RADIO_RATE);
+    return (float)
+            (RADIO_PRICE
+                * StrictMath.pow(WIFI_PRICE / RADIO_PRICE, position)
+                * network.get(Setting.PRICE_FACTOR))
+        * (1 << throttle);
+  }
+}

@@ -1,0 +1,72 @@
+package org.driftpost.core.policy;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.store.RecordBody;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+
+/** When a phone last had a link of each class. It never leaves the device. */
+final class PeerHistory {
+  /** A phone is isolated after this many privacy delays: 12 hours by default. */
+  private static final int ISOLATION_DELAY_COUNT = 3;
+
+  /** The times are stored once they have moved by this share of the isolation period. */
+  private static final int SAVE_DIVISOR = 8;
+
+  private static final byte VERSION = 2;
+  private static final int VERSION_1_BYTES = 20;
+
+  private final RecordStore records;
+  private final NodeClock clock;
+  private final long isolationSeconds;
+  private int recordId = -1;
+  private long workerSeconds;
+  private long residentSeconds;
+  private long savedSeconds;
+
+  PeerHistory(RecordStore records, NodeClock clock, int privacyDelaySeconds) {
+    this.records = records;
+    this.clock = clock;
+    isolationSeconds = (long) ISOLATION_DELAY_COUNT * privacyDelaySeconds;
+    records.forEach(RecordType.PEER_HISTORY, this::load);
+    if (savedSeconds == 0) {
+      recordLink(LinkClass.RESIDENT);
+    }
+  }
+
+  /** Records a link whose peer proved at least the worker key. */
+  void recordLink(LinkClass peerClass) {
+    boolean wasWithoutResidents = isWithoutResidents();
+    workerSeconds = clock.getNowSeconds();
+    if (peerClass == LinkClass.RESIDENT) {
+      residentSeconds = workerSeconds;
+    }
+    if (Math.abs(workerSeconds - savedSeconds) > isolationSeconds / SAVE_DIVISOR
+        || wasWithoutResidents != isWithoutResidents()) {
+      savedSeconds = workerSeconds;
+      ByteBuffer body = ByteBuffer.allocate(1 + 2 * Long.BYTES);
+      body.put(VERSION).putLong(workerSeconds).putLong(residentSeconds);
+      recordId = records.tryPut(recordId, RecordType.PEER_HISTORY, body.array());
+    }
+  }
+
+  boolean isWithoutPhones() {
+    return Math.abs(clock.getNowSeconds() - workerSeconds) >= isolationSeconds;
+  }
+
+  boolean isWithoutResidents() {
+    return Math.abs(clock.getNowSeconds() - residentSeconds) >= isolationSeconds;
+  }
+
+  /** A record of version 1 has neither time, so the isolation period starts anew. */
+  private void load(int id, byte[] buffer, int offset, int length) {
+    recordId = id;
+    if (length != VERSION_1_BYTES || buffer[offset] != 1) {
+      ByteBuffer body = RecordBody.open(buffer, offset, length, VERSION);
+      workerSeconds = body.getLong();
+      residentSeconds = body.getLong();
+      savedSeconds = workerSeconds;
+    }
+  }
+}

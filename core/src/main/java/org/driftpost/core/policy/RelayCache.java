@@ -1,0 +1,261 @@
+package org.driftpost.core.policy;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayDeque;
+import com.carrotsearch.hppc.predicates.IntPredicate;
+import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Weight;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Platform;
+
+/** A blind relay's decisions, from the outer headers alone: what to keep, announce and stream. */
+public final class RelayCache {
+  /** The cursor of a phone that has not downloaded from this relay lately. */
+  public static final int NO_CURSOR = 0;
+
+  private static final float FAST_STREAM_SECONDS = 30;
+  private static final float SLOW_STREAM_SECONDS = Tuning.get("slow_stream_s", 5);
+  private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.9f;
+
+  /** The factor on an item's weight each time that it is streamed. */
+  private static final float STREAM_DECAY = Tuning.get("stream_decay", 0.93);
+
+  /** An item for another zone is not streamed below this weight. */
+  private static final float MIN_STREAMED_WEIGHT = Tuning.get("stream_floor", 0x1p-12);
+
+  private static final float THIS_ZONE_FACTOR = Tuning.get("this_zone", 2);
+
+  /** A vaccine takes a quarter of an envelope's bytes. */
+  private static final float VACCINE_FACTOR = 4;
+
+  private static final float VACCINE_WEIGHT = Tuning.get("relay_vaccine", 0.1);
+
+  /** The mean by which an outer header's expiry is later than the envelope's. */
+  private static final int EXPIRY_ROUNDING_HOURS = 6;
+
+  /** Uploads may displace this fraction of the cache in an hour, whoever sends them. */
+  private static final float DISPLACEMENT_DIVISOR = Tuning.get("displacement", 8);
+
+  private static final int MAX_EVICTED_COUNT = (int) Tuning.get("relay_memory", 80_000);
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final int SLACK_DIVISOR = 64;
+
+  /** An envelope of the relay itself goes to phones until its weight is below this. */
+  private static final float MIN_PLAIN_WEIGHT = 0.004f;
+
+  private static final float PLAIN_DECAY = 0.75f;
+
+  private final NetworkFile network;
+  private final CopyStore copies;
+  private final CopyIndex items;
+  private final Platform platform;
+
+  /** The high half of each cursor, so that one from before a restart is void. */
+  private final int runNumber;
+
+  /** The expiry hour above the inventory entry of each evicted item, oldest first. */
+  private final LongArrayDeque evictedEntries = new LongArrayDeque();
+
+  private int uploadNumber;
+  private long displacedBytes;
+  private long displacementEndMillis = Long.MIN_VALUE;
+
+  RelayCache(NetworkFile network, CopyStore copies, Platform platform) {
+    this.network = network;
+    this.copies = copies;
+    this.platform = platform;
+    items = copies.getCopies(Label.LOCAL);
+    runNumber = 1 + platform.random().nextInt(Character.MAX_VALUE);
+  }
+
+  public CopyIndex getItems() {
+    return items;
+  }
+
+  /** Returns the name of an item in the inventory: the tag's high bits, and 1 for a vaccine. */
+  public static int toInventoryEntry(long tag, boolean vaccine) {
+    return ((int) (tag >>> Integer.SIZE) & ~1) | (vaccine ? 1 : 0);
+  }
+
+  /** Counts the held items and the lately evicted ones, which no phone should upload again. */
+  public int getInventorySize() {
+    return items.getSize() + evictedEntries.size();
+  }
+
+  public int getInventoryEntry(int position) {
+    if (position < items.getSize()) {
+      return toInventoryEntry(
+          items.getAddress(position), items.hasFlag(position, CopyIndex.WRAPPED_VACCINE));
+    }
+    long[] ring = evictedEntries.buffer;
+    return (int) ring[(evictedEntries.head + position - items.getSize()) % ring.length];
+  }
+
+  /** Returns a cursor after which only later uploads are streamed. */
+  public int getCursor() {
+    return runNumber << Character.SIZE | uploadNumber;
+  }
+
+  /** Returns this zone's envelopes, as many as the link can announce. */
+  public Selection selectAnnounced(LinkProperties link) {
+    Selection.Builder builder = new Selection.Builder(items, items);
+    IntArrayList slots = items.findAll();
+    slots.removeAll(
+        (IntPredicate)
+            slot ->
+                !items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE)
+                    || items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE));
+    builder.addJittered(items, slots, platform.random().nextLong(), false);
+    int budgetBytes = new LinkBudget(network, link, 0).getBytes(Setting.RELAY_ANNOUNCEMENT_SECONDS);
+    return builder.build((int) (budgetBytes / ANNOUNCEMENT_ENTRY_BYTES));
+  }
+
+  /** Returns the items uploaded after {@code cursor}, rarest first. */
+  public Selection selectStreamed(int cursor, LinkProperties link) {
+    Selection.Builder builder = new Selection.Builder(items, items);
+    boolean hasCursor = cursor >>> Character.SIZE == runNumber;
+    int newUploadCount = (char) (uploadNumber - cursor);
+    int nowHour = copies.getNowHour();
+    for (int slot = 0; slot < items.getSize(); slot++) {
+      boolean spent =
+          items.getWeight(slot) < MIN_STREAMED_WEIGHT
+              && !items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE);
+      if (!spent && (!hasCursor || (char) (uploadNumber - items.getZone(slot)) < newUploadCount)) {
+        builder.add(items, slot, getValue(slot, nowHour));
+      }
+    }
+    return builder.build(
+        getStreamBytes(link) / (CacheItem.VACCINE_BYTES + CacheItem.WRAP_OVERHEAD_BYTES));
+  }
+
+  public int getStreamBytes(LinkProperties link) {
+    float seconds = link.isFast() ? FAST_STREAM_SECONDS : SLOW_STREAM_SECONDS;
+    return Math.min(
+        network.getInt(Setting.RELAY_STREAM_BYTES),
+        new LinkBudget(network, link, 0).getBytes(seconds));
+  }
+
+  /** Applies that an item is streamed, and returns the priority that goes with it. */
+  public float handleStreamed(int slot) {
+    float weight = items.getWeight(slot);
+    items.setWeight(slot, weight * STREAM_DECAY);
+    return Weight.roundToPowerOfTwo(weight, platform.random());
+  }
+
+  /** Returns up to {@code maxCount} envelopes that the relay holds unwrapped: its reports. */
+  public Selection selectPlain(int maxCount) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    Selection.Builder builder = new Selection.Builder(items, index);
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      if (index.getWeight(slot) >= MIN_PLAIN_WEIGHT
+          && index.getExpiryHour(slot) > copies.getNowHour()) {
+        builder.add(index, slot, index.getWeight(slot));
+      }
+    }
+    return builder.build(maxCount);
+  }
+
+  /** Applies that a phone got the unwrapped envelope at {@code slot}. */
+  public void handlePlainSent(int slot) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    index.setWeight(slot, index.getWeight(slot) * PLAIN_DECAY);
+  }
+
+  /** Starts the items of one upload record. */
+  public void startUpload() {
+    uploadNumber = (char) (uploadNumber + 1);
+  }
+
+  /** Stores a wrapped item, and returns whether it is new. A vaccine replaces its envelope. */
+  public boolean store(byte[] buffer, int offset) {
+    int nowHour = copies.getNowHour();
+    int remainingHours = CacheItem.getWrapExpiryHour(buffer, offset, nowHour) - nowHour;
+    int slot = items.find(CacheItem.getTag(buffer, offset));
+    boolean vaccine = CacheItem.isVaccine(buffer[offset]);
+    if (remainingHours <= 0
+        || remainingHours > Envelope.MAX_REMAINING_SECONDS / 3600 + 2 * EXPIRY_ROUNDING_HOURS) {
+      return false;
+    }
+    if (slot == CopyIndex.ABSENT) {
+      return reserveSpace(CacheItem.getLength(buffer[offset])) && addItem(buffer, offset);
+    }
+    if (items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE)) {
+      return false;
+    }
+    if (!vaccine) {
+      return false;
+    }
+    // The relay cannot verify a vaccine, so it counts as a displacement.
+    if (!tryDisplace(items.getLength(slot) / VACCINE_FACTOR)) {
+      return false;
+    }
+    copies.removeRedundant(items, slot);
+    return addItem(buffer, offset);
+  }
+
+  private boolean addItem(byte[] buffer, int offset) {
+    int slot = copies.addWrapped(buffer, offset, uploadNumber);
+    if (slot != CopyIndex.ABSENT && CacheItem.isVaccine(buffer[offset])) {
+      items.setWeight(slot, VACCINE_WEIGHT);
+    }
+    return slot != CopyIndex.ABSENT;
+  }
+
+  private boolean reserveSpace(int length) {
+    long budgetBytes = copies.getCacheBudgetBytes();
+    long excessBytes =
+        copies.getCacheBytes(Label.LOCAL)
+            + copies.getCacheBytes(Label.PRIVATE)
+            + length
+            - budgetBytes;
+    if (excessBytes <= 0) {
+      return true;
+    }
+    long evictedBytes = excessBytes + budgetBytes / SLACK_DIVISOR;
+    if (budgetBytes < length
+        || !tryDisplace((double) Math.min(evictedBytes, budgetBytes / SLACK_DIVISOR))) {
+      return false;
+    }
+    int nowHour = copies.getNowHour();
+    ValueEviction.evict(
+        copies, items, evictedBytes, slot -> getValue(slot, nowHour), this::rememberEvicted);
+    return true;
+  }
+
+  private void rememberEvicted(int slot) {
+    evictedEntries.addLast(
+        (long) items.getExpiryHour(slot) << Integer.SIZE
+            | Integer.toUnsignedLong(getInventoryEntry(slot)));
+    while (!evictedEntries.isEmpty()
+        && (evictedEntries.size() > MAX_EVICTED_COUNT
+            || evictedEntries.getFirst() >>> Integer.SIZE <= copies.getNowHour())) {
+      evictedEntries.removeFirst();
+    }
+  }
+
+  private boolean tryDisplace(double bytes) {
+    long nowMillis = platform.clock().getMonotonicMillis();
+    if (nowMillis >= displacementEndMillis) {
+      displacementEndMillis = nowMillis + HOUR_MILLIS;
+      displacedBytes = 0;
+    }
+    boolean allowed =
+        displacedBytes + bytes <= copies.getCacheBudgetBytes() / (double) DISPLACEMENT_DIVISOR;
+    displacedBytes += allowed ? (long) bytes : 0;
+    return allowed;
+  }
+
+  private float getValue(int slot, int nowHour) {
+    int remainingHours = items.getExpiryHour(slot) - nowHour - EXPIRY_ROUNDING_HOURS;
+    return items.getWeight(slot)
+        * Valuation.getTimeFactor(Math.max(EXPIRY_ROUNDING_HOURS, remainingHours))
+        * (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE) ? THIS_ZONE_FACTOR : 1)
+        * (items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE) ? VACCINE_FACTOR : 1);
+  }
+}

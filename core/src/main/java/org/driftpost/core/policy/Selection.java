@@ -1,0 +1,111 @@
+package org.driftpost.core.policy;
+
+import com.carrotsearch.hppc.IntArrayList;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Weight;
+
+/** Copies chosen for one link, best first. A copy may be gone by the time that its turn comes. */
+public final class Selection {
+  private static final int RANK_BITS = 9;
+  private static final int RANK_COUNT = 1 << RANK_BITS;
+  private static final int PRIVATE_BIT = 1 << CopyIndex.SLOT_BITS;
+  private static final int RANK_SHIFT = CopyIndex.SLOT_BITS + 1;
+
+  private final CopyIndex localIndex;
+  private final CopyIndex privateIndex;
+  private final long[] addresses;
+
+  /** The label above the slot that the copy had when it was selected. */
+  private final int[] keys;
+
+  private Selection(CopyIndex localIndex, CopyIndex privateIndex, int size) {
+    this.localIndex = localIndex;
+    this.privateIndex = privateIndex;
+    addresses = new long[size];
+    keys = new int[size];
+  }
+
+  public int getSize() {
+    return addresses.length;
+  }
+
+  /** Returns the addresses by position, for bulk hashing. The caller must not change the array. */
+  public long[] getAddresses() {
+    return addresses;
+  }
+
+  public Label getLabel(int position) {
+    return (keys[position] & PRIVATE_BIT) == 0 ? Label.LOCAL : Label.PRIVATE;
+  }
+
+  public CopyIndex getIndex(int position) {
+    return (keys[position] & PRIVATE_BIT) == 0 ? localIndex : privateIndex;
+  }
+
+  /** Returns the copy's slot in its index now, or {@link CopyIndex#ABSENT}. */
+  public int findSlot(int position) {
+    return getIndex(position).find(addresses[position], keys[position] & (PRIVATE_BIT - 1));
+  }
+
+  /** Orders candidates with a counting sort. Their slots must not move before {@link #build}. */
+  static final class Builder {
+    /** The width of a rank in weight codes: a quarter octave. */
+    private static final int CODES_PER_RANK = Weight.CODE_LIMIT / RANK_COUNT;
+
+    private final CopyIndex localIndex;
+    private final CopyIndex privateIndex;
+    private final IntArrayList keys = new IntArrayList(1024);
+    private final int[] rankStarts = new int[RANK_COUNT + 1];
+
+    Builder(CopyIndex localIndex, CopyIndex privateIndex) {
+      this.localIndex = localIndex;
+      this.privateIndex = privateIndex;
+    }
+
+    /** Values from 32 share the first rank. */
+    void add(CopyIndex index, int slot, float value) {
+      addByCode(index, slot, Weight.encode(value / 16));
+    }
+
+    /**
+     * Adds the copies at {@code slots}, the heaviest first, but with so much jitter that the next
+     * link gets others. The jitter depends only on {@code seed} and the address.
+     *
+     * @param secondary whether these copies follow all that were added without this flag
+     */
+    void addJittered(CopyIndex index, IntArrayList slots, long seed, boolean secondary) {
+      keys.ensureCapacity(keys.size() + slots.size());
+      int offset = secondary ? 0 : Weight.CODE_LIMIT / 2;
+      for (int i = 0; i < slots.size(); i++) {
+        int slot = slots.buffer[i];
+        int jitter = (int) (((index.getAddress(slot) ^ seed) * 0x9e3779b97f4a7c15L) >>> 55);
+        addByCode(index, slot, offset + index.getWeightCode(slot) / 4 + jitter);
+      }
+    }
+
+    private void addByCode(CopyIndex index, int slot, int code) {
+      int rank = (Weight.CODE_LIMIT - 1 - code) / CODES_PER_RANK;
+      rankStarts[rank + 1]++;
+      keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
+    }
+
+    Selection build(int maxCount) {
+      for (int rank = 0; rank < RANK_COUNT; rank++) {
+        rankStarts[rank + 1] += rankStarts[rank];
+      }
+      Selection selection =
+          new Selection(localIndex, privateIndex, Math.min(maxCount, keys.size()));
+      for (int i = 0; i < keys.size(); i++) {
+        int key = keys.buffer[i];
+        int position = rankStarts[key >>> RANK_SHIFT]++;
+        if (position < selection.keys.length) {
+          selection.keys[position] = key;
+          selection.addresses[position] =
+              selection.getIndex(position).getAddress(key & (PRIVATE_BIT - 1));
+        }
+      }
+      return selection;
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package org.driftpost.core.policy;
+
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.routing.RouteTable;
+
+/**
+ * The factors of a copy's value in one zone and hour: value = weight x the holder's utility for the
+ * destination x the chance of still arriving in time. journal/replication-model.md has the
+ * measurements behind the constants.
+ */
+final class Valuation {
+  /** The utility of a resident for an envelope of its zone. */
+  static final float LOCAL_UTILITY = Tuning.get("local_utility", 1);
+
+  /** The utility that a phone near a relay adds for an envelope that no relay here has had. */
+  static final float HUB_UTILITY = Tuning.get("hub", 0.5);
+
+  /** The utility of any phone for any envelope: it meets others, who may be better. */
+  private static final float BASE_UTILITY = Tuning.get("stay_utility", 0.15);
+
+  /** The utility of a certain move toward the destination, which rises with the saved cost. */
+  private static final float MIN_HEADING_UTILITY = 1.2f;
+
+  private static final float MAX_HEADING_UTILITY = 3;
+  private static final float UTILITY_PER_SAVED_COST = 0.25f;
+
+  /** With this long left, an envelope has half its chance. */
+  private static final float HALF_CHANCE_HOURS = 6;
+
+  /** The header's expiry is this much later than the message's, on average. */
+  private static final float EXPIRY_SLACK_HOURS = 2;
+
+  private static final int MAX_LIFETIME_HOURS = 76;
+  private static final double AGE_HALF_LIFE_HOURS = Tuning.get("age_half_life", 20);
+
+  /** The remaining hours at which the age factor is 1. */
+  private static final int REFERENCE_HOURS = 50;
+
+  private static final float HINT_STEPS_PER_ROOT_COST = 20;
+  private static final float[] TIME_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
+  private static final float[] AGE_FACTORS = new float[MAX_LIFETIME_HOURS + 1];
+
+  static {
+    for (int remaining = 0; remaining <= MAX_LIFETIME_HOURS; remaining++) {
+      float hours = Math.max(remaining / 4f, remaining - EXPIRY_SLACK_HOURS);
+      TIME_FACTORS[remaining] =
+          hours * hours / (hours * hours + HALF_CHANCE_HOURS * HALF_CHANCE_HOURS);
+      AGE_FACTORS[remaining] =
+          (float) StrictMath.pow(2, (remaining - REFERENCE_HOURS) / AGE_HALF_LIFE_HOURS);
+    }
+  }
+
+  final int zone;
+  final int nowHour;
+  private final RouteTable routes;
+  private final float[] costs;
+
+  /** Without a {@code zone}, every envelope counts as one for this zone. */
+  Valuation(RouteTable routes, int zone, int nowHour) {
+    this.routes = routes;
+    this.zone = zone;
+    this.nowHour = nowHour;
+    costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
+  }
+
+  /** Returns the utility of the node that makes {@code claim}, by destination. */
+  float[] computeUtilities(Claim claim) {
+    float probability = claim.heading().probability();
+    float[] headingCosts = probability == 0 ? costs : getHeadingCosts(claim.heading().zone());
+    float[] utilities = new float[costs.length];
+    for (int destination = 0; destination < costs.length; destination++) {
+      float progress = costs[destination] - headingCosts[destination];
+      float gain =
+          Math.min(MAX_HEADING_UTILITY, MIN_HEADING_UTILITY + UTILITY_PER_SAVED_COST * progress);
+      utilities[destination] =
+          isLocal(destination) && claim.resident()
+              ? LOCAL_UTILITY
+              : BASE_UTILITY + (progress > 0 ? probability * gain : 0);
+    }
+    return utilities;
+  }
+
+  /** A gateway names its own zone, and can take any route from there. */
+  private float[] getHeadingCosts(int headingZone) {
+    return headingZone == zone
+        ? routes.computeCostsAfterOneMove(zone)
+        : routes.getCosts(headingZone);
+  }
+
+  boolean isLocal(int destination) {
+    return destination == zone || zone == NO_ZONE;
+  }
+
+  float getCost(int destination) {
+    return costs[destination];
+  }
+
+  static float getTimeFactor(int remainingHours) {
+    return TIME_FACTORS[Math.max(0, Math.min(MAX_LIFETIME_HOURS, remainingHours))];
+  }
+
+  /** Ranks an envelope in transit: an old one has most likely been carried onward already. */
+  static float getAgeFactor(int remainingHours) {
+    return AGE_FACTORS[Math.max(0, Math.min(MAX_LIFETIME_HOURS, remainingHours))];
+  }
+
+  int getRemainingHours(CopyIndex index, int slot) {
+    return index.getExpiryHour(slot) - nowHour;
+  }
+
+  /** Returns the hint of a copy for {@code destination} that is here. */
+  int getHintHere(int destination) {
+    return quantizeCost(costs[destination]);
+  }
+
+  boolean isAhead(CopyIndex index, int slot) {
+    return index.getHint(slot) < getHintHere(index.getZone(slot));
+  }
+
+  /** Records that the envelope has reached this zone's residents or relay. */
+  void markDeposited(CopyIndex index, int slot) {
+    index.setHint(slot, Math.min(index.getHint(slot), getHintHere(index.getZone(slot))));
+  }
+
+  /** Records that the envelope has been at least one zone further on its route. */
+  void markAhead(CopyIndex index, int slot) {
+    int destination = index.getZone(slot);
+    float cost = routes.getCost(routes.getNextHop(zone, destination), destination);
+    index.setHint(slot, Math.min(quantizeCost(cost), getHintHere(destination) - 1));
+  }
+
+  /** Steps widen with the cost, so that one byte resolves both villages and districts. */
+  static int quantizeCost(float cost) {
+    return (int) Math.min(CopyIndex.NO_HINT - 1, HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost));
+  }
+}

@@ -1,0 +1,54 @@
+package org.driftpost.core.policy;
+
+import java.util.function.IntConsumer;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Weight;
+import org.driftpost.core.model.RemovalReason;
+
+/** Evicts the cache copies of the lowest value from one index, with a histogram and no sort. */
+final class ValueEviction {
+  private static final int BUCKET_SHIFT = 5;
+
+  /** The value of the entry at a slot. */
+  interface ValueFunction {
+    float getValue(int slot);
+  }
+
+  private ValueEviction() {}
+
+  /** Frees at least {@code bytes} if it can, and returns the highest value that it evicted. */
+  static float evict(CopyStore copies, CopyIndex index, long bytes, ValueFunction values) {
+    return evict(copies, index, bytes, values, slot -> {});
+  }
+
+  /** As above, and passes each victim's slot to {@code listener} before its removal. */
+  static float evict(
+      CopyStore copies, CopyIndex index, long bytes, ValueFunction values, IntConsumer listener) {
+    char[] buckets = new char[index.getSize()];
+    int[] bytesByBucket = new int[(Weight.CODE_LIMIT >> BUCKET_SHIFT) + 1];
+    int countedBucket = bytesByBucket.length - 1;
+    for (int slot = 0; slot < buckets.length; slot++) {
+      int bucket =
+          index.hasFlag(slot, CopyIndex.COUNTED)
+              ? countedBucket
+              : Weight.encode(values.getValue(slot)) >> BUCKET_SHIFT;
+      buckets[slot] = (char) bucket;
+      bytesByBucket[bucket] += index.getChargedBytes(slot);
+    }
+    int lastBucket = 0;
+    long lastBucketBytes = bytes;
+    while (lastBucket < countedBucket - 1 && lastBucketBytes > bytesByBucket[lastBucket]) {
+      lastBucketBytes -= bytesByBucket[lastBucket++];
+    }
+    // A removal fills its slot from the end, which this loop has already passed.
+    for (int slot = buckets.length - 1; slot >= 0; slot--) {
+      if (buckets[slot] < lastBucket || (buckets[slot] == lastBucket && lastBucketBytes > 0)) {
+        lastBucketBytes -= buckets[slot] == lastBucket ? index.getChargedBytes(slot) : 0;
+        listener.accept(slot);
+        copies.remove(index, slot, RemovalReason.EVICTED);
+      }
+    }
+    return Weight.decode(lastBucket << BUCKET_SHIFT);
+  }
+}

@@ -1,0 +1,105 @@
+package org.driftpost.core.policy;
+
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Weight;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.routing.MovementTracker;
+
+/** Changes weights for what time and the node's own movement say about an envelope's rarity. */
+final class WeightAging {
+  static final int SWEEP_HOURS = 2;
+
+  /** An author raises its envelope to this weight again until a relay is known to have it. */
+  private static final float AUTHORED_WEIGHT = Tuning.get("own_min", 1);
+
+  private static final float VACCINE_DECAY = 0.8f;
+  private static final float SHRINK_FACTOR = Tuning.get("shrink", 0.4);
+
+  /** Progress raises a weight to this power, less the saved cost over {@link #FULL_RENEWAL}. */
+  private static final float RENEWAL_EXPONENT = Tuning.get("renewal", 0.6);
+
+  private static final float FULL_RENEWAL = 5;
+
+  /** After a move this long a phone meets other peers, so offers that found none wanting resume. */
+  private static final int BACKOFF_RESET_METRES = 300;
+
+  private final CopyStore copies;
+  private final MovementTracker movement;
+  private int renewedZone;
+  private Position backoffPosition = new Position(0, 0);
+
+  WeightAging(CopyStore copies, MovementTracker movement) {
+    this.copies = copies;
+    this.movement = movement;
+    renewedZone = movement.getCurrentZone();
+  }
+
+  /** Applies {@link #SWEEP_HOURS} of time. */
+  void sweep(Valuation here) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      if (index.hasFlag(slot, CopyIndex.AUTHORED)
+          && !index.hasFlag(slot, CopyIndex.AT_RELAY | CopyIndex.CONTROL)
+          && !here.isAhead(index, slot)) {
+        index.setWeight(slot, Math.max(AUTHORED_WEIGHT, index.getWeight(slot)));
+      }
+    }
+    for (Label label : Label.VALUES) {
+      CopyIndex vaccines = copies.getVaccines(label);
+      for (int slot = 0; slot < vaccines.getSize(); slot++) {
+        vaccines.setWeight(slot, vaccines.getWeight(slot) * VACCINE_DECAY);
+      }
+    }
+  }
+
+  void resetBackoffsIfMoved() {
+    Position position = movement.getLatestPosition();
+    if (position != null && position.getDistanceMetres(backoffPosition) > BACKOFF_RESET_METRES) {
+      backoffPosition = position;
+      resetBackoffs();
+    }
+  }
+
+  void resetBackoffs() {
+    for (Label label : Label.VALUES) {
+      CopyIndex index = copies.getCopies(label);
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        index.setBackoff(slot, 0);
+      }
+    }
+  }
+
+  /** Renews or shrinks the private copies for the move into the current zone. */
+  void renewInNewZone(Valuation here) {
+    if (renewedZone != here.zone && renewedZone != NO_ZONE && here.zone != NO_ZONE) {
+      float[] costsBefore = movement.getRoutes().getCosts(renewedZone);
+      CopyIndex index = copies.getCopies(Label.PRIVATE);
+      for (int slot = 0; slot < index.getSize(); slot++) {
+        renewCopy(index, slot, costsBefore[index.getZone(slot)], here);
+      }
+    }
+    renewedZone = here.zone;
+  }
+
+  /** Applies a move of one copy from where its route cost was {@code costBefore}. */
+  static void renewCopy(CopyIndex index, int slot, float costBefore, Valuation here) {
+    int destination = index.getZone(slot);
+    float progress = costBefore - here.getCost(destination);
+    if (progress <= 0) {
+      index.setWeight(slot, index.getWeight(slot) * SHRINK_FACTOR);
+    } else if (here.getHintHere(destination) < index.getHint(slot)) {
+      float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);
+      index.setWeight(slot, Weight.raise(index.getWeight(slot), exponent));
+    }
+    if (!DEPOSIT) {
+      index.setHint(slot, Math.min(index.getHint(slot), Valuation.quantizeCost(costBefore)));
+      here.markDeposited(index, slot);
+    }
+  }
+
+  private static final boolean DEPOSIT = Tuning.get("deposit", 1) > 0;
+}

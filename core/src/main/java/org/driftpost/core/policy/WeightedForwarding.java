@@ -1,0 +1,296 @@
+package org.driftpost.core.policy;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.predicates.IntPredicate;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Weight;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.routing.MovementTracker;
+import org.jspecify.annotations.Nullable;
+
+/** Weighted replication between two phones: offer while a copy's value exceeds the link's price. */
+final class WeightedForwarding implements Forwarding {
+  private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
+  private static final float OFFER_SECONDS = Tuning.get("offer_s", 1);
+  private static final int OFFER_ENTRY_BYTES = 4;
+  private static final float PAYLOAD_SECONDS = Tuning.get("payload_s", 25);
+
+  /** On a fast link, the factor on the price of a transit copy for a phone that may leave. */
+  private static final float CARRIER_PRICE_FACTOR = Tuning.get("carrier_price", 0.1);
+
+  private static final float SLOW_CARRIER_PRICE_FACTOR = Tuning.get("slow_carrier_price", 1);
+  private static final float CARRIER_PROBABILITY = 0.2f;
+
+  /** On a fast link, the factor on the price of this zone's envelopes for a resident. */
+  private static final float RESIDENT_PRICE_FACTOR = Tuning.get("local_price", 0.3);
+
+  /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
+  private static final float LOADED_COPY_COUNT = Tuning.get("loaded_count", 1000);
+
+  /** The factor on the weight of a copy that learns that its envelope has been further. */
+  private static final float BEHIND_FACTOR = Tuning.get("hint", 0.2);
+
+  private static final int BACKOFF = (int) Tuning.get("backoff", 1);
+  private static final boolean RELABEL = Tuning.get("relabel", 0) > 0;
+
+  /** Just below the cost of a route between gateways. */
+  private static final float MIN_GATEWAY_PROGRESS = 0.9f;
+
+  private final CopyStore copies;
+  private final Disclosure disclosure;
+  private final Valuation valuation;
+  private final LinkBudget budget;
+  private final Claim peer;
+  private final boolean depositing;
+  private final LongArrayList offeredPrivateAddresses = new LongArrayList();
+  private final long seed;
+
+  /** Over a gateway link, the route costs from the peer's zone. */
+  private final float @Nullable [] remoteCosts;
+
+  /** The two claims of a round, and the peer's route costs if it is in another zone. */
+  record Sides(Claim own, Claim peer, float @Nullable [] remoteCosts) {}
+
+  WeightedForwarding(
+      CopyStore copies,
+      Disclosure disclosure,
+      Valuation valuation,
+      LinkBudget budget,
+      Sides sides,
+      long seed) {
+    this.copies = copies;
+    this.disclosure = disclosure;
+    this.valuation = valuation;
+    this.budget = budget;
+    this.seed = seed;
+    peer = sides.peer();
+    remoteCosts = sides.remoteCosts();
+    depositing = peer.resident() || sides.own().resident();
+  }
+
+  @Override
+  public Disclosure getDisclosure() {
+    return disclosure;
+  }
+
+  @Override
+  public Selection selectAnnounced() {
+    Selection.Builder builder = createBuilder();
+    for (Label label : disclosure.labels()) {
+      CopyIndex index = copies.getCopies(label);
+      IntArrayList localSlots = findLocal(index);
+      builder.addJittered(index, localSlots, seed, false);
+      if (budget.fast && localSlots.size() < index.getSize()) {
+        IntArrayList transitSlots = index.findAll();
+        transitSlots.removeAll((IntPredicate) slot -> valuation.isLocal(index.getZone(slot)));
+        builder.addJittered(index, transitSlots, seed, true);
+      }
+    }
+    return builder.build(
+        (int) (budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / ANNOUNCEMENT_ENTRY_BYTES));
+  }
+
+  /** A bit costs as much as a false match on a radio, where a phone tests some 500 addresses. */
+  @Override
+  public int getAnnouncementMarginBits() {
+    return budget.fast ? 14 : 8;
+  }
+
+  /** A fast link has airtime to list everything, which lets the peer's vaccines find it. */
+  @Override
+  public IntArrayList findAnnounced(CopyIndex index) {
+    return budget.fast ? index.findAll() : findLocal(index);
+  }
+
+  private IntArrayList findLocal(CopyIndex index) {
+    return valuation.zone == MovementTracker.NO_ZONE
+        ? index.findAll()
+        : index.findByZone(valuation.zone);
+  }
+
+  @Override
+  public Selection selectOffered() {
+    float price = budget.getPrice() * getLoadFactor();
+    boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
+    float transitPrice =
+        price * (!carrier ? 1 : budget.fast ? CARRIER_PRICE_FACTOR : SLOW_CARRIER_PRICE_FACTOR);
+    float localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
+    float[] utilities = valuation.computeUtilities(peer);
+    float hubUtility = Valuation.HUB_UTILITY * peer.relayAffinity();
+    // Most copies are too light for any offer, and one comparison of integers skips them.
+    int[] minWeightCodes = new int[utilities.length];
+    for (int zone = 0; zone < utilities.length; zone++) {
+      float zonePrice = valuation.isLocal(zone) ? localPrice : transitPrice;
+      minWeightCodes[zone] =
+          remoteCosts != null && !isOnRouteOfGateway(remoteCosts, zone)
+              ? Weight.CODE_LIMIT
+              : Weight.encode(zonePrice / (utilities[zone] + hubUtility)) - 1;
+    }
+    Selection.Builder builder = createBuilder();
+    for (Label label : Label.VALUES) {
+      boolean visible = disclosure.labels().contains(label);
+      if (!visible && !(label == Label.PRIVATE && disclosure.authoredCopies())) {
+        continue;
+      }
+      CopyIndex index = copies.getCopies(label);
+      IntArrayList slots = index.findHeavier(minWeightCodes);
+      for (int i = 0; i < slots.size(); i++) {
+        int slot = slots.buffer[i];
+        if (visible || index.hasFlag(slot, CopyIndex.AUTHORED)) {
+          int destination = index.getZone(slot);
+          float utility = utilities[destination] + (isAtRelay(index, slot) ? 0 : hubUtility);
+          addOffer(
+              builder,
+              index,
+              slot,
+              utility,
+              valuation.isLocal(destination) ? localPrice : transitPrice);
+        }
+      }
+    }
+    return builder.build(budget.getBytes(OFFER_SECONDS) / OFFER_ENTRY_BYTES);
+  }
+
+  private void addOffer(
+      Selection.Builder builder, CopyIndex index, int slot, float utility, float price) {
+    int remainingHours = valuation.getRemainingHours(index, slot);
+    float value = index.getWeight(slot) * utility * Valuation.getTimeFactor(remainingHours);
+    float rank =
+        valuation.isLocal(index.getZone(slot))
+            ? value
+            : value * Valuation.getAgeFactor(remainingHours);
+    // A slow link's offers cost as much as its payloads, so one that keeps failing gets dearer.
+    int backoff = budget.fast ? 0 : BACKOFF * index.getBackoff(slot);
+    if (value > price * (1 << backoff) && rank >= peer.admissionValue()) {
+      builder.add(index, slot, rank);
+    } else if (remainingHours > 0 && copies.isUnsent(index, slot)) {
+      // However short-lived, a message must leave its author.
+      builder.add(index, slot, price);
+    }
+  }
+
+  /** A gateway's bytes are capped, so it gets only what no other gateway is nearer to. */
+  private boolean isOnRouteOfGateway(float[] peerCosts, int destination) {
+    return peerCosts[destination] < valuation.getCost(destination) - MIN_GATEWAY_PROGRESS;
+  }
+
+  private float getLoadFactor() {
+    int visibleCount = 0;
+    for (Label label : disclosure.labels()) {
+      visibleCount += copies.getCopies(label).getSize();
+    }
+    float load = Math.min(1, visibleCount / LOADED_COPY_COUNT);
+    return load * load * load;
+  }
+
+  @Override
+  public long getPayloadBudgetBytes() {
+    return budget.getBytes(PAYLOAD_SECONDS);
+  }
+
+  @Override
+  public int getGivenCount(int availableCount) {
+    return availableCount / 2;
+  }
+
+  @Override
+  public float getShare(CopyIndex index, int slot) {
+    return index.getWeight(slot) / 2;
+  }
+
+  @Override
+  public boolean isAhead(CopyIndex index, int slot) {
+    return remoteCosts == null && valuation.isAhead(index, slot);
+  }
+
+  @Override
+  public boolean isAtRelay(CopyIndex index, int slot) {
+    return index.hasFlag(slot, CopyIndex.AT_RELAY) && remoteCosts == null;
+  }
+
+  @Override
+  public void handleSent(CopyIndex index, int slot, float share) {
+    giveShare(index, slot, share);
+    index.setBackoff(slot, 0);
+  }
+
+  @Override
+  public void handlePeerHolds(CopyIndex index, int slot, float share, boolean peerAhead) {
+    giveShare(index, slot, share);
+    index.setBackoff(slot, index.getBackoff(slot) + (budget.fast ? 0 : 1));
+    if (peerAhead) {
+      learnProgress(index, slot);
+    }
+  }
+
+  private void giveShare(CopyIndex index, int slot, float share) {
+    float weight = index.getWeight(slot);
+    // Another link may have taken weight since the offer.
+    index.setWeight(slot, Math.max(weight - share, weight / 4));
+    if (depositing) {
+      valuation.markDeposited(index, slot);
+    }
+  }
+
+  @Override
+  public void mergeOffer(
+      CopyIndex index, int slot, float share, boolean peerAhead, boolean atRelay) {
+    float keptShare = share * (isAhead(index, slot) && !peerAhead ? BEHIND_FACTOR : 1);
+    if (peerAhead) {
+      learnProgress(index, slot);
+    }
+    takeShare(index, slot, keptShare, atRelay);
+    if (RELABEL
+        && index == copies.getCopies(Label.PRIVATE)
+        && !index.hasFlag(slot, CopyIndex.COUNTED)) {
+      offeredPrivateAddresses.add(index.getAddress(slot));
+    }
+  }
+
+  @Override
+  public void finishOffer() {
+    for (int i = 0; i < offeredPrivateAddresses.size(); i++) {
+      long address = offeredPrivateAddresses.get(i);
+      int slot = copies.getCopies(Label.PRIVATE).find(address);
+      if (slot != CopyIndex.ABSENT && !copies.getCopies(Label.LOCAL).contains(address)) {
+        copies.moveToLocal(slot);
+      }
+    }
+    offeredPrivateAddresses.clear();
+  }
+
+  @Override
+  public void handleReceived(CopyIndex index, int slot, float share, int hint, boolean atRelay) {
+    index.setHint(slot, Math.min(hint, index.getHint(slot)));
+    if (remoteCosts == null) {
+      takeShare(index, slot, share, atRelay);
+    } else {
+      index.setWeight(slot, index.getWeight(slot) + share);
+      WeightAging.renewCopy(index, slot, remoteCosts[index.getZone(slot)], valuation);
+    }
+  }
+
+  private void takeShare(CopyIndex index, int slot, float share, boolean atRelay) {
+    index.setWeight(slot, index.getWeight(slot) + share);
+    if (atRelay) {
+      index.setFlag(slot, CopyIndex.AT_RELAY, true);
+    }
+    if (depositing) {
+      valuation.markDeposited(index, slot);
+    }
+  }
+
+  private void learnProgress(CopyIndex index, int slot) {
+    if (!valuation.isAhead(index, slot) && !valuation.isLocal(index.getZone(slot))) {
+      index.setWeight(slot, index.getWeight(slot) * BEHIND_FACTOR);
+      valuation.markAhead(index, slot);
+    }
+  }
+
+  private Selection.Builder createBuilder() {
+    return new Selection.Builder(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+  }
+}

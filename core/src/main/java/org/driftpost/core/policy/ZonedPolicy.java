@@ -1,0 +1,229 @@
+package org.driftpost.core.policy;
+
+import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
+
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.routing.Heading;
+import org.driftpost.core.routing.MovementTracker;
+import org.jspecify.annotations.Nullable;
+
+/** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
+final class ZonedPolicy implements RoutingPolicy {
+  private static final float MESSAGE_WEIGHT = 2;
+  private static final float CONTROL_WEIGHT = Tuning.get("control_weight", 0.15);
+
+  /** Each label keeps others' counted copies in at most this fraction of the durable store. */
+  private static final int COUNTED_DIVISOR = 8;
+
+  /** Half an hour by default: the recipient has then left the peer that brought the envelope. */
+  private static final int VACCINE_DELAY_DIVISOR = 8;
+
+  /** A node claims to be a gateway for this long after a remote link. */
+  private static final long GATEWAY_MILLIS = 6 * 3_600_000;
+
+  private final NetworkFile network;
+  private final CopyStore copies;
+  private final MovementTracker movement;
+  private final CountedEviction eviction;
+  private final UsageMeter usage;
+  private final Platform platform;
+  private final boolean linkClasses;
+  private final int privacyDelaySeconds;
+  private final PeerHistory history;
+  private final CacheBudget cacheBudget;
+  private final WeightAging aging;
+  private final @Nullable RelayCache relayCache;
+  private int sweepNumber;
+  private long gatewayEndMillis = Long.MIN_VALUE;
+
+  ZonedPolicy(
+      NetworkFile network,
+      Role role,
+      CopyStore copies,
+      MovementTracker movement,
+      CountedEviction eviction,
+      UsageMeter usage,
+      PeerHistory history,
+      Platform platform) {
+    this.network = network;
+    this.copies = copies;
+    this.movement = movement;
+    this.eviction = eviction;
+    this.usage = usage;
+    this.history = history;
+    this.platform = platform;
+    linkClasses = !network.areKeysDerived();
+    privacyDelaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS);
+    cacheBudget = new CacheBudget(copies, movement, this::createValuation);
+    aging = new WeightAging(copies, movement);
+    relayCache =
+        Policies.isBlindRelay(network, role) ? new RelayCache(network, copies, platform) : null;
+    sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
+  }
+
+  @Override
+  public boolean hasLinkClasses() {
+    return linkClasses;
+  }
+
+  @Override
+  public boolean hasCache() {
+    return true;
+  }
+
+  @Override
+  public int getInitialCount(boolean control) {
+    return control ? 1 : network.getInt(Setting.COUNTED_COPIES);
+  }
+
+  @Override
+  public boolean adjustsInitialCount() {
+    return true;
+  }
+
+  @Override
+  public float getInitialWeight(boolean control) {
+    return control ? CONTROL_WEIGHT : MESSAGE_WEIGHT;
+  }
+
+  @Override
+  public int getMeanVaccineDelaySeconds() {
+    return privacyDelaySeconds / VACCINE_DELAY_DIVISOR;
+  }
+
+  @Override
+  public int getCountCap() {
+    return 2 * network.getInt(Setting.COUNTED_COPIES);
+  }
+
+  @Override
+  public Claim createClaim(LinkProperties link) {
+    long nowMillis = platform.clock().getMonotonicMillis();
+    if (link.remote()) {
+      gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
+    }
+    int throttle = link.remote() ? 0 : usage.getThrottle(link);
+    float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
+    if (getZone() == NO_ZONE) {
+      return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
+    }
+    Heading heading =
+        nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : movement.predictHeading();
+    return new Claim(
+        movement.isInReceivingZone(),
+        heading,
+        admissionValue,
+        throttle,
+        linkClasses ? movement.getRelayAffinity() : 0);
+  }
+
+  @Override
+  public Forwarding createForwarding(
+      LinkProperties link, LinkClass peerClass, Claim own, Claim peer) {
+    Valuation valuation = createValuation();
+    Disclosure disclosure;
+    if (linkClasses) {
+      disclosure =
+          Disclosure.select(
+              peerClass, getZone() != NO_ZONE, own.resident(), history.isWithoutResidents());
+      history.recordLink(peerClass);
+    } else {
+      disclosure = Disclosure.createUnrestricted(own.resident() || privacyDelaySeconds == 0);
+    }
+    int peerZone = peer.heading().zone();
+    float[] remoteCosts =
+        link.remote() && peerZone != NO_ZONE && peerZone != valuation.zone
+            ? movement.getRoutes().getCosts(peerZone)
+            : null;
+    return new WeightedForwarding(
+        copies,
+        disclosure,
+        valuation,
+        new LinkBudget(network, link, Math.max(own.throttle(), peer.throttle())),
+        new WeightedForwarding.Sides(own, peer, remoteCosts),
+        platform.random().nextLong());
+  }
+
+  @Override
+  public @Nullable RelayVisit createRelayVisit(LinkProperties link) {
+    if (!linkClasses) {
+      return null;
+    }
+    Valuation valuation = createValuation();
+    Claim own = createClaim(link);
+    return new RelayVisit(
+        copies,
+        valuation,
+        own,
+        new LinkBudget(network, link, own.throttle()),
+        cacheBudget,
+        history.isWithoutPhones(),
+        platform.random());
+  }
+
+  @Override
+  public @Nullable RelayCache getRelayCache() {
+    return relayCache;
+  }
+
+  @Override
+  public boolean reserveCounted(int chargedBytes) {
+    return copies.getCopies(Label.LOCAL).getCountedBytes() + chargedBytes <= getCountedLimitBytes()
+        && eviction.hasSpaceForPeer(chargedBytes);
+  }
+
+  @Override
+  public boolean reserveCached(int length) {
+    return usage.tryRecordWrite(length) && cacheBudget.reserve(length);
+  }
+
+  @Override
+  public void runDueTasks() {
+    if (relayCache != null) {
+      // A relay that was upgraded holds unwrapped copies, which must not keep the cache small.
+      eviction.demotePrivateDownTo(getCountedLimitBytes());
+      return;
+    }
+    int currentSweep = copies.getNowHour() / WeightAging.SWEEP_HOURS;
+    // A clock that jumps ahead must not cost more than a day of sweeps.
+    for (int i = Math.min(currentSweep - sweepNumber, 24 / WeightAging.SWEEP_HOURS); i > 0; i--) {
+      aging.sweep(createValuation());
+      if (movement.getLatestPosition() == null) {
+        aging.resetBackoffs();
+      }
+      cacheBudget.handleSweep();
+    }
+    sweepNumber = currentSweep;
+    aging.resetBackoffsIfMoved();
+  }
+
+  @Override
+  public void handleStayEnded() {
+    // Otherwise a peer could fill the store, and later recognize the phone by its refusals.
+    eviction.demotePrivateDownTo(getCountedLimitBytes());
+    aging.renewInNewZone(createValuation());
+    cacheBudget.handleStayEnded();
+    if (movement.isZoneCertain()) {
+      usage.reset();
+    }
+  }
+
+  private long getCountedLimitBytes() {
+    return eviction.getPeerLimitBytes() / COUNTED_DIVISOR;
+  }
+
+  /** A network without link classes needs no fix, and takes the last known zone. */
+  private int getZone() {
+    return movement.isZoneCertain() || !linkClasses ? movement.getCurrentZone() : NO_ZONE;
+  }
+
+  private Valuation createValuation() {
+    return new Valuation(movement.getRoutes(), movement.getCurrentZone(), copies.getNowHour());
+  }
+}

@@ -1,0 +1,205 @@
+package org.driftpost.core.routing;
+
+import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.model.Trip;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the node is and has been, from its own position fixes alone. Only zones are stored. Changes
+ * are staged, and become durable at the next commit. Not thread-safe.
+ */
+public final class MovementTracker {
+  public static final int NO_ZONE = -1;
+
+  /** About the time in which a traveller reaches another zone. */
+  private static final long STAY_FIX_MILLIS = 30 * 60_000;
+
+  /** Less than the time in which a traveller reaches another relay. */
+  private static final long SITE_FIX_MILLIS = 5 * 60_000;
+
+  /** A stay this long away from home makes that zone the phone's second receiving zone. */
+  private static final int LONG_STAY_SECONDS = 7 * MovementHistory.HOUR_SECONDS;
+
+  /** A phone knows the sites only to the nearest kilometre. */
+  private static final int NEAR_SITE_METRES = 1000;
+
+  private static final double DAY_MILLIS = 86_400_000;
+
+  private final NetworkFile network;
+  private final Role role;
+  private final RecordStore store;
+  private final NodeClock clock;
+  private final Clock hostClock;
+  private final RouteTable routes;
+  private MovementHistory history = new MovementHistory();
+  private int recordId = -1;
+  private @Nullable Position position;
+  private long fixMillis;
+  private long nearSiteMillis;
+  private boolean stationary;
+
+  public MovementTracker(
+      NetworkFile network, Role role, RecordStore store, NodeClock clock, Clock hostClock) {
+    this.network = network;
+    this.role = role;
+    this.store = store;
+    this.clock = clock;
+    this.hostClock = hostClock;
+    routes = RouteTable.getShared(network.getZoneMap());
+    stationary = role == Role.RELAY;
+    nearSiteMillis = hostClock.getMonotonicMillis() - (long) DAY_MILLIS;
+    store.forEach(
+        RecordType.MOVEMENT,
+        (id, buffer, offset, length) -> {
+          recordId = id;
+          history = MovementHistory.decode(buffer, offset, length, routes);
+        });
+  }
+
+  /** Records a fix. The first zone is also the first home zone. */
+  public void recordFix(Position fix) {
+    position = fix;
+    fixMillis = hostClock.getMonotonicMillis();
+    recordZone(network.getZoneMap().findZone(fix));
+    if (fix.getDistanceMetres(network.getZoneMap().findSitePosition(fix)) <= NEAR_SITE_METRES) {
+      nearSiteMillis = fixMillis;
+    }
+  }
+
+  /**
+   * Returns 1 near a relay, falling by e each day after. It follows from fixes and not from
+   * encounters, so no relay can set it.
+   */
+  public float getRelayAffinity() {
+    return (float) StrictMath.exp((nearSiteMillis - hostClock.getMonotonicMillis()) / DAY_MILLIS);
+  }
+
+  /** Takes the zone of {@code home} as the home zone, if the node has never had a fix. */
+  public void initializeHome(Position home) {
+    if (getCurrentZone() == NO_ZONE) {
+      recordZone(network.getZoneMap().findZone(home));
+    }
+  }
+
+  /** Continues with the latest fix of a tracker that a reload has replaced. */
+  public void copyFix(MovementTracker previous) {
+    if (previous.position != null && position == null) {
+      position = previous.position;
+      fixMillis = previous.fixMillis;
+    }
+  }
+
+  /** While set, the latest fix stays valid. A relay is always stationary. */
+  public void setStationary(boolean value) {
+    stationary = value || role == Role.RELAY;
+  }
+
+  /** Lets a stationary phone notice the nights that move its home. */
+  public void runDueTasks() {
+    if (stationary && position != null && role == Role.PHONE) {
+      recordFix(position);
+    }
+  }
+
+  /** States that the owner goes to {@code zone} and receives there until {@code untilSeconds}. */
+  public void setTrip(int zone, long untilSeconds) {
+    if (zone < 0 || zone >= routes.getZoneCount()) {
+      throw new RefusedException(
+          "zone " + zone + " is outside 0 to " + (routes.getZoneCount() - 1));
+    }
+    history.setTrip(routes.resolveZone(zone), untilSeconds);
+    storeHistory();
+  }
+
+  /** Returns the trip that the owner has stated, until it ends. */
+  public @Nullable Trip getStatedTrip() {
+    int zone = history.getStatedTripZone(clock.getNowSeconds());
+    return zone == NO_ZONE ? null : new Trip(zone, history.getTripUntilSeconds());
+  }
+
+  /** Returns the zone of the latest fix: always 0 with one zone, else none until the first. */
+  public int getCurrentZone() {
+    return hasOneZone() ? 0 : history.getCurrentZone();
+  }
+
+  /** Returns whether the node can still be taken to be in its current zone. */
+  public boolean isZoneCertain() {
+    return hasOneZone() || hasFixWithin(STAY_FIX_MILLIS) || (stationary && position == null);
+  }
+
+  /** Returns the latest fix if the node cannot have reached another relay since, or else null. */
+  public @Nullable Position getFreshPosition() {
+    return hasFixWithin(SITE_FIX_MILLIS) ? position : null;
+  }
+
+  /** Returns the latest fix since the node was opened, or null. */
+  public @Nullable Position getLatestPosition() {
+    return position;
+  }
+
+  /** Returns a number that differs for each entry into a zone. */
+  public long getStayId() {
+    return history.getCurrentZone() == NO_ZONE ? 0 : history.getArrivalSeconds();
+  }
+
+  /** Returns the zone in which the node has lately spent its nights, or {@link #NO_ZONE}. */
+  public int getHomeZone() {
+    return hasOneZone() ? 0 : history.getHomeZone();
+  }
+
+  /** Returns the second receiving zone: a stated trip, a recent long stay, or {@link #NO_ZONE}. */
+  public int getTripZone() {
+    int zone = history.getSecondZone(clock.getNowSeconds());
+    return zone == getHomeZone() ? NO_ZONE : zone;
+  }
+
+  /** Returns whether contacts address envelopes to the current zone. */
+  public boolean isInReceivingZone() {
+    return getCurrentZone() == getHomeZone() || getCurrentZone() == getTripZone();
+  }
+
+  public Heading predictHeading() {
+    return stationary || history.getCurrentZone() == NO_ZONE
+        ? Heading.NONE
+        : HeadingPredictor.predict(history, routes, clock.getNowSeconds());
+  }
+
+  public RouteTable getRoutes() {
+    return routes;
+  }
+
+  public boolean hasOneZone() {
+    return routes.getZoneCount() <= 1;
+  }
+
+  private boolean hasFixWithin(long maxAgeMillis) {
+    return position != null
+        && (stationary || hostClock.getMonotonicMillis() - fixMillis < maxAgeMillis);
+  }
+
+  private void recordZone(int zone) {
+    if (hasOneZone()) {
+      return;
+    }
+    if (role == Role.RELAY && zone != history.getHomeZone()) {
+      history = new MovementHistory();
+    }
+    int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * MovementHistory.HOUR_SECONDS;
+    if (history.recordFix(
+        routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds, LONG_STAY_SECONDS)) {
+      storeHistory();
+    }
+  }
+
+  private void storeHistory() {
+    recordId = store.tryPut(recordId, RecordType.MOVEMENT, history.encode());
+  }
+}
