@@ -30,6 +30,23 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <!-- The app's tests use the simulated radio. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <profile>
       <id>checks</id>

@@ -1,0 +1,39 @@
+package org.driftpost.host.ble;
+
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Bluetooth LE controller that scans, advertises and opens L2CAP channels. All calls come from
+ * the event loop's thread, and none waits for a peer. An implementation wakes the loop when a poll
+ * method, or one of its channels, has something new.
+ */
+public interface BleRadio extends Closeable {
+  /** A received advertisement. Only the radio that reported {@code address} interprets it. */
+  record ScanReport(Object address, Advertisement advertisement, int rssiDbm) {}
+
+  /** Returns whether the radio scans without pause. It then finds a peer sooner than a phone. */
+  boolean isScanningContinuously();
+
+  /**
+   * Scans, listens and advertises {@code token}, from a new address if the platform allows it. The
+   * advertisement must end after {@code durationMillis} even if the host is asleep, since the token
+   * would otherwise link two addresses.
+   */
+  void restart(long token, int durationMillis);
+
+  /** Returns false if the last restart failed, or the radio has stopped since. */
+  boolean isRunning();
+
+  /** Returns whether peers can discover this device. Some controllers can only scan. */
+  boolean isAdvertising();
+
+  @Nullable ScanReport pollScanReport();
+
+  /** Returns a channel that a peer has opened. The caller closes it. */
+  @Nullable BleChannel pollAcceptedChannel();
+
+  /** Starts to open a channel, which is closed if the attempt fails. */
+  BleChannel connect(ScanReport peer) throws IOException;
+}

@@ -1,0 +1,131 @@
+package org.driftpost.host.ble;
+
+import org.driftpost.core.Node;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkProperties;
+import org.jspecify.annotations.Nullable;
+
+/** One encounter on one channel, from the connect to the close. */
+final class BleSession {
+  /** The rate is the lowest that has been reported for L2CAP between Android phones. */
+  static final LinkProperties LINK = new LinkProperties(FrameDecoder.MAX_FRAME_BYTES, 22_000);
+
+  /** Bounds the connect, and then the handshake. A working connect takes about 2 s. */
+  static final long SETUP_TIMEOUT_MILLIS = 8000;
+
+  /** Longer than the delay of a round after a change, and shorter than a link's keepalive. */
+  private static final long IDLE_TIMEOUT_MILLIS = 2000;
+
+  private final BleChannel channel;
+  private final PeerTable.@Nullable Entry dialedPeer;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private final byte[] frameBuffer = new byte[LINK.mtuBytes()];
+  private @Nullable Encounter encounter;
+  private long phaseStartMillis;
+  private long lastFrameMillis;
+  private boolean connected;
+  private boolean established;
+  private boolean closed;
+
+  /** {@code dialedPeer} is null if the peer opened the channel. */
+  BleSession(BleChannel channel, PeerTable.@Nullable Entry dialedPeer, long nowMillis) {
+    this.channel = channel;
+    this.dialedPeer = dialedPeer;
+    phaseStartMillis = nowMillis;
+  }
+
+  boolean isConnected() {
+    return connected;
+  }
+
+  /** Returns whether the peer has ever proved the network key. */
+  boolean isEstablished() {
+    return established;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the time of the connect's end, or of its start while it is pending. */
+  long getPhaseStartMillis() {
+    return phaseStartMillis;
+  }
+
+  /** Moves frames in both directions, and returns the time at which to call again. */
+  long poll(Node node, long nowMillis) {
+    // Read before the bytes, so that the last bytes of a closing channel are not missed.
+    BleChannel.State state = channel.getState();
+    if (!connected && state == BleChannel.State.OPEN) {
+      connected = true;
+      phaseStartMillis = nowMillis;
+      encounter = dialedPeer == null ? null : node.startEncounter(LINK);
+    }
+    boolean usable = receiveFrames(node, nowMillis) && state != BleChannel.State.CLOSED;
+    long deadlineMillis = Long.MAX_VALUE;
+    long closeMillis = phaseStartMillis + SETUP_TIMEOUT_MILLIS;
+    Encounter current = encounter;
+    if (usable && current != null) {
+      transmitFrames(current, nowMillis);
+      usable = !current.isClosed();
+      established = established || current.deriveSessionKey() != null;
+      deadlineMillis = current.getDeadlineMillis();
+      if (established) {
+        closeMillis = current.isIdle() ? lastFrameMillis + IDLE_TIMEOUT_MILLIS : Long.MAX_VALUE;
+      }
+    }
+    if (!usable || closeMillis <= nowMillis) {
+      close(nowMillis);
+    }
+    return Math.min(deadlineMillis, closeMillis);
+  }
+
+  void close(long nowMillis) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    channel.close();
+    if (dialedPeer != null) {
+      dialedPeer.handleSessionEnd(established, nowMillis);
+    }
+    if (encounter != null) {
+      encounter.close();
+    }
+  }
+
+  /** Returns false if the peer does not speak the protocol. */
+  private boolean receiveFrames(Node node, long nowMillis) {
+    for (byte[] bytes = channel.pollReceivedBytes();
+        bytes != null;
+        bytes = channel.pollReceivedBytes()) {
+      lastFrameMillis = nowMillis;
+      if (!decoder.decodeBytes(bytes, frame -> handleFrame(node, frame))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void handleFrame(Node node, byte[] frame) {
+    if (encounter == null) {
+      encounter = node.acceptEncounter(LINK, frame, frame.length);
+    } else {
+      encounter.handleFrame(frame, frame.length);
+    }
+  }
+
+  private void transmitFrames(Encounter current, long nowMillis) {
+    if (current.getDeadlineMillis() <= nowMillis) {
+      current.handleTimeout();
+    }
+    while (channel.isWritable()) {
+      int length = current.pollTransmit(frameBuffer);
+      if (length == 0) {
+        return;
+      }
+      channel.write(FrameDecoder.encodeFrame(frameBuffer, length));
+      lastFrameMillis = nowMillis;
+    }
+  }
+}

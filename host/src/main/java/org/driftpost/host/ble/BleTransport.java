@@ -1,0 +1,215 @@
+package org.driftpost.host.ble;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.Node;
+import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.host.ble.BleRadio.ScanReport;
+import org.driftpost.host.loop.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encounters over Bluetooth LE, as docs/protocol/ble.md describes. When it advertises and whom it
+ * dials do not depend on what the node stores, so they disclose no send.
+ */
+public final class BleTransport implements Transport {
+  /** The lowest connection limit that has been reported for a phone. */
+  static final int MAX_CHANNEL_COUNT = 4;
+
+  /** Below the 7 minutes after which Android may change the address under an unchanged token. */
+  static final int MAX_TOKEN_LIFETIME_MILLIS = 6 * 60_000;
+
+  private static final int MIN_TOKEN_LIFETIME_MILLIS = 3 * 60_000;
+
+  /** Android refuses more than 5 scan starts in 30 s. */
+  private static final long RESTART_RETRY_MILLIS = 10_000;
+
+  /** While peers wait for a channel, an encounter ends at this age. */
+  private static final long TIME_SLICE_MILLIS = 30_000;
+
+  /** A phone dials this often in the long run, which bounds its battery use in a crowd. */
+  static final long DIAL_INTERVAL_MILLIS = 60_000;
+
+  static final int DIAL_BURST_COUNT = 16;
+
+  private final BleRadio radio;
+  private final RandomSource random;
+  private final PeerTable peers;
+  private final List<BleSession> sessions = new ArrayList<>();
+  private long token;
+  private long tokenEndMillis = Long.MIN_VALUE;
+  private long retryMillis = Long.MIN_VALUE;
+  private long retryIntervalMillis = RESTART_RETRY_MILLIS;
+
+  /** The time at which the token bucket of dials is full again. */
+  private long bucketFullMillis = Long.MIN_VALUE / 2;
+
+  private long lastPollMillis;
+  private long connectFailureCount;
+
+  /** The transport closes {@code radio}. */
+  public BleTransport(BleRadio radio, RandomSource random) {
+    this.radio = radio;
+    this.random = random;
+    peers = new PeerTable(random);
+  }
+
+  /** Returns whether a channel is open or opening, so that the host must stay awake. */
+  public boolean isBusy() {
+    return !sessions.isEmpty();
+  }
+
+  /** Makes the next poll restart a stopped radio, as after the owner has switched it on. */
+  public void resetBackoff() {
+    retryMillis = Long.MIN_VALUE;
+    retryIntervalMillis = RESTART_RETRY_MILLIS;
+  }
+
+  @Override
+  public long poll(Node node, long nowMillis) {
+    lastPollMillis = nowMillis;
+    if (getRestartMillis() <= nowMillis) {
+      restartRadio(nowMillis);
+    }
+    for (ScanReport report = radio.pollScanReport();
+        report != null;
+        report = radio.pollScanReport()) {
+      peers.addReport(report, nowMillis);
+    }
+    acceptChannels(nowMillis);
+    long deadlineMillis = pollSessions(node, nowMillis);
+    return Math.min(Math.min(deadlineMillis, dialPeer(node, nowMillis)), getRestartMillis());
+  }
+
+  @Override
+  public Map<String, Long> getGauges() {
+    return Map.of(
+        "ble_encounters",
+        sessions.stream().filter(BleSession::isEstablished).count(),
+        "ble_advertising",
+        radio.isAdvertising() ? 1L : 0L,
+        "ble_connect_failures",
+        connectFailureCount);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (radio) {
+      sessions.forEach(session -> session.close(lastPollMillis));
+    }
+  }
+
+  private long getRestartMillis() {
+    return radio.isRunning() ? tokenEndMillis : retryMillis;
+  }
+
+  private void restartRadio(long nowMillis) {
+    token = Advertisement.createToken(random.nextLong(), radio.isScanningContinuously());
+    // A fixed period would keep a phase that identifies the device.
+    int lifetimeMillis =
+        MIN_TOKEN_LIFETIME_MILLIS
+            + random.nextInt(MAX_TOKEN_LIFETIME_MILLIS - MIN_TOKEN_LIFETIME_MILLIS);
+    tokenEndMillis = nowMillis + lifetimeMillis;
+    radio.restart(token, lifetimeMillis);
+    // Each retry would wake a phone whose Bluetooth is off.
+    boolean backOff = !radio.isRunning() && !radio.isScanningContinuously();
+    retryMillis = nowMillis + (backOff ? retryIntervalMillis : RESTART_RETRY_MILLIS);
+    retryIntervalMillis =
+        backOff
+            ? Math.min(2 * retryIntervalMillis, MAX_TOKEN_LIFETIME_MILLIS)
+            : RESTART_RETRY_MILLIS;
+  }
+
+  private void acceptChannels(long nowMillis) {
+    for (BleChannel channel = radio.pollAcceptedChannel();
+        channel != null;
+        channel = radio.pollAcceptedChannel()) {
+      if (sessions.size() < MAX_CHANNEL_COUNT || tryEndOldestSession(nowMillis)) {
+        sessions.add(new BleSession(channel, null, nowMillis));
+      } else {
+        channel.close();
+      }
+    }
+  }
+
+  private long pollSessions(Node node, long nowMillis) {
+    long deadlineMillis = Long.MAX_VALUE;
+    for (BleSession session : new ArrayList<>(sessions)) {
+      try {
+        deadlineMillis = Math.min(deadlineMillis, session.poll(node, nowMillis));
+      } catch (RuntimeException e) {
+        sessions.remove(session);
+        session.close(nowMillis);
+        throw e;
+      }
+      if (session.isClosed()) {
+        sessions.remove(session);
+        connectFailureCount += session.isConnected() ? 0 : 1;
+        // Released reservations may give the other encounters something to send.
+        deadlineMillis = nowMillis;
+      }
+    }
+    return deadlineMillis;
+  }
+
+  /** Dials at most one peer, and returns the time at which to try again. */
+  private long dialPeer(Node node, long nowMillis) {
+    // A controller makes one connection attempt at a time.
+    if (!sessions.stream().allMatch(BleSession::isConnected)) {
+      return Long.MAX_VALUE;
+    }
+    PeerTable.Entry peer = selectPeer(node, nowMillis);
+    // A dial that has to wait for the bucket or a channel is tried again at the next scan report.
+    if (peer == null) {
+      return peers.getNextReadyMillis(nowMillis);
+    }
+    // One channel stays free for a peer that dials this device.
+    if (sessions.size() >= MAX_CHANNEL_COUNT - 1 && !tryEndOldestSession(nowMillis)) {
+      return Long.MAX_VALUE;
+    }
+    bucketFullMillis =
+        Math.min(
+            Math.max(bucketFullMillis, nowMillis) + DIAL_INTERVAL_MILLIS,
+            nowMillis + DIAL_BURST_COUNT * DIAL_INTERVAL_MILLIS);
+    try {
+      sessions.add(new BleSession(radio.connect(peer.startAttempt(nowMillis)), peer, nowMillis));
+    } catch (IOException e) {
+      peer.handleSessionEnd(false, nowMillis);
+      connectFailureCount++;
+    }
+    return nowMillis;
+  }
+
+  private PeerTable.@Nullable Entry selectPeer(Node node, long nowMillis) {
+    PeerTable.Entry nearest = peers.selectNearestPeer(nowMillis);
+    // A new phone needs one particular peer, which is beside it, and their owners are waiting.
+    if (nearest == null
+        || (!nearest.isVisited()
+            && node.getStatus().enrollment().state() == EnrollmentStatus.State.PENDING)) {
+      return nearest;
+    }
+    PeerTable.Entry peer =
+        peers.selectPeer(
+            peerToken -> !radio.isAdvertising() || Advertisement.isInitiator(token, peerToken),
+            nowMillis);
+    return peer != null && canAffordDial(peer, nowMillis) ? peer : null;
+  }
+
+  /** Repeated visits leave half of the bucket to peers that may be passing by. */
+  private boolean canAffordDial(PeerTable.Entry peer, long nowMillis) {
+    int burstCount = peer.isVisited() ? DIAL_BURST_COUNT / 2 : DIAL_BURST_COUNT;
+    return radio.isScanningContinuously()
+        || bucketFullMillis - nowMillis <= (burstCount - 1) * DIAL_INTERVAL_MILLIS;
+  }
+
+  private boolean tryEndOldestSession(long nowMillis) {
+    if (nowMillis - sessions.get(0).getPhaseStartMillis() < TIME_SLICE_MILLIS) {
+      return false;
+    }
+    sessions.remove(0).close(nowMillis);
+    return true;
+  }
+}

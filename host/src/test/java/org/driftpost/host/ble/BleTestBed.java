@@ -1,0 +1,135 @@
+package org.driftpost.host.ble;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.driftpost.core.Node;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.host.storage.FileStorage;
+
+/**
+ * Real nodes on simulated radios. A device is polled only when it is woken or its deadline is due.
+ */
+final class BleTestBed implements AutoCloseable {
+  private static final int STORAGE_BYTES = 1_000_000;
+  private static final int TTL_SECONDS = 3 * 3600;
+  private static final int MAX_POLLS_PER_STEP = 20;
+
+  final SimulatedAir air;
+  final List<Device> devices = new ArrayList<>();
+  private final Path directory;
+  private final Random seeds;
+
+  final class Device {
+    final SimulatedRadio radio;
+    final BleTransport transport;
+    final Node node;
+    boolean asleep;
+    long busyMillis;
+    int deliveredCount;
+    private final FileStorage storage;
+    private long deadlineMillis;
+
+    private Device(Role role, int site, NetworkFile network) throws IOException {
+      RandomSource random = new Random(seeds.nextLong())::nextLong;
+      NodeListener listener =
+          new NodeListener() {
+            @Override
+            public void onMessageDelivered(long messageId) {
+              deliveredCount++;
+            }
+          };
+      storage = new FileStorage(Files.createTempDirectory(directory, "node"));
+      Platform platform = new Platform(storage, air, random, listener);
+      node = Node.create(platform, role, STORAGE_BYTES, network);
+      Runnable wakeUp = () -> deadlineMillis = 0;
+      radio =
+          role == Role.RELAY ? air.addRelayRadio(site, wakeUp) : air.addPhoneRadio(site, wakeUp);
+      transport = new BleTransport(radio, random);
+    }
+
+    long getEncounterCount() {
+      return transport.getGauges().get("ble_encounters");
+    }
+
+    /** Makes {@code recipient} a contact, and queues {@code messageCount} messages for it. */
+    void sendTo(Device recipient, int messageCount) {
+      String name = "device" + devices.indexOf(recipient);
+      String ownName = "device" + devices.indexOf(this);
+      node.getMessenger()
+          .acceptInvitation(name, recipient.node.getMessenger().createInvitation(ownName));
+      for (int i = 0; i < messageCount; i++) {
+        node.getMessenger().send(name, ("message " + i).getBytes(UTF_8), TTL_SECONDS, null);
+      }
+      deadlineMillis = 0;
+    }
+
+    private void pollIfDue() {
+      long nowMillis = air.getMonotonicMillis();
+      for (int pollCount = 0; !asleep && deadlineMillis <= nowMillis; pollCount++) {
+        if (pollCount == MAX_POLLS_PER_STEP) {
+          throw new AssertionError("the transport's deadline does not advance at " + nowMillis);
+        }
+        deadlineMillis = Long.MAX_VALUE;
+        long nextMillis = transport.poll(node, nowMillis);
+        deadlineMillis = Math.min(deadlineMillis, nextMillis);
+      }
+      busyMillis += transport.isBusy() ? SimulatedAir.STEP_MILLIS : 0;
+    }
+  }
+
+  BleTestBed(Path directory, long seed) {
+    this.directory = directory;
+    seeds = new Random(seed);
+    air = new SimulatedAir(seeds.nextLong());
+  }
+
+  Device addDevice(Role role, int site) throws IOException {
+    Device device = new Device(role, site, NetworkFile.getAdHoc());
+    devices.add(device);
+    return device;
+  }
+
+  /** Adds a phone at site 0. */
+  Device addDevice(EnrollmentCode code) throws IOException {
+    Device device = new Device(Role.PHONE, 0, code.getNetwork());
+    device.node.enroll(code);
+    devices.add(device);
+    return device;
+  }
+
+  void runFor(long millis) {
+    runUntil(() -> false, millis);
+  }
+
+  /** Returns whether {@code condition} came true within {@code timeoutMillis}. */
+  boolean runUntil(BooleanSupplier condition, long timeoutMillis) {
+    long endMillis = air.getMonotonicMillis() + timeoutMillis;
+    while (!condition.getAsBoolean()) {
+      if (air.getMonotonicMillis() >= endMillis) {
+        return false;
+      }
+      air.advanceStep();
+      devices.forEach(Device::pollIfDue);
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Device device : devices) {
+      device.storage.close();
+    }
+  }
+}

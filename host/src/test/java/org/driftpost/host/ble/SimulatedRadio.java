@@ -1,0 +1,165 @@
+package org.driftpost.host.ble;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/** One device's controller and Bluetooth stack on a {@link SimulatedAir}. */
+public final class SimulatedRadio implements BleRadio {
+  static final int CONNECTION_LIMIT = 4;
+
+  private static final int ADVERTISING_INTERVAL_MILLIS = 250;
+  private static final int SCAN_WINDOW_MILLIS = 512;
+  private static final int SCAN_PERIOD_MILLIS = 10_240;
+  private static final double ADVERTISEMENT_LOSS_SHARE = 0.1;
+
+  /** The stack changes the address by itself after this time, at the earliest. */
+  private static final int ADDRESS_LIFETIME_MILLIS = 7 * 60_000;
+
+  /** Each distinct pair of address and service data that this radio has transmitted. */
+  final Set<ScanReport> transmitted = new LinkedHashSet<>();
+
+  final Runnable wakeUp;
+  boolean canAdvertise = true;
+  boolean powered = true;
+  int rssiDbm = -70;
+  int dialCount;
+  int restartCount;
+
+  private final SimulatedAir air;
+  private final boolean scanningContinuously;
+  private final Queue<ScanReport> reports = new ArrayDeque<>();
+  private final Queue<BleChannel> acceptedChannels = new ArrayDeque<>();
+  private int site;
+  private boolean started;
+  private int scanPhaseMillis;
+  private long address;
+  private long addressEndMillis;
+  private long token;
+  private long nextAdvertisementMillis;
+  private long advertisingEndMillis;
+
+  SimulatedRadio(SimulatedAir air, int site, boolean scanningContinuously, Runnable wakeUp) {
+    this.air = air;
+    this.site = site;
+    this.scanningContinuously = scanningContinuously;
+    this.wakeUp = wakeUp;
+  }
+
+  public void moveTo(int newSite) {
+    synchronized (air) {
+      site = newSite;
+    }
+  }
+
+  @Override
+  public boolean isScanningContinuously() {
+    return scanningContinuously;
+  }
+
+  @Override
+  public void restart(long newToken, int durationMillis) {
+    synchronized (air) {
+      restartCount++;
+      started = powered;
+      token = newToken;
+      addressEndMillis = 0;
+      advertisingEndMillis = air.getMonotonicMillis() + durationMillis;
+      scanPhaseMillis = air.random.nextInt(SCAN_PERIOD_MILLIS);
+    }
+  }
+
+  @Override
+  public boolean isRunning() {
+    synchronized (air) {
+      return started;
+    }
+  }
+
+  @Override
+  public boolean isAdvertising() {
+    synchronized (air) {
+      return started && canAdvertise && air.getMonotonicMillis() < advertisingEndMillis;
+    }
+  }
+
+  @Override
+  public ScanReport pollScanReport() {
+    synchronized (air) {
+      return reports.poll();
+    }
+  }
+
+  @Override
+  public BleChannel pollAcceptedChannel() {
+    synchronized (air) {
+      return acceptedChannels.poll();
+    }
+  }
+
+  @Override
+  public BleChannel connect(ScanReport peer) {
+    synchronized (air) {
+      if (air.connections.stream().anyMatch(connection -> connection.isPendingOn(this))) {
+        throw new AssertionError("a controller makes one connection attempt at a time");
+      }
+      dialCount++;
+      SimulatedConnection connection = new SimulatedConnection(air, this, peer.address());
+      air.connections.add(connection);
+      return connection.getInitiatorChannel();
+    }
+  }
+
+  /** Also stands for the death of the process: the stack then drops all that the app had open. */
+  @Override
+  public void close() {
+    synchronized (air) {
+      started = false;
+      listConnections().forEach(SimulatedConnection::close);
+    }
+  }
+
+  boolean isInRange(SimulatedRadio other) {
+    return started && other.started && site == other.site;
+  }
+
+  boolean hasAddress(Object candidate) {
+    return isAdvertising() && candidate.equals(address);
+  }
+
+  List<SimulatedConnection> listConnections() {
+    return air.connections.stream().filter(connection -> connection.isOpenOn(this)).toList();
+  }
+
+  void acceptChannel(BleChannel channel) {
+    acceptedChannels.add(channel);
+  }
+
+  /** Returns the advertisement that is due in this step, or null. */
+  ScanReport pollAdvertisement() {
+    long nowMillis = air.getMonotonicMillis();
+    if (!isAdvertising() || nowMillis < nextAdvertisementMillis) {
+      return null;
+    }
+    nextAdvertisementMillis = nowMillis + ADVERTISING_INTERVAL_MILLIS;
+    if (nowMillis >= addressEndMillis) {
+      address = air.random.nextLong();
+      addressEndMillis = nowMillis + ADDRESS_LIFETIME_MILLIS;
+    }
+    byte[] serviceData = new Advertisement(Advertisement.COMMON_PSM, token).encode();
+    ScanReport report = new ScanReport(address, Advertisement.tryDecode(serviceData), rssiDbm);
+    transmitted.add(report);
+    return report;
+  }
+
+  void offerReport(ScanReport report) {
+    long phaseMillis = (air.getMonotonicMillis() + scanPhaseMillis) % SCAN_PERIOD_MILLIS;
+    if ((scanningContinuously || phaseMillis < SCAN_WINDOW_MILLIS)
+        && air.random.nextDouble() >= ADVERTISEMENT_LOSS_SHARE) {
+      reports.add(report);
+      wakeUp.run();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+# The app's radios
+
+**Problem.** Phones must meet with the screen off, in 10-60 s, without an identifier that a relay can follow. No phone was available, so every figure here comes from
+the simulated radio (`BleMeasurement`) or from virtual controllers.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Transport | BLE with L2CAP | Wi-Fi Direct and classic Bluetooth show stable addresses. Many phones lack Wi-Fi Aware. GATT would add Android 8 and 9, but is a second stack that no test here can run. |
+| Who dials | One side, by the two advertised tokens | "Whoever hears first" finds a phone sooner (calculated: a mean scan wait of 3.4 s against 5.1 s), but the dialer must then name its token to resolve duplicates. That links its connecting and advertising addresses, which rotate at different times. |
+| Tie rule | Order of the tokens, flipped by their lowest bits | By order alone, the lowest token in a crowd pays for all of its dials. |
+| Token lifetime | 3-6 minutes, enforced by the advertisement's duration | A timer in the app stops while the CPU sleeps. Android then changes the address under the same token. |
+| PSM | Reopen the listener until it is `0x85` | The PSM that Android assigns is a counter, and so 7 stable bits. That it cycles is general knowledge; the checklist tests it. |
+| Reconnecting after a send | No: a fixed schedule | It would tell a relay when the owner writes. The price is up to a minute between two phones on one table. |
+| Battery in a crowd | A token bucket of dials | Each rotation makes 49 neighbours look new. With the bucket, a phone is awake for 13%, 12% and 12% of the time among 2, 10 and 50. |
+| Relays' Wi-Fi | Off by default | The MAC address is stable for each SSID. One SSID for each relay does not help, since a relay can broadcast any name. |
+| Recognizing a relay's Wi-Fi | Its DHCP domain | Reading the SSID needs the location permission in the background. |
+
+A relay scans continuously, so it dials: the median to an encounter is 2.0 s, against 7.0 s between phones.
+
+## What failed
+
+The first BlueZ link delivered, but BlueZ kept each LE connection open after our channel had closed. On a relay, each neighbour would have held one of the controller's few
+connections. The link now asks BlueZ to disconnect, and the test waits for that and for a second encounter.
