@@ -12,6 +12,7 @@ import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
 import org.driftpost.daemon.Version;
+import org.driftpost.daemon.ble.BluezRadio;
 import org.driftpost.daemon.health.HealthReporter;
 import org.driftpost.daemon.host.WipeWatcher;
 import org.driftpost.daemon.serial.RadioSettings;
@@ -94,6 +95,14 @@ public final class RunCommand implements Callable<Integer> {
       description = "Take positions from gpsd, which usually listens on 127.0.0.1:2947.")
   private @Nullable InetSocketAddress gpsdAddress;
 
+  @Option(
+      names = "--ble",
+      paramLabel = "ADAPTER",
+      description =
+          "Meet phones over Bluetooth LE on ADAPTER, such as hci0. Its permanent address goes on"
+              + " air, so use it only on relays and couriers.")
+  private @Nullable String bleAdapterName;
+
   @Mixin private final RadioOptions radioOptions = new RadioOptions();
 
   @Mixin private final GatewayOptions gatewayOptions = new GatewayOptions();
@@ -165,6 +174,10 @@ public final class RunCommand implements Callable<Integer> {
     InetSocketAddress gpsd = gpsdAddress;
     if (gpsd != null) {
       extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));
+    }
+    String adapterName = bleAdapterName;
+    if (adapterName != null) {
+      extensions.add(loop -> BluezRadio.attachTo(loop, adapterName));
     }
     RadioSettings radio = radioOptions.createSettings();
     if (radio != null) {

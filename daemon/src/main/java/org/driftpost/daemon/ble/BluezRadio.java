@@ -1,0 +1,162 @@
+package org.driftpost.daemon.ble;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Map;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.ble.Advertisement;
+import org.driftpost.host.ble.BleChannel;
+import org.driftpost.host.ble.BleTransport;
+import org.driftpost.host.ble.ThreadedRadio;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.storage.SecureRandomSource;
+import org.freedesktop.dbus.DBusPath;
+import org.freedesktop.dbus.connections.impl.DBusConnection;
+import org.freedesktop.dbus.connections.impl.DBusConnectionBuilder;
+import org.freedesktop.dbus.exceptions.DBusException;
+import org.freedesktop.dbus.exceptions.DBusExecutionException;
+import org.freedesktop.dbus.interfaces.DBus;
+import org.freedesktop.dbus.interfaces.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Linux Bluetooth adapter, through BlueZ. It advertises the adapter's permanent address, so it
+ * suits relays and couriers only. Each restart begins with a new connection to the system bus,
+ * which also recovers from a restart of BlueZ or a replugged adapter.
+ */
+public final class BluezRadio extends ThreadedRadio {
+  private final String adapterName;
+  private final DaemonLog log;
+  private final Runnable wakeUp;
+  private volatile @Nullable DBusConnection bus;
+  private @Nullable BluezAdvertisement advertisement;
+  private @Nullable BluetoothAddress localAddress;
+  private @Nullable L2capSocket listener;
+
+  private BluezRadio(String adapterName, EventLoop loop) {
+    super(loop::wakeUp);
+    this.adapterName = adapterName;
+    log = loop.getLog();
+    wakeUp = loop::wakeUp;
+  }
+
+  /** Adds a BLE link on the adapter {@code adapterName}, which need not be present yet. */
+  public static void attachTo(EventLoop loop, String adapterName) {
+    if (!adapterName.matches("hci[0-9]{1,4}")) {
+      throw new RefusedException(
+          "--ble must name a Bluetooth adapter such as hci0, but is '" + adapterName + "'");
+    }
+    loop.addTransport(
+        new BleTransport(new BluezRadio(adapterName, loop), new SecureRandomSource()));
+  }
+
+  @Override
+  public boolean isScanningContinuously() {
+    return true;
+  }
+
+  /** Ignores {@code durationMillis}: the address is permanent, so the token adds nothing to it. */
+  @Override
+  public void restart(long token, int durationMillis) {
+    disconnectBus();
+    try {
+      DBusConnection connection = DBusConnectionBuilder.forSystemBus().withShared(false).build();
+      bus = connection;
+      String path = getAdapterPath();
+      Properties adapter =
+          connection.getRemoteObject(BluezInterfaces.BUS_NAME, path, Properties.class);
+      adapter.Set(BluezInterfaces.ADAPTER, "Powered", true);
+      listenOn(BluetoothAddress.fromProperties(adapter.GetAll(BluezInterfaces.ADAPTER)));
+      new BluezScanner(connection, path, this::addScanReport).start();
+      BluezAdvertisement exported =
+          new BluezAdvertisement(new Advertisement(Advertisement.COMMON_PSM, token), wakeUp);
+      connection.exportObject(exported);
+      // A BlueZ that crashes cannot release the advertisement itself.
+      connection.addSigHandler(
+          DBus.NameOwnerChanged.class,
+          signal -> {
+            if (signal.name.equals(BluezInterfaces.BUS_NAME)) {
+              exported.release();
+            }
+          });
+      connection
+          .getRemoteObject(BluezInterfaces.BUS_NAME, path, BluezInterfaces.AdvertisingManager.class)
+          .registerAdvertisement(new DBusPath(exported.getObjectPath()), Map.of());
+      advertisement = exported;
+    } catch (DBusException | DBusExecutionException | IOException e) {
+      log.logWarning("cannot use Bluetooth adapter " + adapterName + ": " + e.getMessage());
+    }
+  }
+
+  @Override
+  public boolean isRunning() {
+    return isAdvertising() && listener != null && !listener.isClosed();
+  }
+
+  @Override
+  public boolean isAdvertising() {
+    return advertisement != null && !advertisement.isReleased();
+  }
+
+  @Override
+  public BleChannel connect(ScanReport peer) throws IOException {
+    BluetoothAddress address = (BluetoothAddress) peer.address();
+    return openChannel(
+        L2capSocket.openClient(
+            requireNonNull(localAddress),
+            address,
+            peer.advertisement().psm(),
+            () -> disconnectDevice(address)));
+  }
+
+  @Override
+  public void close() {
+    disconnectBus();
+    if (listener != null) {
+      listener.close();
+    }
+    closeAcceptedChannels();
+  }
+
+  private void listenOn(BluetoothAddress address) throws IOException {
+    if (listener != null && !address.equals(localAddress)) {
+      listener.close();
+    }
+    localAddress = address;
+    if (listener == null || listener.isClosed()) {
+      L2capSocket opened = L2capSocket.openListener(address, Advertisement.COMMON_PSM);
+      listener = opened;
+      startAccepting(() -> opened.accept(this::disconnectDevice));
+    }
+  }
+
+  /** BlueZ keeps a connection open after its last channel closes. Thread-safe. */
+  private void disconnectDevice(BluetoothAddress address) {
+    DBusConnection connection = bus;
+    try {
+      if (connection != null) {
+        String path = address.toDevicePath(getAdapterPath());
+        connection
+            .getRemoteObject(BluezInterfaces.BUS_NAME, path, BluezInterfaces.Device.class)
+            .disconnect();
+      }
+    } catch (DBusException | DBusExecutionException ignored) {
+      // The bus is gone. The connection ends when the peer drops it or leaves.
+    }
+  }
+
+  private String getAdapterPath() {
+    return "/org/bluez/" + adapterName;
+  }
+
+  /** BlueZ ends the discovery and the advertisement of a client that leaves the bus. */
+  private void disconnectBus() {
+    if (bus != null) {
+      bus.disconnect();
+    }
+    bus = null;
+    advertisement = null;
+  }
+}
