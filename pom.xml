@@ -141,6 +141,13 @@
   </build>
 
   <profiles>
+    <!-- The phone app. It is opt-in, because its toolchain is a download of 500 MB. -->
+    <profile>
+      <id>android</id>
+      <modules>
+        <module>android</module>
+      </modules>
+    </profile>
     <!-- Static analysis. The launcher passes -Dquick, so that a first start does not wait for it. -->
     <profile>
       <id>checks</id>

@@ -1,0 +1,57 @@
+package org.driftpost.android;
+
+import android.content.Context;
+import android.content.SharedPreferences;
+import android.content.res.Configuration;
+import java.util.Locale;
+
+/** The owner's choices for this phone. They are stored unencrypted, and hold nothing private. */
+public final class AppSettings {
+  /** Each is false until it is set. */
+  public enum Flag {
+    PERMISSIONS_SHOWN,
+    LOCK,
+    NOTIFICATION_TEXT,
+
+    /**
+     * Joins relays' access points, which is faster than BLE and the only link before Android 10. It
+     * is off because Wi-Fi shows an address that lasts (journal/android-radios.md).
+     */
+    RELAY_WIFI
+  }
+
+  private static final String LANGUAGE = "LANGUAGE";
+
+  private final SharedPreferences preferences;
+
+  AppSettings(Context context) {
+    preferences = context.getSharedPreferences("settings", Context.MODE_PRIVATE);
+  }
+
+  public boolean isSet(Flag flag) {
+    return preferences.getBoolean(flag.name(), false);
+  }
+
+  public void setFlag(Flag flag, boolean value) {
+    preferences.edit().putBoolean(flag.name(), value).apply();
+  }
+
+  /** Returns the chosen language tag, or "" for the phone's own language. */
+  public String getLanguage() {
+    return preferences.getString(LANGUAGE, "");
+  }
+
+  public void setLanguage(String languageTag) {
+    preferences.edit().putString(LANGUAGE, languageTag).apply();
+  }
+
+  /** Returns a context whose resources are in the chosen language. */
+  public Context localizeContext(Context context) {
+    if (getLanguage().isEmpty()) {
+      return context;
+    }
+    Configuration override = new Configuration();
+    override.setLocale(Locale.forLanguageTag(getLanguage()));
+    return context.createConfigurationContext(override);
+  }
+}

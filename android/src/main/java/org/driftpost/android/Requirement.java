@@ -1,0 +1,118 @@
+package org.driftpost.android;
+
+import android.Manifest.permission;
+import android.app.NotificationManager;
+import android.bluetooth.BluetoothAdapter;
+import android.bluetooth.BluetoothManager;
+import android.content.Context;
+import android.content.Intent;
+import android.content.pm.PackageManager;
+import android.location.LocationManager;
+import android.net.Uri;
+import android.os.Build;
+import android.os.PowerManager;
+import android.provider.Settings;
+import java.util.List;
+import org.driftpost.android.background.AndroidBleRadio;
+
+/** What the owner has to allow or switch on, in the order in which the app asks. */
+public enum Requirement {
+  NEARBY_DEVICES(R.string.nearby_title, R.string.nearby_reason, "permission_missing"),
+  BLUETOOTH(R.string.bluetooth_title, R.string.bluetooth_reason, "bluetooth_off"),
+  LOCATION(R.string.location_title, R.string.location_reason, "permission_missing"),
+  BACKGROUND_LOCATION(R.string.background_title, R.string.background_reason, "permission_missing"),
+  GPS(R.string.gps_title, R.string.gps_reason, "location_off"),
+  NOTIFICATIONS(R.string.notifications_title, R.string.notifications_reason, "permission_missing"),
+  BATTERY(R.string.battery_title, R.string.battery_reason, "battery_restricted");
+
+  public final int titleId;
+  public final int reasonId;
+
+  /** The code under which the chat page warns while the requirement is not met. */
+  public final String warningCode;
+
+  Requirement(int titleId, int reasonId, String warningCode) {
+    this.titleId = titleId;
+    this.reasonId = reasonId;
+    this.warningCode = warningCode;
+  }
+
+  /** Returns whether this phone and its Android version have the requirement at all. */
+  public boolean isApplicable(Context context) {
+    return switch (this) {
+      case NEARBY_DEVICES ->
+          Build.VERSION.SDK_INT >= Build.VERSION_CODES.S && AndroidBleRadio.isSupported(context);
+      case BLUETOOTH -> AndroidBleRadio.isSupported(context);
+      case BACKGROUND_LOCATION -> Build.VERSION.SDK_INT >= Build.VERSION_CODES.Q;
+      case GPS -> context.getPackageManager().hasSystemFeature(PackageManager.FEATURE_LOCATION_GPS);
+      case LOCATION, NOTIFICATIONS, BATTERY -> true;
+    };
+  }
+
+  public boolean isMet(Context context) {
+    if (!isApplicable(context)) {
+      return true;
+    }
+    return switch (this) {
+      case NEARBY_DEVICES, LOCATION, BACKGROUND_LOCATION -> hasPermissions(context);
+      case BLUETOOTH -> {
+        BluetoothAdapter adapter = context.getSystemService(BluetoothManager.class).getAdapter();
+        yield adapter != null && adapter.isEnabled();
+      }
+      case GPS ->
+          context
+              .getSystemService(LocationManager.class)
+              .isProviderEnabled(LocationManager.GPS_PROVIDER);
+      case NOTIFICATIONS ->
+          hasPermissions(context)
+              && context.getSystemService(NotificationManager.class).areNotificationsEnabled();
+      case BATTERY ->
+          context
+              .getSystemService(PowerManager.class)
+              .isIgnoringBatteryOptimizations(context.getPackageName());
+    };
+  }
+
+  /** Returns the run-time permissions that meet the requirement. A system setting has none. */
+  public List<String> getPermissions() {
+    return switch (this) {
+      case NEARBY_DEVICES ->
+          List.of(
+              permission.BLUETOOTH_SCAN,
+              permission.BLUETOOTH_ADVERTISE,
+              permission.BLUETOOTH_CONNECT);
+      case LOCATION -> List.of(permission.ACCESS_FINE_LOCATION, permission.ACCESS_COARSE_LOCATION);
+      case BACKGROUND_LOCATION -> List.of(permission.ACCESS_BACKGROUND_LOCATION);
+      case NOTIFICATIONS ->
+          Build.VERSION.SDK_INT >= Build.VERSION_CODES.TIRAMISU
+              ? List.of(permission.POST_NOTIFICATIONS)
+              : List.of();
+      case BLUETOOTH, GPS, BATTERY -> List.of();
+    };
+  }
+
+  public boolean hasPermissions(Context context) {
+    return getPermissions().stream()
+        .allMatch(name -> context.checkSelfPermission(name) == PackageManager.PERMISSION_GRANTED);
+  }
+
+  /** Returns the system screen on which the owner can meet the requirement. */
+  public Intent createSettingsIntent(Context context) {
+    return switch (this) {
+      case BLUETOOTH -> new Intent(Settings.ACTION_BLUETOOTH_SETTINGS);
+      case GPS -> new Intent(Settings.ACTION_LOCATION_SOURCE_SETTINGS);
+      case BATTERY ->
+          new Intent(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS, getPackageUri(context));
+      case NEARBY_DEVICES, LOCATION, BACKGROUND_LOCATION, NOTIFICATIONS ->
+          createAppDetailsIntent(context);
+    };
+  }
+
+  public static Intent createAppDetailsIntent(Context context) {
+    return new Intent(Settings.ACTION_APPLICATION_DETAILS_SETTINGS, getPackageUri(context));
+  }
+
+  private static Uri getPackageUri(Context context) {
+    return Uri.fromParts("package", context.getPackageName(), null);
+  }
+}

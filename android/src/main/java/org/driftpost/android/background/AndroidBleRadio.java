@@ -1,0 +1,264 @@
+package org.driftpost.android.background;
+
+import android.bluetooth.BluetoothAdapter;
+import android.bluetooth.BluetoothDevice;
+import android.bluetooth.BluetoothManager;
+import android.bluetooth.BluetoothServerSocket;
+import android.bluetooth.BluetoothSocket;
+import android.bluetooth.le.AdvertiseData;
+import android.bluetooth.le.AdvertisingSet;
+import android.bluetooth.le.AdvertisingSetCallback;
+import android.bluetooth.le.AdvertisingSetParameters;
+import android.bluetooth.le.BluetoothLeAdvertiser;
+import android.bluetooth.le.BluetoothLeScanner;
+import android.bluetooth.le.ScanCallback;
+import android.bluetooth.le.ScanFilter;
+import android.bluetooth.le.ScanRecord;
+import android.bluetooth.le.ScanResult;
+import android.bluetooth.le.ScanSettings;
+import android.content.Context;
+import android.content.pm.PackageManager;
+import android.os.Build;
+import android.os.ParcelUuid;
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.android.compat.Api29;
+import org.driftpost.android.compat.Api34;
+import org.driftpost.host.ble.Advertisement;
+import org.driftpost.host.ble.BleChannel;
+import org.driftpost.host.ble.ThreadedChannel;
+import org.driftpost.host.ble.ThreadedRadio;
+import org.jspecify.annotations.Nullable;
+
+/** The phone's Bluetooth adapter. It never bonds, and never advertises the phone's name. */
+public final class AndroidBleRadio extends ThreadedRadio {
+  private static final ParcelUuid SERVICE_UUID = new ParcelUuid(Advertisement.SERVICE_UUID);
+  private static final int DURATION_UNIT_MILLIS = 10;
+  private static final int DYNAMIC_PSM_COUNT = 0x100 - Advertisement.MIN_PSM;
+
+  private final BluetoothAdapter adapter;
+  private final Runnable wakeUp;
+  private @Nullable BluetoothServerSocket listener;
+  private @Nullable Thread acceptThread;
+  private @Nullable Scan scan;
+  private @Nullable Advertising advertising;
+
+  public AndroidBleRadio(Context context, Runnable wakeUp) {
+    super(wakeUp);
+    this.wakeUp = wakeUp;
+    adapter = context.getSystemService(BluetoothManager.class).getAdapter();
+  }
+
+  public static boolean isSupported(Context context) {
+    return Build.VERSION.SDK_INT >= Build.VERSION_CODES.Q
+        && context.getPackageManager().hasSystemFeature(PackageManager.FEATURE_BLUETOOTH_LE);
+  }
+
+  @Override
+  public boolean isScanningContinuously() {
+    return false;
+  }
+
+  @Override
+  public void restart(long token, int durationMillis) {
+    stopScanAndAdvertising();
+    try {
+      BluetoothLeScanner scanner = adapter.getBluetoothLeScanner();
+      if (scanner == null || !adapter.isEnabled()) {
+        return;
+      }
+      int psm = Api29.getPsm(openListener());
+      BluetoothLeAdvertiser advertiser = adapter.getBluetoothLeAdvertiser();
+      if (advertiser != null) {
+        advertising = startAdvertising(advertiser, new Advertisement(psm, token), durationMillis);
+      }
+      scan = startScan(scanner);
+    } catch (IOException | SecurityException | IllegalStateException e) {
+      // Bluetooth has just been switched off, or lacks its permission. The page shows both.
+      stopScanAndAdvertising();
+    }
+  }
+
+  @Override
+  public boolean isRunning() {
+    return scan != null && !scan.failed && acceptThread != null && acceptThread.isAlive();
+  }
+
+  @Override
+  public boolean isAdvertising() {
+    return advertising != null && !advertising.stopped;
+  }
+
+  @Override
+  public BleChannel connect(ScanReport peer) throws IOException {
+    BluetoothDevice device = (BluetoothDevice) peer.address();
+    return openChannel(new Socket(Api29.createL2capSocket(device, peer.advertisement().psm())));
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopScanAndAdvertising();
+    closeListener();
+    closeAcceptedChannels();
+  }
+
+  /**
+   * Android assigns PSMs in a cycle, so the one that it picks would identify the phone for as long
+   * as the listener is open. Reopening moves it to the value that all devices share.
+   */
+  private BluetoothServerSocket openListener() throws IOException {
+    if (listener != null && acceptThread != null && acceptThread.isAlive()) {
+      return listener;
+    }
+    closeListener();
+    BluetoothServerSocket socket = Api29.listenOnL2cap(adapter);
+    for (int i = 0;
+        i < DYNAMIC_PSM_COUNT && Api29.getPsm(socket) != Advertisement.COMMON_PSM;
+        i++) {
+      socket.close();
+      socket = Api29.listenOnL2cap(adapter);
+    }
+    BluetoothServerSocket opened = socket;
+    listener = opened;
+    acceptThread = startAccepting(() -> new Socket(opened.accept()));
+    return opened;
+  }
+
+  private void closeListener() throws IOException {
+    BluetoothServerSocket socket = listener;
+    listener = null;
+    if (socket != null) {
+      socket.close();
+    }
+  }
+
+  /** Each new advertising set gets a new random address. */
+  private Advertising startAdvertising(
+      BluetoothLeAdvertiser advertiser, Advertisement content, int durationMillis) {
+    AdvertisingSetParameters.Builder parameters =
+        new AdvertisingSetParameters.Builder()
+            .setLegacyMode(true)
+            .setConnectable(true)
+            .setScannable(true)
+            .setInterval(AdvertisingSetParameters.INTERVAL_MEDIUM)
+            .setTxPowerLevel(AdvertisingSetParameters.TX_POWER_HIGH);
+    if (Build.VERSION.SDK_INT >= Build.VERSION_CODES.UPSIDE_DOWN_CAKE) {
+      Api34.hideDeviceName(parameters);
+    }
+    AdvertiseData data =
+        new AdvertiseData.Builder().addServiceData(SERVICE_UUID, content.encode()).build();
+    Advertising callback = new Advertising(advertiser);
+    advertiser.startAdvertisingSet(
+        parameters.build(),
+        data,
+        null,
+        null,
+        null,
+        durationMillis / DURATION_UNIT_MILLIS,
+        0,
+        callback);
+    return callback;
+  }
+
+  /** A scan without a filter would stop when the screen goes off. */
+  private Scan startScan(BluetoothLeScanner scanner) {
+    ScanFilter filter =
+        new ScanFilter.Builder()
+            .setServiceData(SERVICE_UUID, new byte[] {Advertisement.VERSION})
+            .build();
+    ScanSettings settings =
+        new ScanSettings.Builder().setScanMode(ScanSettings.SCAN_MODE_LOW_POWER).build();
+    Scan callback = new Scan(scanner);
+    scanner.startScan(List.of(filter), settings, callback);
+    return callback;
+  }
+
+  private void stopScanAndAdvertising() {
+    try {
+      if (advertising != null) {
+        advertising.advertiser.stopAdvertisingSet(advertising);
+      }
+      if (scan != null) {
+        scan.scanner.stopScan(scan);
+      }
+    } catch (SecurityException | IllegalStateException ignored) {
+      // Switching Bluetooth off has stopped both.
+    }
+    advertising = null;
+    scan = null;
+  }
+
+  private final class Scan extends ScanCallback {
+    final BluetoothLeScanner scanner;
+    volatile boolean failed;
+
+    Scan(BluetoothLeScanner scanner) {
+      this.scanner = scanner;
+    }
+
+    @Override
+    public void onScanResult(int callbackType, ScanResult result) {
+      ScanRecord record = result.getScanRecord();
+      Advertisement content =
+          record == null ? null : Advertisement.tryDecode(record.getServiceData(SERVICE_UUID));
+      if (content != null) {
+        addScanReport(new ScanReport(result.getDevice(), content, result.getRssi()));
+      }
+    }
+
+    @Override
+    public void onScanFailed(int errorCode) {
+      failed = true;
+      wakeUp.run();
+    }
+  }
+
+  private final class Advertising extends AdvertisingSetCallback {
+    final BluetoothLeAdvertiser advertiser;
+    volatile boolean stopped;
+
+    Advertising(BluetoothLeAdvertiser advertiser) {
+      this.advertiser = advertiser;
+    }
+
+    @Override
+    public void onAdvertisingSetStarted(AdvertisingSet set, int txPower, int status) {
+      stopped = status != ADVERTISE_SUCCESS;
+    }
+
+    /** The end of the duration arrives here, and wakes a sleeping phone for the next token. */
+    @Override
+    public void onAdvertisingEnabled(AdvertisingSet set, boolean enabled, int status) {
+      stopped = !enabled;
+      wakeUp.run();
+    }
+  }
+
+  private record Socket(BluetoothSocket socket) implements ThreadedChannel.BlockingSocket {
+    @Override
+    public void connect() throws IOException {
+      try {
+        if (!socket.isConnected()) {
+          socket.connect();
+        }
+      } catch (SecurityException e) {
+        throw new IOException("the Bluetooth permission is missing", e);
+      }
+    }
+
+    @Override
+    public int read(byte[] buffer) throws IOException {
+      return socket.getInputStream().read(buffer);
+    }
+
+    @Override
+    public void write(byte[] bytes) throws IOException {
+      socket.getOutputStream().write(bytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+}

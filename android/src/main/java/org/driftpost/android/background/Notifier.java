@@ -1,0 +1,102 @@
+package org.driftpost.android.background;
+
+import android.app.Notification;
+import android.app.NotificationChannel;
+import android.app.NotificationManager;
+import android.app.PendingIntent;
+import android.content.Context;
+import android.content.Intent;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import org.driftpost.android.AppContext;
+import org.driftpost.android.AppSettings.Flag;
+import org.driftpost.android.R;
+import org.driftpost.android.node.PhoneNode;
+import org.driftpost.host.api.Json;
+
+/** Posts the notifications. Running it updates the one for unread messages. Thread-safe. */
+final class Notifier implements Runnable {
+  static final int SERVICE_ID = 1;
+  static final int MESSAGES_ID = 2;
+
+  private static final String SERVICE_CHANNEL = "service";
+  private static final String MESSAGES_CHANNEL = "messages";
+
+  private final Context context;
+  private final AppContext app;
+  private final NotificationManager notifications;
+
+  /** Used only on the controller's thread. */
+  private int lastUnreadCount;
+
+  Notifier(Context context, AppContext app) {
+    this.context = context;
+    this.app = app;
+    notifications = context.getSystemService(NotificationManager.class);
+  }
+
+  Notification createServiceNotification() {
+    NotificationChannel service =
+        new NotificationChannel(
+            SERVICE_CHANNEL, getText(R.string.service_channel), NotificationManager.IMPORTANCE_LOW);
+    service.setShowBadge(false);
+    notifications.createNotificationChannel(service);
+    notifications.createNotificationChannel(
+        new NotificationChannel(
+            MESSAGES_CHANNEL,
+            getText(R.string.messages_channel),
+            NotificationManager.IMPORTANCE_HIGH));
+    return createBuilder(SERVICE_CHANNEL)
+        .setContentTitle(getText(R.string.service_running))
+        .setVisibility(Notification.VISIBILITY_SECRET)
+        .setOngoing(true)
+        .build();
+  }
+
+  @Override
+  public void run() {
+    app.getController().submitAndLogFailure(this::updateNotification);
+  }
+
+  private int updateNotification(PhoneNode node) throws IOException {
+    JsonNode unread =
+        Json.getMapper().readTree(node.handleRequest("GET", "/v1/unread", "{}").body());
+    int unreadCount = unread.path("unread_count").asInt(lastUnreadCount);
+    // After a fall, the notification could show the text of a message that is now deleted.
+    if (unreadCount < lastUnreadCount) {
+      notifications.cancel(MESSAGES_ID);
+    } else if (unreadCount > lastUnreadCount && !app.isChatVisible()) {
+      notifications.notify(MESSAGES_ID, createMessageNotification(unread.path("newest")));
+    }
+    lastUnreadCount = unreadCount;
+    return unreadCount;
+  }
+
+  private Notification createMessageNotification(JsonNode newest) {
+    Notification.Builder builder =
+        createBuilder(MESSAGES_CHANNEL)
+            .setContentTitle(getText(R.string.new_message))
+            .setCategory(Notification.CATEGORY_MESSAGE)
+            .setVisibility(Notification.VISIBILITY_PRIVATE)
+            .setAutoCancel(true);
+    if (app.getSettings().isSet(Flag.NOTIFICATION_TEXT) && !app.getSettings().isSet(Flag.LOCK)) {
+      builder
+          .setContentTitle(newest.path("from").asText())
+          .setContentText(newest.path("text").asText());
+    }
+    return builder.build();
+  }
+
+  private Notification.Builder createBuilder(String channel) {
+    Intent intent = context.getPackageManager().getLaunchIntentForPackage(context.getPackageName());
+    return new Notification.Builder(context, channel)
+        .setSmallIcon(R.drawable.envelope)
+        .setLocalOnly(true)
+        .setContentIntent(
+            PendingIntent.getActivity(context, 0, intent, PendingIntent.FLAG_IMMUTABLE));
+  }
+
+  private String getText(int stringId) {
+    return app.getSettings().localizeContext(context).getString(stringId);
+  }
+}

@@ -1,0 +1,17 @@
+package org.driftpost.android.compat;
+
+import android.app.AlarmManager;
+import android.net.wifi.WifiNetworkSuggestion;
+
+/** Android 12. */
+public final class Api31 {
+  private Api31() {}
+
+  public static boolean canScheduleExactAlarms(AlarmManager alarms) {
+    return alarms.canScheduleExactAlarms();
+  }
+
+  static void requestChangingMacAddress(WifiNetworkSuggestion.Builder builder) {
+    builder.setMacRandomizationSetting(WifiNetworkSuggestion.RANDOMIZATION_NON_PERSISTENT);
+  }
+}

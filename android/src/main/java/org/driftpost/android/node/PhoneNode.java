@@ -1,0 +1,137 @@
+package org.driftpost.android.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import org.driftpost.core.Node;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.host.api.ApiHost;
+import org.driftpost.host.api.ChangeListener;
+import org.driftpost.host.api.NodeApi;
+import org.driftpost.host.api.PageBridge;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.storage.Backup;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.KeyWrapper;
+import org.driftpost.host.storage.StoredNode;
+
+/**
+ * The phone's open node, on the same event loop and API handlers as a daemon's. It uses no Android
+ * class. Thread-safe; its methods block, so the main thread must not call them.
+ */
+public final class PhoneNode implements Closeable {
+  static final long STORAGE_BYTES = 128_000_000;
+
+  /** Expiry and key erasure have a resolution of an hour. */
+  private static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
+
+  private static final long RESTORE_RETRY_MILLIS = 60_000;
+
+  private final StoredNode storedNode;
+  private final EventLoop loop;
+  private final PageBridge bridge;
+
+  private PhoneNode(StoredNode storedNode, Clock clock, DaemonLog log) throws IOException {
+    this.storedNode = storedNode;
+    loop = new EventLoop(storedNode.getNode(), clock, log);
+    loop.addPeriodicTask(MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
+    loop.addPeriodicTask(RESTORE_RETRY_MILLIS, node -> storedNode.tryFinishRestore());
+    bridge = new PageBridge(new NodeApi(new PhoneApiHost(storedNode, clock)), loop::reportFailure);
+    loop.start();
+  }
+
+  /** Creates a node in {@code directory} from the text of an enrollment code. */
+  public static void create(Path directory, KeyWrapper wrapper, Clock clock, String codeText)
+      throws IOException {
+    EnrollmentCode code = EnrollmentCode.parse(codeText);
+    if (code.getRole() != Role.PHONE) {
+      throw new RefusedException("the enrollment code is for a relay, not for a phone");
+    }
+    StoredNode.create(
+        directory,
+        wrapper,
+        clock,
+        Role.PHONE,
+        STORAGE_BYTES,
+        code.getNetwork(),
+        node -> node.enroll(code));
+  }
+
+  /** {@code changeListener} runs on the node's thread after each change that the page shows. */
+  public static PhoneNode open(
+      Path directory, KeyWrapper wrapper, Clock clock, DaemonLog log, Runnable changeListener)
+      throws IOException {
+    DataDirectory data = DataDirectory.findPrivate(directory);
+    if (data == null) {
+      throw new IOException("this phone is not enrolled");
+    }
+    StoredNode storedNode =
+        StoredNode.tryOpen(data, wrapper, clock, new ChangeListener(changeListener));
+    if (storedNode == null) {
+      throw new IOException("the store is already open");
+    }
+    return new PhoneNode(storedNode, clock, log);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Executes a request of the API, as docs/api.md lists them. */
+  public PageBridge.Response handleRequest(String method, String path, String parametersJson)
+      throws IOException {
+    return loop.call(() -> bridge.handleRequest(method, path, parametersJson));
+  }
+
+  public void writeBackup(OutputStream output, String passphrase) throws IOException {
+    new Backup(loop.call(() -> Backup.createArchive(storedNode.getStore())))
+        .write(output, encodePassphrase(passphrase));
+  }
+
+  /** Keyboards differ in how they compose accented letters. The CLI uses the same form. */
+  static byte[] encodePassphrase(String passphrase) {
+    return Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (storedNode) {
+      loop.close();
+    }
+  }
+
+  private record PhoneApiHost(StoredNode storedNode, Clock clock) implements ApiHost {
+    @Override
+    public Node getNode() {
+      return storedNode.getNode();
+    }
+
+    @Override
+    public long getWallMillis() {
+      return clock.getWallMillis();
+    }
+
+    @Override
+    public boolean isStoreEncrypted() {
+      return storedNode.getStore().isEncrypted();
+    }
+
+    @Override
+    public long getUsableDiskBytes() {
+      return storedNode.getStore().getUsableDiskBytes();
+    }
+
+    @Override
+    public boolean wasRestored() {
+      return storedNode.wasRestored();
+    }
+  }
+}

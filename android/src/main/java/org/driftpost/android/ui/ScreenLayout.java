@@ -1,0 +1,77 @@
+package org.driftpost.android.ui;
+
+import android.app.Activity;
+import android.text.InputType;
+import android.view.View;
+import android.widget.Button;
+import android.widget.EditText;
+import android.widget.LinearLayout;
+import android.widget.Switch;
+import android.widget.TextView;
+import java.util.function.Consumer;
+import org.driftpost.android.R;
+
+/** Replaces an activity's content with a scrolling column, and appends views to it. */
+final class ScreenLayout {
+  private final Activity activity;
+  private final LinearLayout column;
+
+  ScreenLayout(Activity activity, int titleId) {
+    this.activity = activity;
+    // Keeping the scroll view keeps its position when a screen is shown again.
+    if (activity.findViewById(R.id.column) == null) {
+      activity.setContentView(R.layout.screen);
+    }
+    activity.setTitle(titleId);
+    column = activity.findViewById(R.id.column);
+    column.removeAllViews();
+    addView(new TextView(activity, null, 0, R.style.Title)).setText(titleId);
+  }
+
+  void addHeading(int textId) {
+    addView(new TextView(activity, null, 0, R.style.Heading)).setText(textId);
+  }
+
+  void addParagraph(int textId) {
+    addView(new TextView(activity, null, 0, R.style.Paragraph)).setText(textId);
+  }
+
+  void addError(int textId) {
+    addView(new TextView(activity, null, 0, R.style.Error)).setText(textId);
+  }
+
+  void addConfirmation(int textId) {
+    addView(new TextView(activity, null, 0, R.style.Confirmation)).setText(textId);
+  }
+
+  Button addButton(int textId, Runnable action) {
+    return addButton(R.style.SecondaryButton, textId, action);
+  }
+
+  Button addButton(int styleId, int textId, Runnable action) {
+    Button button = addView(new Button(activity, null, 0, styleId));
+    button.setText(textId);
+    button.setOnClickListener(view -> action.run());
+    return button;
+  }
+
+  Switch addSwitch(int textId, boolean checked, Consumer<Boolean> listener) {
+    Switch view = addView(new Switch(activity, null, 0, R.style.Switch));
+    view.setText(textId);
+    view.setChecked(checked);
+    view.setOnCheckedChangeListener((button, value) -> listener.accept(value));
+    return view;
+  }
+
+  EditText addPasswordField(int hintId) {
+    EditText field = addView(new EditText(activity));
+    field.setHint(hintId);
+    field.setInputType(InputType.TYPE_CLASS_TEXT | InputType.TYPE_TEXT_VARIATION_PASSWORD);
+    return field;
+  }
+
+  <T extends View> T addView(T view) {
+    column.addView(view);
+    return view;
+  }
+}

@@ -1,0 +1,85 @@
+package org.driftpost.android.ui;
+
+import static java.util.Objects.requireNonNull;
+
+import android.app.KeyguardManager;
+import android.content.Intent;
+import java.util.Arrays;
+import org.driftpost.android.ApkProvider;
+import org.driftpost.android.AppSettings;
+import org.driftpost.android.AppSettings.Flag;
+import org.driftpost.android.R;
+import org.driftpost.android.Requirement;
+import org.driftpost.android.background.NodeService;
+import org.driftpost.android.background.RelayWifi;
+import org.driftpost.host.api.Json;
+import org.jspecify.annotations.Nullable;
+
+/** "This phone": the settings that belong to Android rather than to the node. */
+public final class SettingsActivity extends LockableActivity {
+  private static final int CODE_FILE_REQUEST = 1;
+
+  static void addWifiSwitch(BaseActivity activity, ScreenLayout layout) {
+    AppSettings settings = activity.app.getSettings();
+    layout.addSwitch(
+        R.string.wifi_title,
+        settings.isSet(Flag.RELAY_WIFI),
+        enabled -> {
+          settings.setFlag(Flag.RELAY_WIFI, enabled);
+          if (!RelayWifi.trySetSavedNetwork(activity, enabled)) {
+            activity.showToast(R.string.wifi_failed);
+          }
+          NodeService.startIfEnrolled(activity);
+        });
+    layout.addParagraph(R.string.wifi_text);
+  }
+
+  @Override
+  protected void onResume() {
+    super.onResume();
+    AppSettings settings = app.getSettings();
+    ScreenLayout layout = new ScreenLayout(this, R.string.settings_title);
+    if (!Arrays.stream(Requirement.values()).allMatch(requirement -> requirement.isMet(this))) {
+      layout.addError(R.string.requirements_missing);
+    }
+    layout.addButton(R.string.permissions_title, () -> openScreen(PermissionsActivity.class));
+
+    boolean secure = getSystemService(KeyguardManager.class).isDeviceSecure();
+    layout
+        .addSwitch(
+            R.string.lock_title, settings.isSet(Flag.LOCK), on -> settings.setFlag(Flag.LOCK, on))
+        .setEnabled(secure || settings.isSet(Flag.LOCK));
+    layout.addParagraph(secure ? R.string.lock_text : R.string.lock_unavailable);
+    layout.addSwitch(
+        R.string.preview_title,
+        settings.isSet(Flag.NOTIFICATION_TEXT),
+        on -> settings.setFlag(Flag.NOTIFICATION_TEXT, on));
+    layout.addParagraph(R.string.preview_text);
+    addWifiSwitch(this, layout);
+
+    layout.addButton(R.string.share_app, () -> startActivity(ApkProvider.createShareIntent(this)));
+    layout.addButton(
+        R.string.open_code_file,
+        () -> tryStartForResult(PickedFiles.createOpenIntent(), CODE_FILE_REQUEST));
+    layout.addButton(R.string.wipe_open, () -> openScreen(WipeActivity.class));
+    layout.addParagraph(R.string.wipe_hint);
+  }
+
+  @Override
+  protected void onActivityResult(int requestCode, int resultCode, @Nullable Intent data) {
+    if (resultCode != RESULT_OK || data == null) {
+      return;
+    }
+    awaitResult(
+        app.getController()
+            .submit(
+                node -> {
+                  String code =
+                      PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()));
+                  String parameters = Json.createObject().put("code", code).toString();
+                  return node.handleRequest("PUT", "/v1/enrollment", parameters).statusCode();
+                }),
+        statusCode -> showToast(statusCode == 200 ? R.string.enrolled : R.string.code_invalid),
+        failure -> showToast(R.string.setup_failed));
+  }
+}

@@ -1,0 +1,152 @@
+package org.driftpost.android.ui;
+
+import static java.util.Objects.requireNonNull;
+
+import android.content.Intent;
+import android.net.Uri;
+import android.os.Bundle;
+import android.widget.EditText;
+import android.widget.LinearLayout;
+import android.widget.ProgressBar;
+import android.widget.RadioButton;
+import android.widget.RadioGroup;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.driftpost.android.R;
+import org.driftpost.android.background.NodeService;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
+
+/** The first start: creates the node from an enrollment code or a backup. */
+public final class SetupActivity extends BaseActivity {
+  private static final List<String> LANGUAGE_TAGS = List.of("en", "ne", "es");
+  private static final int SCAN_REQUEST = 1;
+  private static final int CODE_FILE_REQUEST = 2;
+  private static final int BACKUP_FILE_REQUEST = 3;
+  private static final int NO_ERROR = 0;
+
+  private boolean enrolledFromFile;
+
+  @Override
+  protected void onCreate(@Nullable Bundle state) {
+    super.onCreate(state);
+    if (app.getController().hasNode()) {
+      leaveSetup();
+    } else {
+      showWelcome(NO_ERROR);
+    }
+  }
+
+  @Override
+  protected void onActivityResult(int requestCode, int resultCode, @Nullable Intent data) {
+    if (resultCode != RESULT_OK || data == null) {
+      return;
+    }
+    if (requestCode == BACKUP_FILE_REQUEST) {
+      showRestoreForm(requireNonNull(data.getData()), NO_ERROR);
+      return;
+    }
+    enrolledFromFile = requestCode == CODE_FILE_REQUEST;
+    awaitNode(
+        app.getController()
+            .createNode(
+                () ->
+                    requestCode == SCAN_REQUEST
+                        ? ScanActivity.getText(data)
+                        : PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()))),
+        failure ->
+            showWelcome(
+                failure instanceof MalformedDataException || failure instanceof RefusedException
+                    ? R.string.code_invalid
+                    : R.string.setup_failed));
+  }
+
+  private void showWelcome(int errorId) {
+    ScreenLayout layout = new ScreenLayout(this, R.string.app_name);
+    addLanguageChoice(layout);
+    layout.addParagraph(R.string.welcome_text);
+    layout.addHeading(R.string.join_title);
+    layout.addParagraph(R.string.join_text);
+    if (errorId != NO_ERROR) {
+      layout.addError(errorId);
+    }
+    layout.addButton(
+        R.style.PrimaryButton,
+        R.string.scan_code,
+        () -> startActivityForResult(new Intent(this, ScanActivity.class), SCAN_REQUEST));
+    layout.addButton(
+        R.string.open_code_file,
+        () -> tryStartForResult(PickedFiles.createOpenIntent(), CODE_FILE_REQUEST));
+    layout.addButton(
+        R.string.restore_title,
+        () -> tryStartForResult(PickedFiles.createOpenIntent(), BACKUP_FILE_REQUEST));
+    if (!getString(R.string.translation_notice).isEmpty()) {
+      layout.addParagraph(R.string.translation_notice);
+    }
+  }
+
+  private void addLanguageChoice(ScreenLayout layout) {
+    RadioGroup group = layout.addView(new RadioGroup(this));
+    group.setOrientation(LinearLayout.HORIZONTAL);
+    for (String tag : LANGUAGE_TAGS) {
+      Locale locale = Locale.forLanguageTag(tag);
+      RadioButton button = new RadioButton(this, null, 0, R.style.Choice);
+      button.setText(locale.getDisplayLanguage(locale));
+      group.addView(button);
+      button.setChecked(tag.equals(getString(R.string.language_tag)));
+      button.setOnClickListener(
+          view -> {
+            app.getSettings().setLanguage(tag);
+            recreate();
+          });
+    }
+  }
+
+  private void showRestoreForm(Uri file, int errorId) {
+    ScreenLayout layout = new ScreenLayout(this, R.string.restore_title);
+    layout.addParagraph(R.string.restore_text);
+    EditText field = layout.addPasswordField(R.string.passphrase);
+    if (errorId != NO_ERROR) {
+      layout.addError(errorId);
+    }
+    layout.addButton(
+        R.style.PrimaryButton,
+        R.string.restore,
+        () -> restoreBackup(file, field.getText().toString()));
+    layout.addButton(R.string.cancel, () -> showWelcome(NO_ERROR));
+  }
+
+  private void restoreBackup(Uri file, String passphrase) {
+    enrolledFromFile = false;
+    awaitNode(
+        app.getController().restoreNode(() -> PickedFiles.openFile(this, file), passphrase),
+        failure -> {
+          if (failure instanceof RefusedException) {
+            showRestoreForm(file, R.string.passphrase_wrong);
+          } else {
+            showWelcome(
+                failure instanceof MalformedDataException
+                    ? R.string.backup_invalid
+                    : R.string.setup_failed);
+          }
+        });
+  }
+
+  private void awaitNode(CompletableFuture<?> creation, Consumer<Throwable> failureHandler) {
+    new ScreenLayout(this, R.string.please_wait).addView(new ProgressBar(this));
+    awaitResult(creation, node -> leaveSetup(), failureHandler);
+  }
+
+  private void leaveSetup() {
+    // The colleague is waiting, and a permission that is granted later takes effect by itself.
+    NodeService.startIfEnrolled(this);
+    if (enrolledFromFile) {
+      showToast(R.string.enrolled);
+    }
+    openScreen(ChatActivity.class);
+    finish();
+  }
+}

@@ -1,0 +1,88 @@
+<?xml version="1.0" encoding="utf-8"?>
+<!-- Model-translated from values/strings.xml. No speaker has reviewed it. -->
+<resources>
+  <string name="language_tag">es</string>
+  <string name="translation_notice">Un modelo de IA tradujo este texto. Ningún hablante lo ha revisado.</string>
+  <string name="allow">Permitir</string>
+  <string name="cancel">Cancelar</string>
+  <string name="done">Listo</string>
+  <string name="please_wait">Espere…</string>
+  <string name="try_again">Reintentar</string>
+  <string name="screen_missing">Este teléfono no puede abrir esa pantalla.</string>
+
+  <string name="welcome_text">Envíe mensajes cortos donde no hay señal. Otros teléfonos los llevan y solo su contacto puede leerlos.</string>
+  <string name="join_title">Únase a su comunidad</string>
+  <string name="join_text">Pida a un colega que muestre un código de inscripción desde el menú de su Driftpost. Escanéelo y quédense juntos hasta que su teléfono diga que está inscrito.</string>
+  <string name="scan_code">Escanear el código de un colega</string>
+  <string name="open_code_file">Abrir el archivo de código del operador</string>
+  <string name="code_invalid">Ese no es un código de inscripción válido para este teléfono. Pida uno nuevo.</string>
+  <string name="setup_failed">El teléfono no pudo leer o guardar los datos. Libere espacio y vuelva a intentarlo.</string>
+  <string name="enrolled">Este teléfono está inscrito. Ahora borre el archivo de código.</string>
+  <string name="restore_title">Restaurar una copia de seguridad</string>
+  <string name="restore_text">Escriba la contraseña de la copia. No vuelva a usar Driftpost en el teléfono anterior.</string>
+  <string name="passphrase">Contraseña</string>
+  <string name="restore">Restaurar</string>
+  <string name="passphrase_wrong">La contraseña es incorrecta o el archivo está dañado.</string>
+  <string name="backup_invalid">Ese archivo no es una copia de Driftpost.</string>
+
+  <string name="scan_title">Escanear un código</string>
+  <string name="scan_text">Apunte la cámara al código del otro teléfono.</string>
+  <string name="camera_reason">Driftpost necesita la cámara para leer el código. No guarda ninguna foto.</string>
+  <string name="camera_failed">La cámara no arrancó. Cierre otras aplicaciones que la usen y vuelva a intentarlo.</string>
+
+  <string name="permissions_title">Permisos y batería</string>
+  <string name="requirement_met">✓ Listo</string>
+  <string name="requirements_missing">Falta algo en «Permisos y batería», así que los mensajes podrían no viajar.</string>
+  <string name="open_setting">Abrir el ajuste</string>
+  <string name="nearby_title">Dispositivos cercanos</string>
+  <string name="nearby_reason">Para pasar mensajes a los teléfonos y repetidores cercanos.</string>
+  <string name="bluetooth_title">Bluetooth activado</string>
+  <string name="bluetooth_reason">Los mensajes viajan por Bluetooth. Déjelo activado y rechace las solicitudes de vinculación que no espere.</string>
+  <string name="location_title">Ubicación precisa</string>
+  <string name="location_reason">Para saber en qué zona está y qué mensajes llevar. Su posición se queda en este teléfono.</string>
+  <string name="background_title">Ubicación todo el tiempo</string>
+  <string name="background_reason">Para seguir funcionando tras reiniciar el teléfono. Elija «Permitir todo el tiempo».</string>
+  <string name="gps_title">Ubicación activada</string>
+  <string name="gps_reason">Driftpost usa los satélites solo después de que usted se mueve.</string>
+  <string name="notifications_title">Notificaciones</string>
+  <string name="notifications_reason">Para avisarle de que llegó un mensaje. No muestran nombre ni texto, salvo que usted lo elija.</string>
+  <string name="battery_title">Funcionar con la pantalla apagada</string>
+  <string name="battery_reason">Si no, Android pausa Driftpost en su bolsillo y no intercambia mensajes con quienes se cruce.</string>
+  <string name="vendor_title">Si Driftpost aún se detiene</string>
+  <string name="vendor_text">Muchos teléfonos tienen otro ahorro de batería. En los ajustes de la aplicación, ponga Batería en «Sin restricciones» y active «Inicio automático» o «Ejecutar en segundo plano» si aparecen.</string>
+  <string name="open_app_settings">Abrir los ajustes de la aplicación</string>
+  <string name="device_name_title">El nombre de su teléfono</string>
+  <string name="device_name_text">En esta versión de Android, cualquiera cerca puede leer el nombre Bluetooth de su teléfono y seguirle por él. Cámbielo a «Android».</string>
+  <string name="open_bluetooth_settings">Abrir los ajustes de Bluetooth</string>
+  <string name="no_bluetooth_title">Este teléfono necesita el wifi de un repetidor</string>
+  <string name="no_bluetooth_text">No puede pasar mensajes por Bluetooth, que requiere Android 10. Solo se inscribe, envía y recibe en el wifi de un repetidor.</string>
+
+  <string name="settings_title">Este teléfono</string>
+  <string name="lock_title">Bloquear Driftpost</string>
+  <string name="lock_text">Pide el PIN, patrón o contraseña del teléfono cuando vuelve tras 30 segundos. Los mensajes siguen llegando.</string>
+  <string name="lock_unavailable">Primero configure un bloqueo de pantalla en los ajustes de Android.</string>
+  <string name="preview_title">Texto en las notificaciones</string>
+  <string name="preview_text">Muestra el remitente y el mensaje a quien vea su pantalla. No tiene efecto si Driftpost tiene bloqueo.</string>
+  <string name="wifi_title">Usar el wifi de los repetidores</string>
+  <string name="wifi_text">Es más rápido que Bluetooth, pero los repetidores pueden reconocer este teléfono y seguirlo de pueblo en pueblo.</string>
+  <string name="wifi_failed">Android no cambió la red «Driftpost». Conéctese u olvídela en los ajustes de wifi.</string>
+  <string name="share_app">Enviar esta aplicación a otro teléfono</string>
+
+  <string name="locked_title">Driftpost está bloqueado</string>
+  <string name="locked_text">Use el PIN, patrón o contraseña del teléfono.</string>
+  <string name="unlock">Desbloquear</string>
+  <string name="wipe_open">Borrar todo</string>
+  <string name="wipe_hint">Si tiene prisa, mantenga pulsado el icono de Driftpost y elija «Borrar todo».</string>
+  <string name="wipe_title">¿Borrar todo?</string>
+  <string name="wipe_text">Esto borra todos los mensajes, contactos y claves de este teléfono y cierra Driftpost. No se puede deshacer. Los archivos de copia no se borran.</string>
+  <string name="wipe_confirm">Borrar ahora</string>
+
+  <string name="store_failed">Driftpost no puede abrir sus datos. Libere espacio, reinicie el teléfono y vuelva a intentarlo. Si no funciona, borre todo y restaure una copia.</string>
+  <string name="webview_outdated">Para mostrar sus mensajes, Driftpost necesita una versión más nueva de «Android System WebView» o «Chrome». Actualícela. Mientras tanto, los mensajes siguen viajando.</string>
+  <string name="page_stopped">Android cerró esta pantalla para liberar memoria. Sus mensajes están a salvo.</string>
+
+  <string name="service_channel">En segundo plano</string>
+  <string name="service_running">Listo para pasar mensajes</string>
+  <string name="messages_channel">Mensajes nuevos</string>
+  <string name="new_message">Mensaje nuevo</string>
+</resources>

@@ -1,0 +1,11 @@
+package org.driftpost.android;
+
+/** Robolectric has one application, so it stands for whichever {@link TestPhone} is in use. */
+public final class TestDriftpostApplication extends DriftpostApplication {
+  AppContext selected;
+
+  @Override
+  AppContext getAppContext() {
+    return selected == null ? super.getAppContext() : selected;
+  }
+}

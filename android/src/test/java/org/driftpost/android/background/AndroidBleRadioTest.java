@@ -1,0 +1,118 @@
+package org.driftpost.android.background;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.android.PhoneRule.getApplication;
+import static org.robolectric.Shadows.shadowOf;
+
+import android.Manifest.permission;
+import android.bluetooth.BluetoothAdapter;
+import android.bluetooth.BluetoothManager;
+import android.bluetooth.le.ScanCallback;
+import android.bluetooth.le.ScanRecord;
+import android.bluetooth.le.ScanResult;
+import android.os.Looper;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.driftpost.host.ble.Advertisement;
+import org.driftpost.host.ble.BleChannel;
+import org.driftpost.host.ble.BleRadio.ScanReport;
+import org.junit.After;
+import org.junit.Before;
+import org.junit.Test;
+import org.junit.runner.RunWith;
+import org.robolectric.RobolectricTestRunner;
+import org.robolectric.annotation.Config;
+import org.robolectric.shadow.api.Shadow;
+import org.robolectric.shadows.ShadowBluetoothLeAdvertiser;
+import org.robolectric.shadows.ShadowBluetoothLeScanner;
+
+/** The calls into Android's Bluetooth API, as far as Robolectric's shadows follow them. */
+@RunWith(RobolectricTestRunner.class)
+@Config(sdk = 35)
+public class AndroidBleRadioTest {
+  private static final int DURATION_MILLIS = 300_000;
+
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final BluetoothAdapter adapter =
+      getApplication().getSystemService(BluetoothManager.class).getAdapter();
+  private final AndroidBleRadio radio = new AndroidBleRadio(getApplication(), wakeUps::release);
+
+  @Before
+  public void startRadio() {
+    shadowOf(getApplication())
+        .grantPermissions(
+            permission.BLUETOOTH_ADVERTISE,
+            permission.BLUETOOTH_CONNECT,
+            permission.BLUETOOTH_SCAN);
+    radio.restart(1, DURATION_MILLIS);
+    assertThat(radio.isRunning()).isFalse();
+    shadowOf(adapter).setEnabled(true);
+    radio.restart(2, DURATION_MILLIS);
+    shadowOf(Looper.getMainLooper()).idle();
+  }
+
+  @After
+  public void closeRadio() throws IOException {
+    radio.close();
+  }
+
+  @Test
+  public void restartReplacesAdvertisementAndFilteredScan() {
+    radio.restart(3, DURATION_MILLIS);
+    shadowOf(Looper.getMainLooper()).idle();
+
+    assertThat(radio.isRunning()).isTrue();
+    assertThat(radio.isAdvertising()).isTrue();
+    ShadowBluetoothLeAdvertiser advertiser = Shadow.extract(adapter.getBluetoothLeAdvertiser());
+    assertThat(advertiser.getAdvertisingSetRequestCount()).isOne();
+    assertThat(getScanner().getActiveScans())
+        .singleElement()
+        .matches(scan -> scan.scanFilters().get(0).matches(createScanResult(7)));
+  }
+
+  @Test
+  public void scanResultBecomesReportThatCanBeDialed() throws Exception {
+    getScanCallback().onScanResult(0, createScanResult(7));
+    ScanReport report = radio.pollScanReport();
+    assertThat(report.advertisement()).isEqualTo(new Advertisement(Advertisement.COMMON_PSM, 7));
+
+    wakeUps.drainPermits();
+    BleChannel channel = radio.connect(report);
+    assertThat(wakeUps.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    assertThat(channel.getState()).isEqualTo(BleChannel.State.OPEN);
+    channel.close();
+  }
+
+  @Test
+  public void failedScanStopsRadio() {
+    getScanCallback().onScanFailed(ScanCallback.SCAN_FAILED_INTERNAL_ERROR);
+
+    assertThat(radio.isRunning()).isFalse();
+  }
+
+  private ShadowBluetoothLeScanner getScanner() {
+    return shadowOf(adapter.getBluetoothLeScanner());
+  }
+
+  private ScanCallback getScanCallback() {
+    return getScanner().getScanCallbacks().iterator().next();
+  }
+
+  /** Builds the 31 bytes that docs/protocol/ble.md specifies. */
+  @SuppressWarnings("deprecation")
+  private ScanResult createScanResult(long token) {
+    byte[] payload =
+        ByteBuffer.allocate(31)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(new byte[] {2, 0x01, 0x06, 27, 0x21})
+            .putLong(Advertisement.SERVICE_UUID.getLeastSignificantBits())
+            .putLong(Advertisement.SERVICE_UUID.getMostSignificantBits())
+            .put(new Advertisement(Advertisement.COMMON_PSM, token).encode())
+            .array();
+    return new ScanResult(
+        adapter.getRemoteDevice("4A:00:00:00:00:01"), ScanRecord.parseFromBytes(payload), -60, 0);
+  }
+}

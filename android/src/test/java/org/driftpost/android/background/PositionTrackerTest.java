@@ -1,0 +1,145 @@
+package org.driftpost.android.background;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.driftpost.android.TestValley;
+import org.driftpost.core.Node;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Platform;
+import org.driftpost.host.storage.FileStorage;
+import org.driftpost.host.storage.SecureRandomSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PositionTrackerTest implements PositionSensors, Clock {
+  private static final long STEP_MILLIS = 10_000;
+
+  private final PositionTracker tracker = new PositionTracker(this, () -> {});
+  private Node node;
+  private long nowMillis;
+  private double longitude = TestValley.HOME_LONGITUDE;
+  private boolean hasMotionSensor = true;
+  private boolean skyVisible = true;
+  private boolean moving;
+  private boolean motionArmed;
+  private boolean receiving;
+  private int receiverStartCount;
+
+  @BeforeEach
+  void createNode(@TempDir Path directory) throws IOException {
+    EnrollmentCode code = EnrollmentCode.parse(TestValley.createEnrollmentCode());
+    Platform platform =
+        new Platform(new FileStorage(directory), this, new SecureRandomSource(), NodeListener.NONE);
+    node = Node.create(platform, Role.PHONE, 1_000_000, code.getNetwork());
+    node.enroll(code);
+  }
+
+  @Test
+  void phoneAtRestTakesOneFixAndKeepsItsZone() {
+    longitude = TestValley.OTHER_LONGITUDE;
+    runMinutes(12 * 60);
+
+    assertThat(receiverStartCount).isOne();
+    assertThat(receiving).isFalse();
+    assertThat(node.getStatus().currentZone()).isEqualTo(findZone(longitude));
+  }
+
+  @Test
+  void movingPhoneTakesFixEveryFourMinutesAndOneMoreAfterStopping() {
+    runMinutes(10);
+    moving = true;
+    runMinutes(59);
+    assertThat(receiverStartCount).isEqualTo(1 + 15);
+
+    moving = false;
+    longitude = TestValley.OTHER_LONGITUDE;
+    runMinutes(120);
+    assertThat(receiverStartCount).isEqualTo(1 + 15 + 1);
+    assertThat(node.getStatus().currentZone()).isEqualTo(findZone(longitude));
+  }
+
+  @Test
+  void phoneWithoutMotionSensorNeverTrustsOldFix() {
+    hasMotionSensor = false;
+    runMinutes(39);
+
+    assertThat(receiverStartCount).isEqualTo(10);
+  }
+
+  @Test
+  void receiverBacksOffIndoorsAndRequestOverridesBackoff() {
+    skyVisible = false;
+    runMinutes(8 * 60);
+    assertThat(receiverStartCount).isBetween(15, 18);
+
+    skyVisible = true;
+    var request = tracker.requestFix();
+    runMinutes(1);
+    assertThat(request).isCompletedWithValue(true);
+  }
+
+  private void runMinutes(int minutes) {
+    for (long endMillis = nowMillis + minutes * 60_000L;
+        nowMillis < endMillis;
+        nowMillis += STEP_MILLIS) {
+      tracker.poll(node, nowMillis);
+    }
+  }
+
+  private int findZone(double zoneLongitude) {
+    return node.getNetwork()
+        .getZoneMap()
+        .findZone(node.getNetwork().getProjection().toPosition(TestValley.LATITUDE, zoneLongitude));
+  }
+
+  @Override
+  public boolean watchMotion() {
+    motionArmed = hasMotionSensor;
+    return hasMotionSensor;
+  }
+
+  @Override
+  public boolean pollMotion() {
+    boolean fired = motionArmed && moving;
+    motionArmed &= !fired;
+    return fired;
+  }
+
+  @Override
+  public boolean startReceiver() {
+    receiverStartCount++;
+    receiving = true;
+    return true;
+  }
+
+  @Override
+  public Fix pollFix() {
+    return receiving && skyVisible ? new Fix(TestValley.LATITUDE, longitude) : null;
+  }
+
+  @Override
+  public void stopReceiver() {
+    receiving = false;
+  }
+
+  @Override
+  public void stopWatchingMotion() {
+    motionArmed = false;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return 1_801_440_000_000L + nowMillis;
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
+}

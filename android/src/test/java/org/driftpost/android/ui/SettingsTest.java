@@ -1,0 +1,143 @@
+package org.driftpost.android.ui;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.android.PhoneRule.getApplication;
+import static org.robolectric.Shadows.shadowOf;
+
+import android.Manifest;
+import android.app.Activity;
+import android.app.ActivityManager;
+import android.app.KeyguardManager;
+import android.content.ContentResolver;
+import android.content.Intent;
+import android.content.pm.ApplicationInfo;
+import android.database.Cursor;
+import android.net.Uri;
+import android.os.Build;
+import android.os.ParcelFileDescriptor;
+import android.provider.OpenableColumns;
+import android.provider.Settings;
+import android.view.WindowManager;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import org.driftpost.android.FakeKeystore;
+import org.driftpost.android.PhoneRule;
+import org.driftpost.android.R;
+import org.driftpost.android.Requirement;
+import org.driftpost.android.Screens;
+import org.driftpost.android.TestPhone;
+import org.junit.Before;
+import org.junit.Rule;
+import org.junit.Test;
+import org.junit.runner.RunWith;
+import org.robolectric.RobolectricTestRunner;
+import org.robolectric.android.controller.ActivityController;
+
+/** The lock, the wipe, the permissions and the APK's hand-over. */
+@RunWith(RobolectricTestRunner.class)
+public class SettingsTest {
+  @Rule public final PhoneRule phones = new PhoneRule();
+
+  private TestPhone phone;
+
+  @Before
+  public void enrollPhone() throws IOException {
+    phone = phones.addEnrolledPhone("alice");
+  }
+
+  @Test
+  public void lockHidesChatAfterGracePeriodUntilCredentialIsConfirmed() {
+    shadowOf(getApplication().getSystemService(KeyguardManager.class)).setIsDeviceSecure(true);
+    ActivityController<ChatActivity> chat = phone.getPage().controller.pause().stop();
+    ActivityController<SettingsActivity> settings = phone.openScreen(SettingsActivity.class);
+    Screens.tapButton(settings.get(), R.string.lock_title);
+    settings.pause().stop();
+    phones.runFor(29);
+    chat.restart().resume();
+    assertThat(phone.getPage().getWebView().isShown()).isTrue();
+
+    chat.pause().stop();
+    phones.runFor(30);
+    chat.restart().resume();
+    assertThat(phone.getPage().getWebView().isShown()).isFalse();
+    Screens.expectStartedScreen(chat.get(), LockActivity.class);
+    chat.pause().stop();
+    Activity lock = phone.openScreen(LockActivity.class).get();
+    confirmCredential(lock, Activity.RESULT_CANCELED);
+    assertThat(phone.getApp().getLock().isLocked()).isTrue();
+    confirmCredential(lock, Activity.RESULT_OK);
+    chat.restart().resume();
+    assertThat(phone.getPage().getWebView().isShown()).isTrue();
+
+    phone.killProcess();
+    assertThat(phone.openChat().getWebView().isShown()).isFalse();
+  }
+
+  @Test
+  public void wipeDestroysKeysBeforeAndroidClearsData() {
+    assertThat(FakeKeystore.KEYS).hasSize(1);
+    Screens.tapButton(phone.openScreen(WipeActivity.class).get(), R.string.wipe_confirm);
+
+    assertThat(FakeKeystore.KEYS).isEmpty();
+    assertThat(
+            shadowOf(getApplication().getSystemService(ActivityManager.class))
+                .isApplicationUserDataCleared())
+        .isTrue();
+    phone.killProcess();
+    Screens.expectStartedScreen(phone.openScreen(ChatActivity.class).get(), SetupActivity.class);
+  }
+
+  @Test
+  public void dataStaysOutOfBackupsAndScreenshots() {
+    assertThat(getApplication().getApplicationInfo().flags & ApplicationInfo.FLAG_ALLOW_BACKUP)
+        .isZero();
+    int flags = phone.getPage().controller.get().getWindow().getAttributes().flags;
+    assertThat(flags & WindowManager.LayoutParams.FLAG_SECURE).isNotZero();
+    assertThat(phone.getPage().call("GET", "/v1/status").toString()).contains("128000000");
+  }
+
+  @Test
+  public void permissionsAreAskedOneByOneAndFinalRefusalOpensSettings() {
+    PermissionsActivity activity = phone.openScreen(PermissionsActivity.class).get();
+    Requirement first =
+        Build.VERSION.SDK_INT >= 31 ? Requirement.NEARBY_DEVICES : Requirement.LOCATION;
+    assertThat(Screens.isTextShown(activity, first.reasonId)).isTrue();
+
+    Screens.tapButton(activity, R.string.allow);
+    String[] requested = shadowOf(activity).getLastRequestedPermission().requestedPermissions;
+    assertThat(requested).containsExactlyElementsOf(first.getPermissions());
+    assertThat(requested).doesNotContain(Manifest.permission.CAMERA);
+    activity.onRequestPermissionsResult(first.ordinal(), requested, new int[requested.length]);
+    assertThat(Screens.takeStartedIntent(activity).getAction())
+        .isEqualTo(Settings.ACTION_APPLICATION_DETAILS_SETTINGS);
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // The typed getParcelableExtra needs Android 13.
+  public void sharedFileIsInstalledApk() throws IOException {
+    File apk = phones.newFile();
+    Files.writeString(apk.toPath(), "the installed APK");
+    getApplication().getApplicationInfo().publicSourceDir = apk.getPath();
+    Activity settings = phone.openScreen(SettingsActivity.class).get();
+    Screens.tapButton(settings, R.string.share_app);
+    Intent share = Screens.takeStartedIntent(settings).getParcelableExtra(Intent.EXTRA_INTENT);
+    Uri uri = share.getParcelableExtra(Intent.EXTRA_STREAM);
+
+    ContentResolver resolver = getApplication().getContentResolver();
+    try (Cursor cursor =
+            resolver.query(uri, new String[] {OpenableColumns.DISPLAY_NAME}, null, null, null);
+        InputStream input =
+            new ParcelFileDescriptor.AutoCloseInputStream(resolver.openFileDescriptor(uri, "r"))) {
+      assertThat(cursor.moveToFirst()).isTrue();
+      assertThat(cursor.getString(0)).isEqualTo("driftpost.apk");
+      assertThat(input).hasContent("the installed APK");
+    }
+  }
+
+  private static void confirmCredential(Activity lock, int resultCode) {
+    Screens.tapButton(lock, R.string.unlock);
+    shadowOf(lock).receiveResult(Screens.takeStartedIntent(lock), resultCode, null);
+  }
+}
