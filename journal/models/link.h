@@ -21,8 +21,8 @@ class Link {
     flood_location_records(encounter.a, encounter.b), flood_location_records(encounter.b, encounter.a);
     bool first_is_relay = nodes[encounter.a].relay;
     Store &phone = stores[0], &peer = stores[1];
-    phone.open(nodes[first_is_relay ? encounter.b : encounter.a], now, channels.envelopes.size(), wifi);
-    peer.open(nodes[first_is_relay ? encounter.a : encounter.b], now, channels.envelopes.size(), wifi);
+    phone.open(nodes[first_is_relay ? encounter.b : encounter.a], now, channels.envelopes.size());
+    peer.open(nodes[first_is_relay ? encounter.a : encounter.b], now, channels.envelopes.size());
     if (!peer.node->relay) {
       for (int s : {0, 1}) {
         float coverage = announce_copies(stores[s], stores[1 - s], min(total * 0.4, rate * settings.announce_s));
@@ -122,7 +122,7 @@ class Link {
     }
   }
 
-  // The relay keeps every vaccine. It sends them all, newest first, and the phone keeps those that match a copy or a tombstone.
+  // The relay keeps every vaccine. It sends them all, newest first, and the phone keeps those that match a copy.
   void exchange_vaccines(Store& phone, Store& relay, double max_bytes) {
     for (auto [from, to] : {pair{&phone, &relay}, pair{&relay, &phone}}) {
       auto &sent = from->node->vaccines.words, &known = to->node->vaccines.words;
@@ -133,7 +133,7 @@ class Link {
         for (uint64_t bits = sent[word] & ~known[word]; bits; bits &= bits - 1) {
           uint32_t id = word * 64 + __builtin_ctzll(bits);
           if (Copy* copy = to->find_copy(id)) to->vaccinate_copy(*copy, false);
-          else if (to == &relay || to->find_tombstone(id)) to->node->add_vaccine(id, false);
+          else if (to == &relay) to->node->add_vaccine(id, false);
         }
       }
       budget -= bytes;
@@ -141,20 +141,11 @@ class Link {
     }
   }
 
-  // The relay lists its IDs, current and evicted, at 3 bytes each. The phone demotes those that it knows to have been nearer.
+  // The relay lists its IDs, current and evicted, at 3 bytes each.
   void apply_relay_list(Store& phone, Store& relay) {
     budget -= relay.node->copies.size() * (settings.relay_memory ? 6 : 3);
-    for (auto& tombstone : phone.node->tombstones) {
-      Copy* held = phone.is_behind(tombstone.nearest, tombstone.zone) ? relay.find_copy(tombstone.id) : nullptr;
-      if (held && !(held->flags & LISTED)) held->scale_weight(0.1f), held->flags |= LISTED, budget -= 5;
-    }
-    for (auto& copy : phone.node->copies) {
-      Copy* held = relay.find_copy(copy.id);
-      if (held || relay.node->uploaded.contains(copy.id)) record_deposit(copy), copy.flags |= AT_RELAY;
-      if (!held || (copy.flags & (PRIVATE | LISTED)) != PRIVATE) continue;
-      copy.flags |= LISTED;
-      if (settings.tombstones && phone.is_behind(copy.nearest, copy.zone)) held->scale_weight(0.1f), budget -= 5;
-    }
+    for (auto& copy : phone.node->copies)
+      if (relay.find_copy(copy.id) || relay.node->uploaded.contains(copy.id)) record_deposit(copy), copy.flags |= AT_RELAY;
   }
 
   void upload_copies(Store& phone, Store& relay) {
@@ -172,7 +163,7 @@ class Link {
       if (!spend_bytes(copy.bytes)) break;
       copy.scale_weight(0.5f), copy.flags |= AT_RELAY, report.transfer_count++;
       record_deposit(copy);
-      receive_copy(relay, copy, phone.is_behind(copy.nearest, copy.zone) ? round_priority(copy.weight) : 1);
+      receive_copy(relay, copy, phone.is_behind(copy) ? round_priority(copy.weight) : 1);
       if (settings.relay_memory) relay.node->uploaded.add(copy.id);
     }
   }
@@ -197,8 +188,6 @@ class Link {
       if (phone.find_copy(copy.id) || node.vaccines.contains(copy.id)) continue;
       check_arrival(phone, copy.id);
       copy.weight = round_priority(copy.weight) * settings.stream_weight, copy.nearest = get_cost_from_here(copy);
-      Tombstone* tombstone = phone.find_tombstone(copy.id);
-      if (tombstone && tombstone->nearest < copy.nearest) copy.nearest = tombstone->nearest, copy.scale_weight(settings.hint_factor * settings.hint_factor);
       if (phone.get_kept_value(copy) > min_value) receive_copy(phone, copy, copy.weight), report.kept_count++;
     }
   }
@@ -250,11 +239,6 @@ class Link {
       if (!wifi && (copy.flags & BACKOFF_MASK) != BACKOFF_MASK) copy.flags += 1 << BACKOFF_SHIFT;
       merge_copies(copy, *held);
     } else {
-      Tombstone* tombstone = wifi && from.enrolled ? to.find_tombstone(copy.id) : nullptr;
-      if (tombstone && tombstone->nearest < min(copy.nearest, get_cost_from_here(copy))) {
-        copy.scale_weight(settings.hint_factor), copy.nearest = tombstone->nearest;
-        return;
-      }
       if (!spend_bytes(copy.bytes)) return;
       copy.scale_weight(0.5f), copy.flags &= ~BACKOFF_MASK, report.transfer_count++;
       if (is_deposit) record_deposit(copy);
@@ -264,15 +248,14 @@ class Link {
     if (held && !(held->flags & OWN)) held->flags &= ~PRIVATE;
   }
 
-  // Moves weight, the progress hint and AT_RELAY, but no payload. Each side sees only the other's rounded weight.
+  // Moves weight, `nearest` and AT_RELAY, but no payload. Each side sees only the other's rounded weight.
   void merge_copies(Copy& x, Copy& y) {
     uint16_t nearest = min(x.nearest, y.nearest);
-    bool has_new_hint = x.nearest != y.nearest && nearest < get_cost_from_here(x);
     if (settings.merges) {
       float rounded_x = round_weight(x.weight), rounded_y = round_weight(y.weight);
       x.weight = (x.weight + rounded_y) / 2, y.weight = (y.weight + rounded_x) / 2;
     }
-    if (has_new_hint) x.scale_weight(settings.hint_factor), y.scale_weight(settings.hint_factor), x.nearest = y.nearest = nearest;
+    if (nearest < get_cost_from_here(x)) x.nearest = y.nearest = nearest;
     x.flags |= y.flags & AT_RELAY, y.flags |= x.flags & AT_RELAY;
   }
 };

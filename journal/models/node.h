@@ -26,7 +26,6 @@ enum Flag : uint8_t {
   PRIVATE = 1,   // written here, or held since before this stay
   OWN = 2,       // written here
   AT_RELAY = 4,  // a relay of this zone is known to have had the envelope
-  LISTED = 8,    // phone: compared with the ID list of a relay during this stay; relay: demoted by a tombstone
 };
 constexpr int BACKOFF_SHIFT = 5, BACKOFF_MASK = 7 << BACKOFF_SHIFT;  // bits of Copy::flags that count "held" answers on radio
 constexpr int CONTROL_BYTES = 60;  // a receipt or a zone update, the smallest envelope
@@ -41,8 +40,6 @@ struct Copy {
   uint8_t flags, expiry_hour;
   void scale_weight(float factor) { weight = max(MIN_WEIGHT, weight * factor); }
 };
-// What remains of an evicted copy whose envelope has been nearer to its destination.
-struct Tombstone { uint32_t id; uint16_t nearest; short zone; };
 struct ReceivingZones { short home = -1, second = -1; int version = 0; };
 struct Contact { int peer; ReceivingZones zones; vector<int> sent; int receipt_due = -1; };
 struct Move { short previous, from, to; int stay_s; };
@@ -51,7 +48,6 @@ struct Node {
   bool relay = false, full = false;
   float capacity_bytes = 0, last_evicted_value = 0, airtime_s[2] = {};
   vector<Copy> copies;
-  vector<Tombstone> tombstones;
   IdSet vaccines, local_vaccines, location_records;
   int vaccine_count = 0;
 

@@ -77,7 +77,6 @@ class Simulator {
     for (size_t id = 0; id < channels.envelopes.size(); id++) if (channels.envelopes[id].expiry >= now) live.add(id);
     for (auto& node : nodes) {
       remove_matching(node.copies, [&](auto& copy) { return !live.contains(copy.id); });
-      remove_matching(node.tombstones, [&](auto& tombstone) { return !live.contains(tombstone.id) || node.vaccines.contains(tombstone.id); });
       for (auto& copy : node.copies) {
         if ((copy.flags & (OWN | AT_RELAY)) != OWN || copy.nearest < quantize_cost(zone_map.costs[node.current_zone][copy.zone])) continue;
         int message = channels.envelopes[copy.id].message;

@@ -32,8 +32,9 @@ class Settings {
   SETTING(float, local_share, 0.9);
   SETTING(int, record_bytes, 40);
   SETTING(float, admission_factor, 4);  // A full phone takes only copies worth this many times its last evicted one.
-  // A phone that holds B MB takes only values above 0.001 x (B / fill_mb)^2. At 3, `valleys` has a third fewer transfers and a quarter fewer
-  // holders. It is off because `highlands` and `herders` lose 0.4 to 1.4 points; use it when the replay's memory is the limit.
+  // A phone that holds B MB takes only values above 0.001 x (B / fill_mb)^2. At 3 and wifi_price=0.01, `valleys` has a third fewer transfers
+  // and a quarter fewer holders. It is off because `highlands` and `herders` lose 0.4 to 1.4 points;
+  // use it when the replay's memory is the limit.
   SETTING(float, fill_mb, 0);
 
   // Weights.
@@ -43,8 +44,6 @@ class Settings {
   SETTING(float, own_min_weight, 3);  // restored every 2 h until a relay has the message
   SETTING(float, renew_exponent, 0.6);  // On entering a nearer zone, weight = weight^(renew_exponent - progress / 5).
   SETTING(float, shrink, 0.35);  // weight factor on entering any other zone
-  SETTING(float, hint_factor, 0.2);  // weight factor on learning that the envelope has been nearer
-  SETTING(bool, tombstones, 1);  // also demotes such envelopes at relays
   SETTING(bool, merges, 1);  // An offer of a held envelope averages the two weights.
   SETTING(float, age_half_life_h, 20);  // ranks transit copies, but does not affect the price test
 

@@ -3,7 +3,7 @@
 #include "heading.h"
 #include "settings.h"
 
-constexpr int MAX_ZONES = 512, TOMBSTONE_BYTES = 6;
+constexpr int MAX_ZONES = 512;
 
 class Store {
  public:
@@ -19,7 +19,7 @@ class Store {
     for (int hours = -128; hours < 128; hours++) age_factors[uint8_t(hours)] = exp2f((hours - 48) / settings.age_half_life_h);
   }
 
-  void open(Node& owner, int time, size_t envelope_count, bool indexes_tombstones) {
+  void open(Node& owner, int time, size_t envelope_count) {
     node = &owner, now = time, zone = owner.current_zone;
     resident = owner.zones.home == zone || owner.zones.second == zone;
     enrolled = owner.enrolled_zone == zone || zone_map.trips[zone][owner.enrolled_zone];
@@ -29,15 +29,16 @@ class Store {
     for (int destination = 0; destination < zone_map.zone_count; destination++)
       utility[destination] = settings.base_utility + (here[destination] - there[destination] > 1e-3f ? heading.probability * settings.heading_utility : 0);
     if (resident) utility[zone] = settings.resident_utility;
-    if (copy_indexes.size() < envelope_count) copy_indexes.resize(envelope_count * 2), tombstone_indexes.resize(envelope_count * 2);
+    if (copy_indexes.size() < envelope_count) copy_indexes.resize(envelope_count * 2);
     index_copies();
-    if (indexes_tombstones) for (size_t i = 0; i < owner.tombstones.size(); i++) tombstone_indexes[owner.tombstones[i].id] = i;
   }
 
-  Copy* find_copy(uint32_t id) { return find_item(node->copies, copy_indexes, id); }
-  Tombstone* find_tombstone(uint32_t id) { return find_item(node->tombstones, tombstone_indexes, id); }
+  Copy* find_copy(uint32_t id) {
+    size_t index = id < copy_indexes.size() ? copy_indexes[id] : SIZE_MAX;
+    return index < node->copies.size() && node->copies[index].id == id ? &node->copies[index] : nullptr;
+  }
 
-  bool is_behind(uint16_t nearest, int destination) const { return nearest < quantize_cost(zone_map.costs[zone][destination]); }
+  bool is_behind(const Copy& copy) const { return copy.nearest < quantize_cost(zone_map.costs[zone][copy.zone]); }
   float get_claimed_utility(const Copy& copy) const { return utility[copy.zone] + (copy.flags & AT_RELAY ? 0 : settings.hub_utility * relay_recency); }
   float get_age_factor(const Copy& copy) const { return copy.zone == zone ? 1 : age_factors[uint8_t(copy.expiry_hour - now / HOUR_S)]; }
   float get_time_factor(const Copy& copy) const {
@@ -84,12 +85,8 @@ class Store {
   int now = 0, zone = 0;
   bool has_vaccinated_copies = false;
   float age_factors[256];
-  vector<uint32_t> copy_indexes, tombstone_indexes;  // by envelope ID; stale entries fail the check in find_item
+  vector<uint32_t> copy_indexes;  // by envelope ID; stale entries fail the check in find_copy
   vector<pair<float, uint32_t>> ranked;
-
-  template <class Item> static Item* find_item(vector<Item>& items, const vector<uint32_t>& indexes, uint32_t id) {
-    return id < indexes.size() && indexes[id] < items.size() && items[indexes[id]].id == id ? &items[indexes[id]] : nullptr;
-  }
 
   void index_copies() {
     uint32_t *indexes = copy_indexes.data(), index = 0, count = 0;
@@ -100,7 +97,7 @@ class Store {
 
   void remove_marked_copies() { remove_matching(node->copies, [](auto& copy) { return copy.weight == 0; }); }
   float get_local_share() const { return node->relay ? 1 : settings.local_share; }
-  float get_copy_capacity() const { return node->capacity_bytes - node->vaccine_count * settings.vaccine_bytes - node->tombstones.size() * TOMBSTONE_BYTES; }
+  float get_copy_capacity() const { return node->capacity_bytes - node->vaccine_count * settings.vaccine_bytes; }
   static bool is_nearly_full(float bytes, float budget) { return bytes > budget * 0.97f - 240; }
 
   int count_bytes(uint8_t label) const {
@@ -125,14 +122,8 @@ class Store {
       Copy& copy = node->copies[entry->second];
       bytes -= copy.bytes + settings.record_bytes, copy.weight = 0;
       if (!label) node->last_evicted_value = min(entry->first, 0.1f);
-      else if (settings.tombstones) add_tombstone(copy);
     }
     remove_marked_copies();
     return bytes;
-  }
-
-  void add_tombstone(const Copy& copy) {
-    bool is_news = is_behind(copy.nearest, copy.zone) || copy.nearest < quantize_cost(zone_map.costs[node->zones.home][copy.zone]);
-    if (is_news && node->tombstones.size() * TOMBSTONE_BYTES < node->capacity_bytes * 0.1f) node->tombstones.push_back({copy.id, copy.nearest, copy.zone});
   }
 };
