@@ -6,6 +6,9 @@ import java.util.Arrays;
 final class AddressList {
   private static final int ADDRESSES_PER_FILTER_WORD = 4;
 
+  /** Beyond this size a scan costs so much that the filter gets a word for each address. */
+  private static final int MAX_SMALL_SIZE = 4096;
+
   long[] addresses;
   ReceiveWindow[] windows;
   int[] indexes;
@@ -64,14 +67,18 @@ final class AddressList {
   }
 
   private void updateFilter() {
-    if (size > filter.length * ADDRESSES_PER_FILTER_WORD) {
-      filter = new long[addresses.length / ADDRESSES_PER_FILTER_WORD + 1];
+    if (size > filter.length * getAddressesPerWord()) {
+      filter = new long[addresses.length / getAddressesPerWord() + 1];
       filteredCount = 0;
     }
     for (; filteredCount < size; filteredCount++) {
       long address = addresses[filteredCount];
       filter[getFilterIndex(address)] |= getFilterBits(address);
     }
+  }
+
+  private int getAddressesPerWord() {
+    return size <= MAX_SMALL_SIZE ? ADDRESSES_PER_FILTER_WORD : 1;
   }
 
   /** Addresses are pseudorandom, so their bits serve as the filter's hashes. */

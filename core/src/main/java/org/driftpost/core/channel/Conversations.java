@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,8 @@ final class Conversations {
             null,
             0);
       } catch (NumberFormatException | ArrayIndexOutOfBoundsException e) {
-        throw new RefusedException("cursor '" + cursor + "' is not from a conversation's page");
+        throw new MalformedDataException(
+            "cursor '" + cursor + "' is not from a conversation's page");
       }
     }
 

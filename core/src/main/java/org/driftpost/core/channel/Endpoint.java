@@ -23,7 +23,7 @@ public final class Endpoint {
   private final Outbox outbox;
   private final Receipts receipts;
   private final AddressTable addresses;
-  private final Receiver receiver;
+  final Receiver receiver;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
   private final Messenger messenger;

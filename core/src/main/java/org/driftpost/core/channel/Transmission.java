@@ -8,7 +8,8 @@ final class Transmission {
   /** More than re-sends to two zones need. An older envelope is withdrawn and forgotten. */
   static final int MAX_ENVELOPE_COUNT = 8;
 
-  static final int MAX_ENCODED_BYTES = 32 + MAX_ENVELOPE_COUNT * (4 + 8);
+  static final int MAX_ENCODED_BYTES =
+      8 + 4 + 4 + 5 * Fields.MAX_VARINT_BYTES + MAX_ENVELOPE_COUNT * (4 + 8);
 
   /** For each envelope, oldest first, its address space and its secret. */
   private long[] envelopes = Channel.NO_HASHES;
@@ -22,7 +23,7 @@ final class Transmission {
 
   int timeoutCount;
 
-  /** The contact's instance when the first copy left, or 0 if that is not known. Not stored. */
+  /** The contact's instance when the first copy left, or 0 if that is not known. */
   int recipientInstance;
 
   /** Whether it comes from the disk, whose flag for a copy that has left may lag. Not stored. */
@@ -56,7 +57,8 @@ final class Transmission {
 
   void encode(ByteBuffer output) {
     output.putLong(sessionId).putInt((int) sealedSeconds).putInt(zones);
-    Fields.putVarints(output, generation, index, timeoutCount, getEnvelopeCount());
+    Fields.putVarints(
+        output, generation, index, timeoutCount, recipientInstance, getEnvelopeCount());
     for (int envelope = 0; envelope < getEnvelopeCount(); envelope++) {
       output.putInt(getSpace(envelope)).putLong(envelopes[2 * envelope + 1]);
     }
@@ -69,6 +71,7 @@ final class Transmission {
     generation = Fields.getVarint(input);
     index = Fields.getVarint(input);
     timeoutCount = Fields.getVarint(input);
+    recipientInstance = Fields.getVarint(input);
     for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
       addEnvelope(input.getInt(), input.getLong());
     }

@@ -24,7 +24,6 @@ class CatchUpTest extends EndpointPairFixture {
     List<String> texts = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
     texts.forEach(text -> alice.send("bob", text));
     alice.takeEnvelopes();
-    clock.advanceSeconds(HOUR_SECONDS);
     bob.restore(backup);
     exchange(direct);
 
@@ -34,6 +33,7 @@ class CatchUpTest extends EndpointPairFixture {
     assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.REFUSED);
     assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("bob").id()))
         .isEqualTo(200);
+    alice.restart();
     exchange(direct);
     assertThat(bob.receiveTexts()).isEqualTo(texts);
     assertThat(bob.getContact("alice").missingCount()).isZero();

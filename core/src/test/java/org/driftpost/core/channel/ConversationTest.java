@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.EnumSet;
 import java.util.List;
-import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.MalformedDataException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +81,7 @@ class ConversationTest extends EndpointPairFixture {
     assertThat(describePage(alice.getMessenger().listConversation(bobId, first.cursor(), true, 2)))
         .containsExactly("6", "7");
     assertThatThrownBy(() -> alice.getMessenger().listConversation(bobId, "x", true, 1))
-        .isInstanceOf(RefusedException.class);
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Test

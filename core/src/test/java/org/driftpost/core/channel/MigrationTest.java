@@ -1,0 +1,79 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HexFormat;
+import org.driftpost.core.store.RecordType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Channels continue from the records of release 0.1.0, at each stage of a handshake. */
+class MigrationTest extends EndpointPairFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"initiated", "answered", "crossed", "recovering", "established"})
+  void pendingMessagesArriveOnce(String stage) throws IOException {
+    loadPair(stage);
+    alice.send("bob", "new");
+    alice.restart();
+    exchangeEnvelopes(2 * RECEIPT_HOURS);
+
+    assertThat(bob.receiveTexts()).endsWith("pending to bob", "new").doesNotHaveDuplicates();
+    assertThat(alice.receiveTexts()).endsWith("pending to alice").doesNotHaveDuplicates();
+    assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
+    assertThat(bob.getContact("alice").missingCount()).isZero();
+    assertChannelWorks();
+  }
+
+  @Test
+  void historyKeepsItsOrderAndNamesThatLookTheSameAreSeparated() throws IOException {
+    loadPair("established");
+    alice.send("bob", "new");
+
+    assertThat(describeConversation(alice, "bob"))
+        .containsExactly("history", "delivered without a receipt", "pending to bob", "new");
+    assertThat(alice.getMessenger().getUnreadCount()).isZero();
+    assertThat(alice.getMessenger().listContacts())
+        .extracting(Contact::name)
+        .containsExactlyInAnyOrder("Jos\u00e9", "Jose\u0301-2", "bob");
+  }
+
+  @Test
+  void releasedInvitationConnects() throws IOException {
+    loadPair("established");
+    TestEndpoint invitee = new TestEndpoint(clock, NETWORK, 3);
+    invitee.getMessenger().acceptInvitation("alice", readResource("invitation"));
+    invitee.send("alice", "hello");
+    TestEndpoint.exchangeDirectly(invitee, alice);
+    assertThat(alice.getMessenger().listInbox("Jos\u00e9-2", 9)).hasSize(1);
+  }
+
+  private void loadPair(String stage) throws IOException {
+    clock.advanceSeconds(HOUR_SECONDS);
+    loadRecords(alice, stage + "-alice");
+    loadRecords(bob, stage + "-bob");
+  }
+
+  private static void loadRecords(TestEndpoint endpoint, String name) throws IOException {
+    endpoint.store.forEach(
+        RecordType.IDENTITY, (id, buffer, offset, length) -> endpoint.store.remove(id));
+    for (String line : readResource(name).lines().toList()) {
+      String[] fields = line.split(" ", -1);
+      byte[] body = HexFormat.of().parseHex(fields[2]);
+      endpoint.store.insert(
+          RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
+    }
+    endpoint.store.commit();
+    endpoint.restart();
+  }
+
+  private static String readResource(String name) throws IOException {
+    try (InputStream input =
+        MigrationTest.class.getResourceAsStream("/channels-0.1.0/" + name + ".txt")) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+}
