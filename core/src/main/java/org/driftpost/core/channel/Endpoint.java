@@ -166,11 +166,6 @@ public final class Endpoint {
     runDueTasks();
   }
 
-  /** As {@link #startDirectExchange(byte[], byte[], long)}, on a link of unlimited rate. */
-  public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt) {
-    return startDirectExchange(ownSalt, peerSalt, Long.MAX_VALUE);
-  }
-
   /**
    * The salts are secret to the link and the round; the peer passes them swapped. The link's rate
    * selects the number and size of the padded slots.
