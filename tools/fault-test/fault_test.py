@@ -16,15 +16,14 @@ from plan import Plan, get_longitude
 
 DEFAULT_JAR = Path(__file__).resolve().parents[2] / "cli/target/driftpost.jar"
 MAX_PRINTED_VIOLATIONS = 40
+# Peers notice the last kill only by the link's timeout.
 MIN_CALM_SECONDS = 15
 
 
 def create_plan(options):
     plan = Plan(**{field.name: getattr(options, field.name) for field in dataclasses.fields(Plan)})
-    # Peers notice the last kill only by the link's timeout, and receive waits out a clock's lead.
-    min_calm_seconds = max(MIN_CALM_SECONDS, plan.max_clock_offset_seconds + 1)
-    if plan.calm_seconds < min_calm_seconds:
-        sys.exit(f"--calm-seconds is {plan.calm_seconds}, but must be at least {min_calm_seconds}")
+    if plan.calm_seconds < MIN_CALM_SECONDS:
+        sys.exit(f"--calm-seconds is {plan.calm_seconds}, but must be at least {MIN_CALM_SECONDS}")
     options.out.mkdir(parents=True)
     plan.save(options.out)
     relays = options.out / "relays.csv"

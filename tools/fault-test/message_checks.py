@@ -1,7 +1,6 @@
 """P1 and P3, judged from the clients' requests and responses alone."""
 
 import dataclasses
-import itertools
 import math
 
 KEY_LENGTH = 16
@@ -9,6 +8,7 @@ KEY_LENGTH = 16
 RESOLUTION_SECONDS = 1
 # The most that two machines' clocks may differ.
 CLOCK_SKEW_SECONDS = 0.25
+MAX_EXPIRY_MARGIN_SECONDS = 900
 
 
 @dataclasses.dataclass
@@ -20,8 +20,6 @@ class Message:
     ids: set = dataclasses.field(default_factory=set)
     handouts: list = dataclasses.field(default_factory=list)
     delivery_times: set = dataclasses.field(default_factory=set)
-    # The creation time, as the record's time at which the recipient's clock reaches it.
-    release_time: float = -math.inf
     final_state: str | None = None
 
     @property
@@ -36,6 +34,10 @@ class Message:
 
     def is_refused(self):
         return all(call.status == 409 for call in self.attempts)
+
+    def get_expiry_margin(self):
+        """Delivery ends this long before the expiry, in case the recipient's clock is slow."""
+        return min(MAX_EXPIRY_MARGIN_SECONDS, self.request["ttl_seconds"] // 10)
 
     def get_earliest_expiry(self):
         error_seconds = RESOLUTION_SECONDS + self.clock_error_seconds
@@ -59,12 +61,15 @@ class MessageChecker:
         for history in self._histories.values():
             self._check_inboxes(history)
             self._check_handouts(history)
+            self._check_order(history)
+            self._check_cursors(history)
         for history in self._histories.values():
             self._check_outboxes(history)
         for message in self._messages.values():
             if len(message.ids) > 1:
                 self._report.add_violation("duplicate", f"{message} has the IDs {message.ids}")
-            self._check_repeated_delivery(message)
+            if len(message.delivery_times) > 1:
+                self._report.add_violation("duplicate", f"{message} has two delivery times")
             self._check_outcome(message)
 
     def _load_sends(self, history):
@@ -105,10 +110,10 @@ class MessageChecker:
         for entry in entries:
             if message := self._identify_entry(entry, entry["from"], history.name):
                 delivery_time = history.parse_node_time(entry["delivered"])
-                if delivery_time >= history.parse_node_time(entry["expires"]):
+                expiry = history.parse_node_time(entry["expires"])
+                if delivery_time >= expiry - message.get_expiry_margin():
                     self._report.add_violation("late", f"{message} was delivered expired: {entry}")
                 message.delivery_times.add(delivery_time)
-                message.release_time = history.parse_node_time(entry["created"])
                 deliveries.append((message, entry))
         if len({entry["id"] for entry in entries}) < len(entries):
             self._report.add_violation("duplicate", f"{history.name} lists an ID twice")
@@ -145,10 +150,30 @@ class MessageChecker:
                 if len(message.handouts) > 1:
                     self._report.add_violation("duplicate", f"{message} was handed out again")
                 expiry = history.parse_node_time(entry["expires"])
-                if call.end < message.release_time - history.clock_error_seconds:
-                    self._report.add_violation("early", f"{message} was handed out at {call.end}")
                 if call.start > expiry + history.clock_error_seconds:
                     self._report.add_violation("late", f"{message} was handed out at {call.start}")
+
+    def _check_order(self, history):
+        """A message must not precede one that was acknowledged before it was written."""
+        for listing in history.list_successful_calls("/v1/inbox"):
+            latest_starts = {}
+            for entry in listing.response:
+                if message := self._messages.get(entry["text"][:KEY_LENGTH]):
+                    latest_start = latest_starts.get(message.sender, -math.inf)
+                    acknowledgment = message.get_acknowledgment()
+                    if acknowledgment and acknowledgment.end < latest_start:
+                        self._report.add_violation("order", f"{message} follows a later message")
+                    latest_starts[message.sender] = max(latest_start, message.attempts[0].start)
+
+    def _check_cursors(self, history):
+        """A client that keeps the highest sequence_number must miss no later delivery."""
+        cursor, seen_ids = 0, set()
+        for listing in history.list_successful_calls("/v1/inbox"):
+            for entry in listing.response:
+                if (entry["id"] in seen_ids) != (entry["sequence_number"] <= cursor):
+                    self._report.add_violation("cursor", f"{history.name} has {entry} at {cursor}")
+            seen_ids.update(entry["id"] for entry in listing.response)
+            cursor = max([cursor, *(entry["sequence_number"] for entry in listing.response)])
 
     def _check_outboxes(self, history):
         sent = [message for message in self._messages.values() if message.sender == history.name]
@@ -182,21 +207,8 @@ class MessageChecker:
         if not history.is_rolled_back(acknowledgment, listing.end):
             self._report.add_violation("outbox_loss", f"{message} is absent at {listing.start}")
 
-    def _check_repeated_delivery(self, message):
-        """A restored inbox may show again only what the lost disk still held back from receive."""
-        recipient = self._histories[message.request["to"]]
-        for earlier, later in itertools.pairwise(sorted(message.delivery_times)):
-            if any(
-                earlier <= restore.begin_time < later + RESOLUTION_SECONDS
-                and restore.begin_time < message.release_time
-                for restore in recipient.restores
-            ):
-                self._report.figures["held_messages_shown_again_after_restore"] += 1
-            else:
-                self._report.add_violation("duplicate", f"{message} has two delivery times")
-
     def _check_outcome(self, message):
-        """After the calm phase, each acknowledged, unexpired message must have arrived."""
+        """After the calm phase, each acknowledged, unexpired message has arrived or been refused."""
         figures = self._report.figures
         acknowledgment = message.get_acknowledgment()
         if acknowledgment is None:
@@ -208,16 +220,19 @@ class MessageChecker:
         schedule = sender.get_set_up()
         # The recipient judges the sender's times by its own clock.
         lead_seconds = max(0, recipient.clock_offset_seconds - sender.clock_offset_seconds)
-        has_expired = message.get_earliest_expiry() - lead_seconds <= schedule["end_time"]
+        end_of_delivery = message.get_earliest_expiry() - message.get_expiry_margin() - lead_seconds
+        has_expired = end_of_delivery <= schedule["end_time"]
         latest_refusal = max((restore.ready_time for restore in recipient.restores), default=0)
         latest_refusal += lead_seconds + RESOLUTION_SECONDS
         is_refusable = bool(recipient.restores) and message.attempts[0].start <= latest_refusal
+        if message.final_state == "refused" and not is_refusable:
+            self._report.add_violation("false_refusal", f"{message} follows no restore")
         if message.delivery_time < math.inf:
             figures["messages_delivered"] += 1
             figures["messages_delivered_by_carriers"] += (
                 message.delivery_time + RESOLUTION_SECONDS < schedule["calm_time"]
             )
-            if message.final_state in ("queued", "sent") and not (has_expired or is_refusable):
+            if message.final_state in ("queued", "sent") and not has_expired:
                 self._report.add_violation("missing_receipt", f"{message} is {message.final_state}")
             if message.handouts:
                 figures["messages_handed_out"] += 1
@@ -227,15 +242,17 @@ class MessageChecker:
                 self._report.add_violation("not_handed_out", f"{message} is only in the inbox")
         elif has_expired:
             figures["messages_expired"] += 1
-        elif is_refusable or sender.is_rolled_back(acknowledgment, math.inf):
-            figures["messages_exempt_by_restore"] += 1
+        elif message.final_state == "refused":
+            figures["messages_reported_as_refused"] += 1
+        elif sender.is_rolled_back(acknowledgment, math.inf):
+            figures["messages_erased_by_restore_of_sender"] += 1
         else:
             self._report.add_violation("undelivered", f"{message} sent at {acknowledgment.end}")
 
     @staticmethod
     def _has_lost_handout(recipient, message):
         """Returns whether a receive failed before the first one that had to return the message."""
-        available_time = max(message.delivery_time, message.release_time)
+        available_time = message.delivery_time
         for call in recipient.list_calls("/v1/receive"):
             if call.status == 200 and call.start > available_time + RESOLUTION_SECONDS:
                 return False

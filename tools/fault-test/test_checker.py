@@ -96,6 +96,7 @@ class MessageTest(CheckerTestCase):
         entry["expires"] = format_time(created + ttl_seconds)
         self.sent = {**entry, "to": "bob", "state": "sent"}
         self.received = {**entry, "from": "alice", "delivered": format_time(20)}
+        self.received["sequence_number"] = 5
         self.alice.final_listings["outbox"] = [self.sent]
 
     def deliver_message(self, receive_time=30):
@@ -126,16 +127,23 @@ class MessageTest(CheckerTestCase):
         self.deliver_message(receive_time=21)
         self.assert_violations("late")
 
-    def test_restore_exempts_send_within_lead_of_recipient(self):
+    def test_refusal_within_lead_of_restored_recipient_passes(self):
         self.bob.set_clock_offset(7)
         self.bob.add_restore(1, 2)
         self.send_message()
+        self.sent["state"] = "refused"
         self.assert_violations()
 
-    def test_restore_does_not_exempt_send_beyond_lead_of_recipient(self):
+    def test_refusal_beyond_lead_of_restored_recipient_fails(self):
         self.bob.set_clock_offset(5)
         self.bob.add_restore(1, 2)
         self.send_message()
+        self.sent["state"] = "refused"
+        self.assert_violations("false_refusal")
+
+    def test_unreported_loss_by_restore_of_recipient_fails(self):
+        self.send_message()
+        self.bob.add_restore(1, 15)
         self.assert_violations("undelivered")
 
     def test_expiry_without_delivery_passes(self):
@@ -176,28 +184,46 @@ class MessageTest(CheckerTestCase):
         self.deliver_message(receive_time=50)
         self.assert_violations("duplicate")
 
-    def deliver_around_restore(self, sender_offset_seconds):
-        """Bob's lost disk has the message at time 20, and the restored one at time 50."""
-        self.alice.set_clock_offset(sender_offset_seconds)
+    def test_second_delivery_fails_even_after_restore_with_clock_of_sender_ahead(self):
+        self.alice.set_clock_offset(35)
         self.send_message()
         self.bob.add_call(25, "inbox", [self.received])
         self.bob.add_restore(15, 40)
         self.received = {**self.received, "delivered": format_time(50)}
         self.deliver_message(receive_time=60)
-
-    def test_second_delivery_of_held_message_passes_after_restore(self):
-        self.deliver_around_restore(sender_offset_seconds=35)
-        self.assert_violations()
-
-    def test_second_delivery_of_released_message_fails_even_after_restore(self):
-        self.deliver_around_restore(sender_offset_seconds=25)
         self.assert_violations("duplicate")
 
-    def test_handout_before_creation_time_fails(self):
-        self.alice.set_clock_offset(25)
+    def deliver_two_messages(self, second_sequence_number):
+        """Returns the inbox entries of a message sent at time 10, and of one sent at time 12."""
         self.send_message()
-        self.deliver_message(receive_time=30)
-        self.assert_violations("early")
+        self.deliver_message()
+        text = TEXT[::-1]
+        request = {"to": "bob", "text": text, "ttl_seconds": 5000, "idempotency_key": text[:16]}
+        self.alice.add_call(12, "messages", {"id": "2"}, request)
+        fields = {"id": "2", "text": text, "created": format_time(12), "expires": format_time(5012)}
+        second = {**self.received, **fields, "delivered": format_time(40)}
+        second["sequence_number"] = second_sequence_number
+        self.bob.add_call(35, "inbox", [self.received])
+        self.bob.add_call(50, "receive", [second])
+        self.alice.final_listings["outbox"].append({**self.sent, **fields})
+        return [self.received, second]
+
+    def test_inbox_in_order_of_writing_passes(self):
+        self.bob.final_listings["inbox"] = self.deliver_two_messages(second_sequence_number=6)
+        self.assert_violations()
+
+    def test_inbox_in_reverse_order_fails(self):
+        self.bob.final_listings["inbox"] = self.deliver_two_messages(second_sequence_number=6)[::-1]
+        self.assert_violations("order")
+
+    def test_delivery_below_cursor_fails(self):
+        self.bob.final_listings["inbox"] = self.deliver_two_messages(second_sequence_number=5)
+        self.assert_violations("cursor")
+
+    def test_delivery_within_margin_before_expiry_fails(self):
+        self.send_message(ttl_seconds=11)
+        self.bob.final_listings["inbox"] = [self.received]
+        self.assert_violations("late")
 
     def test_second_id_for_one_key_fails(self):
         self.send_message()
