@@ -8,6 +8,7 @@ import org.driftpost.host.api.Route;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code driftpost position}. */
@@ -39,6 +40,11 @@ public final class PositionCommand {
         description = "Decimal degrees north and east, such as -3.37,36.68.")
     private Converters.Coordinates position;
 
+    @Option(
+        names = "--moving",
+        description = "The device may move, so the position counts for only 30 minutes.")
+    private boolean moving;
+
     @Override
     protected void execute(NodeClient client) throws IOException {
       JsonNode result =
@@ -46,7 +52,8 @@ public final class PositionCommand {
               Route.SET_POSITION,
               Json.createObject()
                   .put("latitude", position.latitude())
-                  .put("longitude", position.longitude()));
+                  .put("longitude", position.longitude())
+                  .put("moving", moving));
       printRecord(
           result,
           "The node is in zone "

@@ -14,27 +14,70 @@ import picocli.CommandLine.Option;
 /** {@code driftpost settings}. */
 @Command(name = "settings", description = "Change the given settings of this node, and print all.")
 public final class SettingsCommand extends NodeCommand {
+  enum Switch {
+    ON,
+    OFF
+  }
+
   @Option(
       names = "--retention-days",
       paramLabel = "N",
       description = "Erase each message N days after it was sent or received.")
   private @Nullable Integer retentionDays;
 
+  @Option(
+      names = "--private-travel",
+      paramLabel = "on|off",
+      description = "On leaving a zone, erase all that the phone carries for others.")
+  private @Nullable Switch privateTravel;
+
+  @Option(
+      names = "--stationary",
+      paramLabel = "on|off",
+      description = "The device stays at its last position, so it needs no new fix.")
+  private @Nullable Switch stationary;
+
+  @Option(
+      names = "--radio-seconds-per-day",
+      paramLabel = "N",
+      description = "The airtime on slow links to spend on others' messages.")
+  private @Nullable Integer radioSeconds;
+
+  @Option(
+      names = "--wifi-seconds-per-day",
+      paramLabel = "N",
+      description = "The same on fast links.")
+  private @Nullable Integer wifiSeconds;
+
+  @Option(
+      names = "--flash-bytes-per-day",
+      paramLabel = "N",
+      description = "The bytes to write to storage for others' messages.")
+  private @Nullable Long flashBytes;
+
   @Override
   protected void execute(NodeClient client) throws IOException {
-    ObjectNode changes = Json.createObject().put("retention_days", retentionDays);
+    ObjectNode changes =
+        Json.createObject()
+            .put("retention_days", retentionDays)
+            .put("private_travel", toFlag(privateTravel))
+            .put("stationary", toFlag(stationary))
+            .put("radio_seconds_per_day", radioSeconds)
+            .put("wifi_seconds_per_day", wifiSeconds)
+            .put("flash_bytes_per_day", flashBytes);
     JsonNode settings = client.execute(Route.UPDATE_SETTINGS, changes);
     if (isJson()) {
       printLine(settings.toString());
       return;
     }
     for (var setting : settings.properties()) {
-      printLine(
-          String.format(
-              Locale.ROOT,
-              "%-24s%s",
-              setting.getKey().replace('_', '-'),
-              setting.getValue().asText()));
+      JsonNode value = setting.getValue();
+      String text = value.isBoolean() ? (value.asBoolean() ? "on" : "off") : value.asText();
+      printLine(String.format(Locale.ROOT, "%-24s%s", setting.getKey().replace('_', '-'), text));
     }
+  }
+
+  private static @Nullable Boolean toFlag(@Nullable Switch value) {
+    return value == null ? null : value == Switch.ON;
   }
 }

@@ -67,6 +67,12 @@ public final class StatusCommand extends NodeCommand {
         "clock",
         status.path("time").asText()
             + (status.path("clock_trusted").asBoolean() ? "" : ", untrusted"));
+    if (status.at("/settings/private_travel").asBoolean()) {
+      printField("travel", "private");
+    }
+    if (status.hasNonNull("last_encounter")) {
+      printField("link", "last encounter at " + status.path("last_encounter").asText());
+    }
     for (var gauge : status.path("links").properties()) {
       printField("link", gauge.getKey() + " " + gauge.getValue().asText());
     }

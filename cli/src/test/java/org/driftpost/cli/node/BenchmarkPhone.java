@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -61,8 +64,13 @@ record BenchmarkPhone(int contactCount, int messageCount, int relayCount) {
   }
 
   private void fill(Node phone, Node peer) {
-    phone.setPosition(POSITION);
-    peer.setPosition(POSITION);
+    EnrollmentCode code =
+        new KeyAuthority(new byte[32], phone.getNetwork()).issueVillageCode(POSITION);
+    for (Node node : List.of(phone, peer)) {
+      node.enroll(code);
+      node.setPosition(POSITION);
+      node.setStationary(true);
+    }
     int zone = phone.getStatus().homeZone();
     for (int contact = 0; contact < contactCount; contact++) {
       byte[] secret = new SecureRandomSource().nextBytes(32);

@@ -138,7 +138,17 @@ class MessageCommandsTest {
   @Test
   void settingsAreCheckedAndPersist() throws IOException {
     a.checkFailure(1, "from 1 to 3650", "settings", "--retention-days=0");
-    a.run("settings", "--retention-days=7");
+    a.checkFailure(
+        1, "from 1 to 86400", "settings", "--private-travel=on", "--wifi-seconds-per-day=0");
+    assertThat(a.listField("private_travel", "settings")).containsExactly("false");
+    a.run(
+        "settings",
+        "--retention-days=7",
+        "--private-travel=on",
+        "--flash-bytes-per-day=5000000000");
+    a.run("settings", "--wifi-seconds-per-day=60");
+    assertThat(a.run("settings"))
+        .containsSubsequence("private-travel", "on\n", " 60\n", " 5000000000");
     assertThat(a.listField("retention_days", "settings")).containsExactly("7");
   }
 

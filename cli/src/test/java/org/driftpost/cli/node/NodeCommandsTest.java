@@ -173,8 +173,14 @@ class NodeCommandsTest {
     node.checkFailure(2, "not a time", "trip", "set", "1", "--until", "01/02/2030");
     node.checkFailure(1, "similar names: east", "trip", "set", "Easton", "--until", "2d");
     assertThat(node.run("trip", "set", " ÉAST", "--until", "2d")).contains("(east)");
-    assertThat(node.run("status")).contains("east (home west)");
+    assertThat(node.run("status"))
+        .contains("east (home west)")
+        .containsPattern("trip: +zone \\d \\(east\\) until");
     node.run("trip", "clear");
+    assertThat(node.run("status")).doesNotContain("trip:", "recent position");
+
+    node.run("position", "set", "-0.1,1", "--moving");
+    assertThat(node.run("status")).contains("Without a recent position");
   }
 
   @Test

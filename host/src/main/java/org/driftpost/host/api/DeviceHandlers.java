@@ -16,7 +16,10 @@ import org.driftpost.core.time.NodeClock;
 record DeviceHandlers(ApiHost host, Node node) {
   JsonNode setPosition(Parameters parameters) {
     StatedPosition.setPosition(
-        node, parameters.getDouble("latitude"), parameters.getDouble("longitude"));
+        node,
+        parameters.getDouble("latitude"),
+        parameters.getDouble("longitude"),
+        parameters.getFlag("moving"));
     int zone = node.getStatus().currentZone();
     return Json.createObject()
         .put("current_zone", zone)

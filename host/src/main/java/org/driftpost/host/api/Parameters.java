@@ -183,7 +183,7 @@ public final class Parameters {
     return (int) getLong(name, minimum, maximum);
   }
 
-  private long getLong(String name, long minimum, long maximum) {
+  long getLong(String name, long minimum, long maximum) {
     // A query string carries numbers as text.
     String digits = values.path(name).asText();
     long value = digits.matches("-?\\d{1,18}") ? Long.parseLong(digits) : Long.MIN_VALUE;

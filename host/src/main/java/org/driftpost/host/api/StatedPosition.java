@@ -12,13 +12,22 @@ public final class StatedPosition {
 
   private StatedPosition() {}
 
-  /** Sets the position durably. The first one becomes the home zone, so it must be near a relay. */
+  /**
+   * Sets the position, at which the device stays until the next one. The first one becomes the home
+   * zone, so it must be near a relay.
+   */
   public static void setPosition(Node node, double latitude, double longitude) {
+    setPosition(node, latitude, longitude, false);
+  }
+
+  /** The position of a {@code moving} device counts as one fix, which ages. */
+  static void setPosition(Node node, double latitude, double longitude, boolean moving) {
     Position position = node.getNetwork().getProjection().toPosition(latitude, longitude);
     if (node.getStatus().homeZone() < 0) {
       checkDistance(node.getNetwork().getZoneMap(), position);
     }
     node.setPosition(position);
+    node.setStationary(!moving);
     node.runDueTasks();
   }
 

@@ -9,10 +9,13 @@ import org.driftpost.core.NodeStatus;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.model.Trip;
 
 /** The node's status for its owner, with a warning for each condition that needs attention. */
 final class StatusReport {
   private static final double NEARLY_FULL_SHARE = 0.85;
+  private static final String POSITION_ADVICE =
+      "Run 'driftpost position set LAT,LON', or give the daemon --gpsd.";
   private static final long LOW_DISK_BYTES = 1_000_000;
 
   private final ApiHost host;
@@ -58,7 +61,14 @@ final class StatusReport {
     report.put("current_village", Villages.formatZone(node.getNetwork(), status.currentZone()));
     report.put("home_village", Villages.formatZone(node.getNetwork(), status.homeZone()));
     report.set("enrollment", JsonViews.toJson(status.enrollment()));
-    report.set("settings", OwnerSettings.describeSettings(node));
+    report.set("settings", OwnerSettings.describeSettings(node, status));
+    Trip trip = status.trip();
+    report.set(
+        "trip",
+        trip == null
+            ? null
+            : JsonViews.describeTrip(node.getNetwork(), trip.zone(), trip.untilSeconds()));
+    report.put("last_encounter", JsonViews.formatOptionalTime(status.lastEncounterSeconds()));
     host.describeLinks(report);
     return report;
   }
@@ -95,10 +105,19 @@ final class StatusReport {
           "The data directory is a copy. Your contacts are told which of their messages to send again.");
     }
     if (status.currentZone() < 0) {
+      addWarning(warnings, "zone_unknown", "The zone is unknown. " + POSITION_ADVICE);
+    } else if (status.positionNeeded()) {
       addWarning(
           warnings,
-          "zone_unknown",
-          "The zone is unknown. Pass a relay, or run 'driftpost position set LAT,LON'.");
+          "position_needed",
+          "Without a recent position, this phone only receives, carries, and delivers directly. "
+              + POSITION_ADVICE);
+    } else if (status.zoneKeyMissing()
+        && status.enrollment().state() == EnrollmentStatus.State.ENROLLED) {
+      addWarning(
+          warnings,
+          "zone_key_missing",
+          "This phone is not enrolled in or next to this zone, so it cannot use the relays here. If you stay, ask a colleague for a code.");
     }
   }
 
