@@ -94,11 +94,11 @@ public final class CacheItem {
 
   /** Returns the priority of a wrapped item as a weight, a power of two. */
   public static float getPriority(byte[] buffer, int offset) {
-    return Weight.decodeCoarse(2 * (buffer[offset + PRIORITY_OFFSET] & PRIORITY_MASK));
+    return Math.scalb(1f, -(buffer[offset + PRIORITY_OFFSET] & PRIORITY_MASK));
   }
 
   public static void setPriority(byte[] buffer, int offset, float weight) {
-    int priority = Math.min(PRIORITY_MASK, Weight.encodeCoarse(weight) / 2);
+    int priority = Math.max(0, Math.min(PRIORITY_MASK, -Math.getExponent(weight)));
     buffer[offset + PRIORITY_OFFSET] =
         (byte) ((buffer[offset + PRIORITY_OFFSET] & THIS_ZONE_BIT) | priority);
   }

@@ -21,7 +21,7 @@ final class CacheLog {
   static final long MAX_BYTES = 192L << 20;
 
   /** The share of the space that live items may fill. Compaction writes 3 times what it frees. */
-  static final double UTILIZATION = 0.85;
+  static final double UTILIZATION = org.driftpost.core.policy.Tuning.get("utilization", 0.88);
 
   private static final String SUFFIX = ".log";
   private static final int OFFSET_BITS = 24;

@@ -117,6 +117,10 @@ public final class CopyIndex {
     return zones[slot];
   }
 
+  public void setZone(int slot, int zone) {
+    zones[slot] = (char) zone;
+  }
+
   /** Returns the expiry in hours since the Unix epoch. */
   public int getExpiryHour(int slot) {
     return expiriesAndHints[slot] >>> HINT_BITS & EXPIRY_MASK;

@@ -248,13 +248,6 @@ public final class CopyStore {
     }
   }
 
-  /** Gives a private cache copy the local label, which lacks its address; returns its slot. */
-  public int moveToLocal(int privateSlot) {
-    int slot = getCopies(Label.LOCAL).addFrom(getCopies(Label.PRIVATE), privateSlot);
-    getCopies(Label.PRIVATE).remove(privateSlot);
-    return slot;
-  }
-
   /** Frees a cache copy that another entry has made redundant. */
   public void removeRedundant(CopyIndex index, int slot) {
     assert !index.hasFlag(slot, CopyIndex.COUNTED) : "a counted copy is never redundant";

@@ -3,7 +3,7 @@ package org.driftpost.core.carry;
 import org.driftpost.core.platform.RandomSource;
 
 /**
- * Encodings of a weight, a number between 0 and 2 that estimates how rare an envelope is nearby.
+ * Encodings of a weight, a number between 0 and 16 that estimates how rare an envelope is nearby.
  * Both are the leading bits of a float, which are piecewise linear in its logarithm and order like
  * it.
  */
@@ -11,25 +11,30 @@ public final class Weight {
   /** Stored codes are below this. */
   public static final int CODE_LIMIT = 1 << 15;
 
-  /** Coarse codes count half octaves down from 1, and are below this. */
+  /** Coarse codes count half octaves down from 4, and are below this. */
   public static final int COARSE_CODE_LIMIT = 64;
 
   private static final int CODE_SHIFT = 15;
   private static final int MANTISSA_BITS = 23;
   private static final int COARSE_SHIFT = MANTISSA_BITS - 1;
   private static final int ONE_BITS = Float.floatToRawIntBits(1f);
-  private static final int MIN_CODE = Float.floatToRawIntBits(1e-12f) >>> CODE_SHIFT;
+  private static final int MAX_COARSE_BITS = Float.floatToRawIntBits(4f);
+
+  /** The leading bits of the weight whose code is 0. */
+  private static final int CODE_OFFSET = (Float.floatToRawIntBits(16f) >> CODE_SHIFT) - CODE_LIMIT;
+
+  private static final int MIN_CODE = (Float.floatToRawIntBits(1e-12f) >> CODE_SHIFT) - CODE_OFFSET;
 
   private Weight() {}
 
-  /** Returns the stored code. Values from 2 share the highest. */
+  /** Returns the stored code. Values from 16 share the highest. */
   public static int encode(float weight) {
     int code = (Float.floatToRawIntBits(weight) + (1 << (CODE_SHIFT - 1))) >> CODE_SHIFT;
-    return Math.max(MIN_CODE, Math.min(CODE_LIMIT - 1, code));
+    return Math.max(MIN_CODE, Math.min(CODE_LIMIT - 1, code - CODE_OFFSET));
   }
 
   public static float decode(int code) {
-    return Float.intBitsToFloat(code << CODE_SHIFT);
+    return Float.intBitsToFloat((code + CODE_OFFSET) << CODE_SHIFT);
   }
 
   /** Returns the code that goes on air. Random rounding keeps the mean, and hides the value. */
@@ -40,7 +45,8 @@ public final class Weight {
 
   /** Returns the coarse code of {@code weight}, rounded down. */
   public static int encodeCoarse(float weight) {
-    int code = (ONE_BITS >> COARSE_SHIFT) - (Float.floatToRawIntBits(weight) >> COARSE_SHIFT);
+    int code =
+        (MAX_COARSE_BITS >> COARSE_SHIFT) - (Float.floatToRawIntBits(weight) >> COARSE_SHIFT);
     return Math.max(0, Math.min(COARSE_CODE_LIMIT - 1, code));
   }
 
@@ -52,7 +58,7 @@ public final class Weight {
   }
 
   public static float decodeCoarse(int code) {
-    return Float.intBitsToFloat(ONE_BITS - (code % COARSE_CODE_LIMIT << COARSE_SHIFT));
+    return Float.intBitsToFloat(MAX_COARSE_BITS - (code % COARSE_CODE_LIMIT << COARSE_SHIFT));
   }
 
   /** Approximates {@code weight} to the power {@code exponent}, identically on every platform. */

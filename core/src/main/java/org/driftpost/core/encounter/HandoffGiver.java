@@ -3,8 +3,6 @@ package org.driftpost.core.encounter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.HandoffLedger.Handoff;
 import org.driftpost.core.carry.Label;
@@ -15,15 +13,13 @@ import org.driftpost.core.model.MalformedDataException;
 
 /** The giver's side of an encounter's handoffs: steps 1 and 3. */
 final class HandoffGiver {
-  private final CopyStore copies;
   private final HandoffLedger ledger;
   private final CopyReceiver receiver;
   private final ArrayDeque<List<Handoff>> openBatches = new ArrayDeque<>();
   private List<Handoff> nextBatch = new ArrayList<>();
   private long nextHandoffId;
 
-  HandoffGiver(CopyStore copies, HandoffLedger ledger, CopyReceiver receiver, long firstHandoffId) {
-    this.copies = copies;
+  HandoffGiver(HandoffLedger ledger, CopyReceiver receiver, long firstHandoffId) {
     this.ledger = ledger;
     this.receiver = receiver;
     nextHandoffId = firstHandoffId;
@@ -58,8 +54,6 @@ final class HandoffGiver {
     for (int item = 0; item < handoffs.size(); item++) {
       Handoff handoff = handoffs.get(item);
       if (stored.isSet(item)) {
-        CopyIndex index = copies.getCopies(handoff.label());
-        receiver.markSent(index, index.find(handoff.address()));
         keptBits |= ledger.subtract(handoff) ? 1 << item : 0;
       } else {
         ledger.releaseReservation(handoff);

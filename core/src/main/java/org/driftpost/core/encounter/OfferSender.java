@@ -103,7 +103,6 @@ final class OfferSender {
       entries[i] =
           Offer.createEntry(
               hashes[i],
-              present && forwarding.isAhead(index, slot),
               present && forwarding.isAtRelay(index, slot),
               Weight.encodeCoarse(shares[i], random));
     }
@@ -126,7 +125,7 @@ final class OfferSender {
         CopyIndex index = selection.getIndex(position);
         int slot = selection.findSlot(position);
         if (slot != CopyIndex.ABSENT) {
-          forwarding.handlePeerHolds(index, slot, shares[i], answers[i] == Offer.HELD_AHEAD);
+          forwarding.handlePeerHolds(index, slot, shares[i], answers[i] == Offer.HELD_AT_RELAY);
         }
       }
     }
@@ -184,9 +183,8 @@ final class OfferSender {
     if (givenCount > 0) {
       buffer[offset - 3] = (byte) givenCount;
       giver.reserve(label, index.getAddress(slot), givenCount);
-    } else {
-      receiver.markSent(index, slot);
     }
+    receiver.markSent(index, slot);
     return true;
   }
 }

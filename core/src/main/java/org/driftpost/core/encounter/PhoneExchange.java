@@ -122,13 +122,11 @@ final class PhoneExchange implements Round {
             if (codes[position] == Offer.WANTED) {
               int entry = entries[position];
               codes[position] =
-                  (byte) (forwarding.isAhead(index, slot) ? Offer.HELD_AHEAD : Offer.HELD);
-              forwarding.mergeOffer(
-                  index, slot, Offer.getShare(entry), Offer.isAhead(entry), Offer.isAtRelay(entry));
+                  (byte) (forwarding.isAtRelay(index, slot) ? Offer.HELD_AT_RELAY : Offer.HELD);
+              forwarding.mergeOffer(index, slot, Offer.getShare(entry), Offer.isAtRelay(entry));
             }
           });
     }
-    forwarding.finishOffer();
     answers.add(Offer.encodeAnswers(codes));
   }
 

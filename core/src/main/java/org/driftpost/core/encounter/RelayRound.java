@@ -2,7 +2,7 @@ package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -17,6 +17,7 @@ import org.driftpost.core.encounter.wire.VisitClaim;
 import org.driftpost.core.encounter.wire.WrappedItems;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.policy.RelayCache;
+import org.driftpost.core.policy.RelayStream;
 import org.driftpost.core.policy.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class RelayRound implements Round {
   /** The relay's own envelopes that a phone takes on one link. */
   static final int MAX_PLAIN_COUNT = 4;
+
+  /** A cursor follows this many records of a stream, so that a cut link loses little. */
+  private static final int CURSOR_INTERVAL = 16;
 
   private static final int ANNOUNCEMENT_MARGIN_BITS = 10;
   private static final int INVENTORY_MARGIN_BITS = 11;
@@ -33,8 +37,8 @@ final class RelayRound implements Round {
   private final RelayCache cache;
   private final RoundLink link;
   private final boolean withInventory;
-  private final int linkCursor;
-  private final IntConsumer cursorListener;
+  private final long linkCursor;
+  private final LongConsumer cursorListener;
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
   private @Nullable VisitClaim visit;
   private boolean uploadsAllowed;
@@ -44,11 +48,9 @@ final class RelayRound implements Round {
   private int inventoryPosition = -1;
 
   private @Nullable Announcer announcer;
-  private @Nullable Selection stream;
+  private @Nullable RelayStream stream;
   private @Nullable RecordBuilder streamRecord;
-  private int streamPosition;
-  private int streamBytes;
-  private int streamCursor;
+  private int uncursoredRecordCount;
 
   /**
    * {@code linkCursor} is what this link has been streamed, and {@code cursorListener} gets its
@@ -60,8 +62,8 @@ final class RelayRound implements Round {
       RelayCache cache,
       RoundLink link,
       RelayClaim claim,
-      int linkCursor,
-      IntConsumer cursorListener) {
+      long linkCursor,
+      LongConsumer cursorListener) {
     this.copies = copies;
     this.receiver = receiver;
     this.cache = cache;
@@ -128,11 +130,9 @@ final class RelayRound implements Round {
               link.ownSalt(),
               ANNOUNCEMENT_MARGIN_BITS);
     }
-    int cursor = linkCursor == RelayCache.NO_CURSOR ? claim.cursor() : linkCursor;
-    stream = cache.selectStreamed(cursor, link.properties());
+    long cursor = linkCursor == RelayCache.NO_CURSOR ? claim.cursor() : linkCursor;
+    stream = cache.startStream(cursor, link.properties());
     streamRecord = new RecordBuilder(RecordKind.WRAPPED_ITEMS, link.properties());
-    streamBytes = cache.getStreamBytes(link.properties());
-    streamCursor = cache.getCursor();
   }
 
   @Override
@@ -153,16 +153,20 @@ final class RelayRound implements Round {
     if (stream == null || streamRecord == null) {
       return null;
     }
-    byte[] record = createStreamRecord(stream, streamRecord);
-    if (record != null) {
-      return record;
+    RelayStream current = stream;
+    if (uncursoredRecordCount++ < CURSOR_INTERVAL) {
+      byte[] record = createStreamRecord(current, streamRecord);
+      if (record != null) {
+        return record;
+      }
+      stream = null;
+      streamRecord = null;
     }
-    stream = null;
-    streamRecord = null;
-    cursorListener.accept(streamCursor);
-    return ByteBuffer.allocate(1 + Integer.BYTES)
+    uncursoredRecordCount = 0;
+    cursorListener.accept(current.getCursor());
+    return ByteBuffer.allocate(1 + Long.BYTES)
         .put(RecordKind.CURSOR)
-        .putInt(streamCursor)
+        .putLong(current.getCursor())
         .array();
   }
 
@@ -185,18 +189,16 @@ final class RelayRound implements Round {
     return new Page(inventoryPosition < 0, inventoryBits, values).encode(RecordKind.INVENTORY);
   }
 
-  private byte @Nullable [] createStreamRecord(Selection selection, RecordBuilder record) {
-    CopyIndex items = cache.getItems();
-    while (streamPosition < selection.getSize() && streamBytes > 0 && !record.isFull()) {
-      int slot = selection.findSlot(streamPosition++);
-      int length =
-          slot == CopyIndex.ABSENT
-              ? 0
-              : copies.read(items, slot, record.getBuffer(), record.getSize());
+  private byte @Nullable [] createStreamRecord(RelayStream source, RecordBuilder record) {
+    while (!record.isFull()) {
+      int slot = source.pollSlot();
+      if (slot == CopyIndex.ABSENT) {
+        break;
+      }
+      int length = copies.read(cache.getItems(), slot, record.getBuffer(), record.getSize());
       if (length > 0) {
-        CacheItem.setPriority(record.getBuffer(), record.getSize(), cache.handleStreamed(slot));
+        CacheItem.setPriority(record.getBuffer(), record.getSize(), source.takePriority(slot));
         record.addBytes(length);
-        streamBytes -= length;
       }
     }
     return record.poll();

@@ -129,7 +129,7 @@ public final class RoundFactory {
       long firstReceivedId = hash.getLong(initiator ? Long.BYTES : 0);
       handoffs =
           new Handoffs(
-              new HandoffGiver(copies, ledger, receiver, firstGivenId),
+              new HandoffGiver(ledger, receiver, firstGivenId),
               new HandoffReceiver(copies, ledger, policy, receiver, counters, firstReceivedId),
               answers);
     }

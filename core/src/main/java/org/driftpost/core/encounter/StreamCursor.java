@@ -5,13 +5,13 @@ import org.driftpost.core.policy.RelayCache;
 /** How far one relay's stream has been read. It lapses, so that older items come again. */
 final class StreamCursor {
   private static final long LIFETIME_MILLIS =
-      (long) (org.driftpost.core.policy.Tuning.get("cursor_h", 2) * 3_600_000);
+      (long) (org.driftpost.core.policy.Tuning.get("cursor_h", 12) * 3_600_000);
 
   private int site;
-  private int value = RelayCache.NO_CURSOR;
+  private long value = RelayCache.NO_CURSOR;
   private long endMillis = Long.MIN_VALUE;
 
-  int get(int currentSite, long nowMillis) {
+  long get(int currentSite, long nowMillis) {
     if (currentSite != site || nowMillis >= endMillis) {
       site = currentSite;
       clear();
@@ -19,7 +19,7 @@ final class StreamCursor {
     return value;
   }
 
-  void set(int currentSite, int newValue, long nowMillis) {
+  void set(int currentSite, long newValue, long nowMillis) {
     if (get(currentSite, nowMillis) == RelayCache.NO_CURSOR) {
       endMillis = nowMillis + LIFETIME_MILLIS;
     }

@@ -3,7 +3,7 @@ package org.driftpost.core.encounter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -34,7 +34,7 @@ final class VisitRound implements Round {
       boolean uploading,
       boolean receiving,
       VisitClaim claim,
-      IntConsumer cursorListener,
+      LongConsumer cursorListener,
       RequestLimiter limiter) {}
 
   private final CopyStore copies;
@@ -89,7 +89,7 @@ final class VisitRound implements Round {
     } else if (kind == RecordKind.COPIES) {
       handlePlainEnvelopes(Batch.decodeCopies(body));
     } else if (kind == RecordKind.CURSOR) {
-      access.cursorListener().accept(body.getInt());
+      access.cursorListener().accept(body.getLong());
     } else if (kind == RecordKind.REPLY || kind == RecordKind.WRAPPED_ITEMS) {
       // A phone without the key checks the format too, or an error would show that it has one.
       WrappedItems.forEach(

@@ -119,7 +119,6 @@ final class ReceivedCopies implements CopyReceiver {
     if (slot != CopyIndex.ABSENT
         || !isAdmissible(buffer, offset)
         || copies.getVaccines(Label.LOCAL).contains(address)
-        || (RELAXED && copies.getVaccines(Label.PRIVATE).contains(address))
         || !policy.reserveCached(Envelope.getLength(buffer[offset]))) {
       return slot;
     }
@@ -133,8 +132,6 @@ final class ReceivedCopies implements CopyReceiver {
     changeCount++;
     return copies.addCached(Label.LOCAL, buffer, offset);
   }
-
-  private static final boolean RELAXED = org.driftpost.core.policy.Tuning.get("relaxed", 0) > 0;
 
   /** Each label keeps the vaccine only for a copy of its own, so neither shows in the other. */
   @Override

@@ -11,7 +11,7 @@ import org.driftpost.core.routing.MovementTracker;
  * that nothing private affects, and the private label uses the rest.
  */
 final class CacheBudget {
-  private static final float RESIDENT_LOCAL_SHARE = Tuning.get("home_share", 0.8);
+  private static final float RESIDENT_LOCAL_SHARE = Tuning.get("home_share", 0.85);
 
   /** A visitor's load is mostly what it brought. */
   private static final float VISITOR_LOCAL_SHARE = Tuning.get("away_share", 0.5);

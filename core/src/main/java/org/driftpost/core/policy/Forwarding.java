@@ -30,11 +30,6 @@ public interface Forwarding {
     return 0;
   }
 
-  /** Returns whether the envelope is known to have been nearer to its destination than here. */
-  default boolean isAhead(CopyIndex index, int slot) {
-    return false;
-  }
-
   /** Returns whether to tell the peer that a relay of this zone has had the envelope. */
   default boolean isAtRelay(CopyIndex index, int slot) {
     return false;
@@ -44,14 +39,10 @@ public interface Forwarding {
   default void handleSent(CopyIndex index, int slot, float share) {}
 
   /** Applies the peer's answer that it already holds the copy, offered with {@code share}. */
-  default void handlePeerHolds(CopyIndex index, int slot, float share, boolean peerAhead) {}
+  default void handlePeerHolds(CopyIndex index, int slot, float share, boolean atRelay) {}
 
   /** Applies the peer's offer of a held copy. It moves no slot. */
-  default void mergeOffer(
-      CopyIndex index, int slot, float share, boolean peerAhead, boolean atRelay) {}
-
-  /** Applies what had to wait until all of an offer was matched. */
-  default void finishOffer() {}
+  default void mergeOffer(CopyIndex index, int slot, float share, boolean atRelay) {}
 
   /** Sets the weight and the hint of a copy that has just arrived. */
   default void handleReceived(CopyIndex index, int slot, float share, int hint, boolean atRelay) {}

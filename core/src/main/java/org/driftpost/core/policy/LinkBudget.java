@@ -6,13 +6,13 @@ import org.driftpost.core.network.Setting;
 
 /** What a link's airtime costs, and how much of it one round may use. */
 final class LinkBudget {
-  private static final float RADIO_PRICE = Tuning.get("radio_price", 0.02);
-  private static final float WIFI_PRICE = Tuning.get("wifi_price", 0.002);
+  /** The price at {@link #RADIO_BYTES_PER_SECOND}. It is proportional to the airtime per byte. */
+  private static final float RADIO_PRICE = Tuning.get("radio_price", 0.03);
 
-  /** The rates in bytes per second at which the two prices apply. Others are interpolated. */
-  private static final double RADIO_RATE = 2700;
+  private static final double RADIO_BYTES_PER_SECOND = 2700;
 
-  private static final double WIFI_RATE = 250_000;
+  /** On a fast link the price stands for the receiver's storage, not for airtime. */
+  private static final float MIN_PRICE = Tuning.get("wifi_price", 0.01);
 
   /** About the share of the time for which a phone would transmit without a duty cycle. */
   private static final double NEEDED_DUTY_CYCLE = 0.02;
@@ -46,12 +46,7 @@ final class LinkBudget {
 
   /** Returns the least value for which a copy is worth its airtime. */
   float getPrice() {
-    double position =
-        StrictMath.log(bytesPerSecond / RADIO_RATE) / StrictMath.log(WIFI_RATE / RADIO_RATE);
-    return (float)
-            (RADIO_PRICE
-                * StrictMath.pow(WIFI_PRICE / RADIO_PRICE, position)
-                * network.get(Setting.PRICE_FACTOR))
-        * (1 << throttle);
+    double price = Math.max(MIN_PRICE, RADIO_PRICE * RADIO_BYTES_PER_SECOND / bytesPerSecond);
+    return (float) (price * network.get(Setting.PRICE_FACTOR)) * (1 << throttle);
   }
 }

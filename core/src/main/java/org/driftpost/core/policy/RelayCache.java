@@ -17,24 +17,21 @@ import org.driftpost.core.platform.Platform;
 /** A blind relay's decisions, from the outer headers alone: what to keep, announce and stream. */
 public final class RelayCache {
   /** The cursor of a phone that has not downloaded from this relay lately. */
-  public static final int NO_CURSOR = 0;
+  public static final long NO_CURSOR = 0;
 
   private static final float FAST_STREAM_SECONDS = 30;
   private static final float SLOW_STREAM_SECONDS = Tuning.get("slow_stream_s", 5);
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.9f;
 
-  /** The factor on an item's weight each time that it is streamed. */
-  private static final float STREAM_DECAY = Tuning.get("stream_decay", 0.93);
-
-  /** An item for another zone is not streamed below this weight. */
-  private static final float MIN_STREAMED_WEIGHT = Tuning.get("stream_floor", 0x1p-12);
-
   private static final float THIS_ZONE_FACTOR = Tuning.get("this_zone", 2);
 
   /** A vaccine takes a quarter of an envelope's bytes. */
-  private static final float VACCINE_FACTOR = 4;
+  private static final float VACCINE_FACTOR = Tuning.get("vaccine_factor", 1);
 
-  private static final float VACCINE_WEIGHT = Tuning.get("relay_vaccine", 0.1);
+  private static final int VACCINE_DISPLACEMENT_DIVISOR = 4;
+  private static final float FRESH_WEIGHT = Tuning.get("fresh", 2);
+
+  private static final float VACCINE_WEIGHT = Tuning.get("relay_vaccine", 1);
 
   /** The mean by which an outer header's expiry is later than the envelope's. */
   private static final int EXPIRY_ROUNDING_HOURS = 6;
@@ -43,6 +40,7 @@ public final class RelayCache {
   private static final float DISPLACEMENT_DIVISOR = Tuning.get("displacement", 8);
 
   private static final int MAX_EVICTED_COUNT = (int) Tuning.get("relay_memory", 80_000);
+  private static final int WEIGHT_CODES_PER_UPLOAD = 8;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final int SLACK_DIVISOR = 64;
 
@@ -63,6 +61,7 @@ public final class RelayCache {
   private final LongArrayDeque evictedEntries = new LongArrayDeque();
 
   private int uploadNumber;
+  private boolean exhausted;
   private long displacedBytes;
   private long displacementEndMillis = Long.MIN_VALUE;
 
@@ -71,7 +70,12 @@ public final class RelayCache {
     this.copies = copies;
     this.platform = platform;
     items = copies.getCopies(Label.LOCAL);
-    runNumber = 1 + platform.random().nextInt(Character.MAX_VALUE);
+    runNumber = 1 + platform.random().nextInt(Integer.MAX_VALUE - 1);
+    // Upload numbers are not saved, and a lighter item is most likely an older one.
+    uploadNumber = Weight.CODE_LIMIT / WEIGHT_CODES_PER_UPLOAD;
+    for (int slot = 0; slot < items.getSize(); slot++) {
+      items.setZone(slot, items.getWeightCode(slot) / WEIGHT_CODES_PER_UPLOAD);
+    }
   }
 
   public CopyIndex getItems() {
@@ -97,11 +101,6 @@ public final class RelayCache {
     return (int) ring[(evictedEntries.head + position - items.getSize()) % ring.length];
   }
 
-  /** Returns a cursor after which only later uploads are streamed. */
-  public int getCursor() {
-    return runNumber << Character.SIZE | uploadNumber;
-  }
-
   /** Returns this zone's envelopes, as many as the link can announce. */
   public Selection selectAnnounced(LinkProperties link) {
     Selection.Builder builder = new Selection.Builder(items, items);
@@ -116,36 +115,18 @@ public final class RelayCache {
     return builder.build((int) (budgetBytes / ANNOUNCEMENT_ENTRY_BYTES));
   }
 
-  /** Returns the items uploaded after {@code cursor}, rarest first. */
-  public Selection selectStreamed(int cursor, LinkProperties link) {
-    Selection.Builder builder = new Selection.Builder(items, items);
-    boolean hasCursor = cursor >>> Character.SIZE == runNumber;
-    int newUploadCount = (char) (uploadNumber - cursor);
-    int nowHour = copies.getNowHour();
-    for (int slot = 0; slot < items.getSize(); slot++) {
-      boolean spent =
-          items.getWeight(slot) < MIN_STREAMED_WEIGHT
-              && !items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE);
-      if (!spent && (!hasCursor || (char) (uploadNumber - items.getZone(slot)) < newUploadCount)) {
-        builder.add(items, slot, getValue(slot, nowHour));
-      }
+  /** Starts a stream of what {@code cursor} does not cover. */
+  public RelayStream startStream(long cursor, LinkProperties link) {
+    StreamRange known = StreamRange.decode(cursor);
+    if (known.run() != runNumber) {
+      known = new StreamRange(runNumber, uploadNumber, uploadNumber);
     }
-    return builder.build(
-        getStreamBytes(link) / (CacheItem.VACCINE_BYTES + CacheItem.WRAP_OVERHEAD_BYTES));
-  }
-
-  public int getStreamBytes(LinkProperties link) {
     float seconds = link.isFast() ? FAST_STREAM_SECONDS : SLOW_STREAM_SECONDS;
-    return Math.min(
-        network.getInt(Setting.RELAY_STREAM_BYTES),
-        new LinkBudget(network, link, 0).getBytes(seconds));
-  }
-
-  /** Applies that an item is streamed, and returns the priority that goes with it. */
-  public float handleStreamed(int slot) {
-    float weight = items.getWeight(slot);
-    items.setWeight(slot, weight * STREAM_DECAY);
-    return Weight.roundToPowerOfTwo(weight, platform.random());
+    int maxBytes =
+        Math.min(
+            network.getInt(Setting.RELAY_STREAM_BYTES),
+            new LinkBudget(network, link, 0).getBytes(seconds));
+    return new RelayStream(items, platform.random(), known, uploadNumber, maxBytes);
   }
 
   /** Returns up to {@code maxCount} envelopes that the relay holds unwrapped: its reports. */
@@ -185,15 +166,15 @@ public final class RelayCache {
     if (slot == CopyIndex.ABSENT) {
       return reserveSpace(CacheItem.getLength(buffer[offset])) && addItem(buffer, offset);
     }
-    if (items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE)) {
-      return false;
-    }
-    if (!vaccine) {
+    if (!vaccine || items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE)) {
       return false;
     }
     // The relay cannot verify a vaccine, so it counts as a displacement.
-    if (!tryDisplace(items.getLength(slot) / VACCINE_FACTOR)) {
-      return false;
+    if (isProtected(slot)) {
+      if (!canDisplace()) {
+        return false;
+      }
+      displacedBytes += items.getLength(slot) / VACCINE_DISPLACEMENT_DIVISOR;
     }
     copies.removeRedundant(items, slot);
     return addItem(buffer, offset);
@@ -217,18 +198,26 @@ public final class RelayCache {
     if (excessBytes <= 0) {
       return true;
     }
-    long evictedBytes = excessBytes + budgetBytes / SLACK_DIVISOR;
-    if (budgetBytes < length
-        || !tryDisplace((double) Math.min(evictedBytes, budgetBytes / SLACK_DIVISOR))) {
+    boolean displacing = canDisplace();
+    if (!displacing && exhausted) {
       return false;
     }
     int nowHour = copies.getNowHour();
+    long bytesBefore = items.getCacheBytes();
     ValueEviction.evict(
-        copies, items, evictedBytes, slot -> getValue(slot, nowHour), this::rememberEvicted);
-    return true;
+        copies,
+        items,
+        excessBytes + budgetBytes / SLACK_DIVISOR,
+        slot ->
+            !displacing && isProtected(slot) ? ValueEviction.PROTECTED : getValue(slot, nowHour),
+        this::rememberEvicted);
+    // A scan for each further item would let a flood occupy the processor.
+    exhausted = bytesBefore - items.getCacheBytes() < excessBytes + budgetBytes / SLACK_DIVISOR;
+    return bytesBefore - items.getCacheBytes() >= excessBytes;
   }
 
   private void rememberEvicted(int slot) {
+    displacedBytes += isProtected(slot) ? items.getLength(slot) : 0;
     evictedEntries.addLast(
         (long) items.getExpiryHour(slot) << Integer.SIZE
             | Integer.toUnsignedLong(getInventoryEntry(slot)));
@@ -239,23 +228,29 @@ public final class RelayCache {
     }
   }
 
-  private boolean tryDisplace(double bytes) {
+  /** The envelopes that wait for this zone's recipients have no other fixed place. */
+  private boolean isProtected(int slot) {
+    return !items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE)
+        && (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE) || items.getWeight(slot) >= FRESH_WEIGHT);
+  }
+
+  private boolean canDisplace() {
     long nowMillis = platform.clock().getMonotonicMillis();
     if (nowMillis >= displacementEndMillis) {
       displacementEndMillis = nowMillis + HOUR_MILLIS;
       displacedBytes = 0;
+      exhausted = false;
     }
-    boolean allowed =
-        displacedBytes + bytes <= copies.getCacheBudgetBytes() / (double) DISPLACEMENT_DIVISOR;
-    displacedBytes += allowed ? (long) bytes : 0;
-    return allowed;
+    return displacedBytes < copies.getCacheBudgetBytes() / (double) DISPLACEMENT_DIVISOR;
   }
 
   private float getValue(int slot, int nowHour) {
     int remainingHours = items.getExpiryHour(slot) - nowHour - EXPIRY_ROUNDING_HOURS;
     return items.getWeight(slot)
         * Valuation.getTimeFactor(Math.max(EXPIRY_ROUNDING_HOURS, remainingHours))
-        * (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE) ? THIS_ZONE_FACTOR : 1)
+        * (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE)
+            ? THIS_ZONE_FACTOR
+            : Valuation.getAgeFactor(remainingHours))
         * (items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE) ? VACCINE_FACTOR : 1);
   }
 }

@@ -23,21 +23,16 @@ public final class RelayVisit {
   private static final float SLOW_PRICE = Tuning.get("radio_upload_price", 0.01);
 
   /** The part of its weight that a copy gives the relay, once in a stay. */
-  private static final float UPLOAD_SHARE = 0.9f;
+  private static final float UPLOAD_SHARE = 0.5f;
 
   private static final float THIS_ZONE_FACTOR = 2;
 
-  /** The factor on the weight of an import that the zone's relay lacks. */
-  private static final float MISSING_GAIN = Tuning.get("missing_gain", 3);
-
-  private static final float MAX_GAINING_WEIGHT = 0.3f;
   private static final int MAX_UPLOAD_COUNT = (int) Tuning.get("upload_count", 16384);
   private static final float UPLOAD_SECONDS = Tuning.get("upload_s", 12);
   private static final int MEAN_ITEM_BYTES = 180;
   private static final float STREAMED_SHARE = Tuning.get("streamed_share", 0.5);
-  private static final float MAX_STREAMED_WEIGHT = Tuning.get("streamed_cap", 0.5);
-  private static final float MIN_KEPT_VALUE = Tuning.get("kept_value", 0.0002);
-  private static final boolean UPLOAD_STREAMED = Tuning.get("upload_streamed", 1) > 0;
+  private static final float MIN_KEPT_VALUE = Tuning.get("kept_value", 0.001);
+  private static final boolean UPLOAD_STREAMED = Tuning.get("upload_streamed", 0) > 0;
 
   private static final float PLAIN_WEIGHT = 0.25f;
 
@@ -84,7 +79,7 @@ public final class RelayVisit {
         if (listings != null && listings[slot] != Listing.ABSENT) {
           markAtRelay(index, slot);
         } else if (listings != null || !index.hasFlag(slot, CopyIndex.AT_RELAY)) {
-          addUpload(builder, index, slot, price, listings != null && label == Label.PRIVATE);
+          addUpload(builder, index, slot, price);
         }
       }
     }
@@ -92,8 +87,7 @@ public final class RelayVisit {
         Math.min(MAX_UPLOAD_COUNT, budget.getBytes(UPLOAD_SECONDS) / MEAN_ITEM_BYTES));
   }
 
-  private void addUpload(
-      Selection.Builder builder, CopyIndex index, int slot, float price, boolean missingImport) {
+  private void addUpload(Selection.Builder builder, CopyIndex index, int slot, float price) {
     int destination = index.getZone(slot);
     int remainingHours = valuation.getRemainingHours(index, slot);
     boolean local = valuation.isLocal(destination);
@@ -102,15 +96,8 @@ public final class RelayVisit {
     if ((authored && local && !isolated) || index.hasFlag(slot, CopyIndex.FROM_RELAY)) {
       return;
     }
-    boolean rare =
-        missingImport
-            && !index.hasFlag(slot, CopyIndex.AT_RELAY)
-            && index.getWeight(slot) < MAX_GAINING_WEIGHT
-            && !valuation.isAhead(index, slot);
-    float weight = index.getWeight(slot) * (rare ? MISSING_GAIN : 1);
-    float value = weight * Valuation.getTimeFactor(remainingHours);
+    float value = index.getWeight(slot) * Valuation.getTimeFactor(remainingHours);
     if (value > price || (remainingHours > 0 && copies.isUnsent(index, slot))) {
-      index.setWeight(slot, weight);
       builder.add(
           index, slot, value * (local ? THIS_ZONE_FACTOR : Valuation.getAgeFactor(remainingHours)));
     }
@@ -144,14 +131,14 @@ public final class RelayVisit {
       index.setWeight(slot, index.getWeight(slot) - share);
     }
     // What is new to a relay is rarer in its zone than the copy's own weight says.
-    float priority = valuation.isAhead(index, slot) ? share : (float) Math.sqrt(share);
+    float priority = valuation.isAhead(index, slot) ? share : 1;
     markAtRelay(index, slot);
     return Weight.roundToPowerOfTwo(priority, random);
   }
 
   /** Returns the weight at which to keep a streamed envelope, or 0 to drop it. */
   public float getKeptWeight(float priority, int destination, int expiryHour) {
-    float weight = Math.min(MAX_STREAMED_WEIGHT, priority * STREAMED_SHARE);
+    float weight = priority * STREAMED_SHARE;
     float value =
         weight
             * utilities[destination]

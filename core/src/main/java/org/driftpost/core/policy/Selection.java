@@ -63,7 +63,7 @@ public final class Selection {
       this.privateIndex = privateIndex;
     }
 
-    /** Values from 32 share the first rank. */
+    /** Values from 256 share the first rank. */
     void add(CopyIndex index, int slot, float value) {
       addByCode(index, slot, Weight.encode(value / 16));
     }

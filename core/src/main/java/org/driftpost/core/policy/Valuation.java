@@ -12,19 +12,16 @@ import org.driftpost.core.routing.RouteTable;
  */
 final class Valuation {
   /** The utility of a resident for an envelope of its zone. */
-  static final float LOCAL_UTILITY = Tuning.get("local_utility", 1);
+  static final float LOCAL_UTILITY = Tuning.get("local_utility", 2);
 
   /** The utility that a phone near a relay adds for an envelope that no relay here has had. */
   static final float HUB_UTILITY = Tuning.get("hub", 0.5);
 
   /** The utility of any phone for any envelope: it meets others, who may be better. */
-  private static final float BASE_UTILITY = Tuning.get("stay_utility", 0.15);
+  private static final float BASE_UTILITY = Tuning.get("stay_utility", 0.1);
 
-  /** The utility of a certain move toward the destination, which rises with the saved cost. */
-  private static final float MIN_HEADING_UTILITY = 1.2f;
-
-  private static final float MAX_HEADING_UTILITY = 3;
-  private static final float UTILITY_PER_SAVED_COST = 0.25f;
+  /** The utility of a certain move toward the destination. */
+  private static final float HEADING_UTILITY = Tuning.get("heading", 2);
 
   /** With this long left, an envelope has half its chance. */
   private static final float HALF_CHANCE_HOURS = 6;
@@ -72,12 +69,10 @@ final class Valuation {
     float[] utilities = new float[costs.length];
     for (int destination = 0; destination < costs.length; destination++) {
       float progress = costs[destination] - headingCosts[destination];
-      float gain =
-          Math.min(MAX_HEADING_UTILITY, MIN_HEADING_UTILITY + UTILITY_PER_SAVED_COST * progress);
       utilities[destination] =
           isLocal(destination) && claim.resident()
               ? LOCAL_UTILITY
-              : BASE_UTILITY + (progress > 0 ? probability * gain : 0);
+              : BASE_UTILITY + (progress > 0 ? probability * HEADING_UTILITY : 0);
     }
     return utilities;
   }
@@ -122,13 +117,6 @@ final class Valuation {
   /** Records that the envelope has reached this zone's residents or relay. */
   void markDeposited(CopyIndex index, int slot) {
     index.setHint(slot, Math.min(index.getHint(slot), getHintHere(index.getZone(slot))));
-  }
-
-  /** Records that the envelope has been at least one zone further on its route. */
-  void markAhead(CopyIndex index, int slot) {
-    int destination = index.getZone(slot);
-    float cost = routes.getCost(routes.getNextHop(zone, destination), destination);
-    index.setHint(slot, Math.min(quantizeCost(cost), getHintHere(destination) - 1));
   }
 
   /** Steps widen with the cost, so that one byte resolves both villages and districts. */

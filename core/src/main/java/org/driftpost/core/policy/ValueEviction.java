@@ -8,6 +8,9 @@ import org.driftpost.core.model.RemovalReason;
 
 /** Evicts the cache copies of the lowest value from one index, with a histogram and no sort. */
 final class ValueEviction {
+  /** The value of an entry that must stay. */
+  static final float PROTECTED = Float.POSITIVE_INFINITY;
+
   private static final int BUCKET_SHIFT = 5;
 
   /** The value of the entry at a slot. */
@@ -27,18 +30,16 @@ final class ValueEviction {
       CopyStore copies, CopyIndex index, long bytes, ValueFunction values, IntConsumer listener) {
     char[] buckets = new char[index.getSize()];
     int[] bytesByBucket = new int[(Weight.CODE_LIMIT >> BUCKET_SHIFT) + 1];
-    int countedBucket = bytesByBucket.length - 1;
+    int protectedBucket = bytesByBucket.length - 1;
     for (int slot = 0; slot < buckets.length; slot++) {
-      int bucket =
-          index.hasFlag(slot, CopyIndex.COUNTED)
-              ? countedBucket
-              : Weight.encode(values.getValue(slot)) >> BUCKET_SHIFT;
+      float value = index.hasFlag(slot, CopyIndex.COUNTED) ? PROTECTED : values.getValue(slot);
+      int bucket = value == PROTECTED ? protectedBucket : Weight.encode(value) >> BUCKET_SHIFT;
       buckets[slot] = (char) bucket;
       bytesByBucket[bucket] += index.getChargedBytes(slot);
     }
     int lastBucket = 0;
     long lastBucketBytes = bytes;
-    while (lastBucket < countedBucket - 1 && lastBucketBytes > bytesByBucket[lastBucket]) {
+    while (lastBucket < protectedBucket - 1 && lastBucketBytes > bytesByBucket[lastBucket]) {
       lastBucketBytes -= bytesByBucket[lastBucket++];
     }
     // A removal fills its slot from the end, which this loop has already passed.

@@ -14,10 +14,10 @@ final class WeightAging {
   static final int SWEEP_HOURS = 2;
 
   /** An author raises its envelope to this weight again until a relay is known to have it. */
-  private static final float AUTHORED_WEIGHT = Tuning.get("own_min", 1);
+  private static final float AUTHORED_WEIGHT = Tuning.get("own_min", 3);
 
   private static final float VACCINE_DECAY = 0.8f;
-  private static final float SHRINK_FACTOR = Tuning.get("shrink", 0.4);
+  private static final float SHRINK_FACTOR = Tuning.get("shrink", 0.35);
 
   /** Progress raises a weight to this power, less the saved cost over {@link #FULL_RENEWAL}. */
   private static final float RENEWAL_EXPONENT = Tuning.get("renewal", 0.6);
@@ -95,11 +95,5 @@ final class WeightAging {
       float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);
       index.setWeight(slot, Weight.raise(index.getWeight(slot), exponent));
     }
-    if (!DEPOSIT) {
-      index.setHint(slot, Math.min(index.getHint(slot), Valuation.quantizeCost(costBefore)));
-      here.markDeposited(index, slot);
-    }
   }
-
-  private static final boolean DEPOSIT = Tuning.get("deposit", 1) > 0;
 }

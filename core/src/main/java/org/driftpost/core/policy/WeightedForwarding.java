@@ -1,7 +1,6 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.predicates.IntPredicate;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -21,7 +20,6 @@ final class WeightedForwarding implements Forwarding {
   /** On a fast link, the factor on the price of a transit copy for a phone that may leave. */
   private static final float CARRIER_PRICE_FACTOR = Tuning.get("carrier_price", 0.1);
 
-  private static final float SLOW_CARRIER_PRICE_FACTOR = Tuning.get("slow_carrier_price", 1);
   private static final float CARRIER_PROBABILITY = 0.2f;
 
   /** On a fast link, the factor on the price of this zone's envelopes for a resident. */
@@ -30,11 +28,8 @@ final class WeightedForwarding implements Forwarding {
   /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
   private static final float LOADED_COPY_COUNT = Tuning.get("loaded_count", 1000);
 
-  /** The factor on the weight of a copy that learns that its envelope has been further. */
-  private static final float BEHIND_FACTOR = Tuning.get("hint", 0.2);
-
-  private static final int BACKOFF = (int) Tuning.get("backoff", 1);
-  private static final boolean RELABEL = Tuning.get("relabel", 0) > 0;
+  /** On a slow link, the factor on a copy's price for each offer in a row that found it held. */
+  private static final float BACKOFF_FACTOR = Tuning.get("backoff", 3);
 
   /** Just below the cost of a route between gateways. */
   private static final float MIN_GATEWAY_PROGRESS = 0.9f;
@@ -45,7 +40,6 @@ final class WeightedForwarding implements Forwarding {
   private final LinkBudget budget;
   private final Claim peer;
   private final boolean depositing;
-  private final LongArrayList offeredPrivateAddresses = new LongArrayList();
   private final long seed;
 
   /** Over a gateway link, the route costs from the peer's zone. */
@@ -115,8 +109,7 @@ final class WeightedForwarding implements Forwarding {
   public Selection selectOffered() {
     float price = budget.getPrice() * getLoadFactor();
     boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
-    float transitPrice =
-        price * (!carrier ? 1 : budget.fast ? CARRIER_PRICE_FACTOR : SLOW_CARRIER_PRICE_FACTOR);
+    float transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
     float localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
     float[] utilities = valuation.computeUtilities(peer);
     float hubUtility = Valuation.HUB_UTILITY * peer.relayAffinity();
@@ -163,8 +156,11 @@ final class WeightedForwarding implements Forwarding {
             ? value
             : value * Valuation.getAgeFactor(remainingHours);
     // A slow link's offers cost as much as its payloads, so one that keeps failing gets dearer.
-    int backoff = budget.fast ? 0 : BACKOFF * index.getBackoff(slot);
-    if (value > price * (1 << backoff) && rank >= peer.admissionValue()) {
+    float offerPrice = price;
+    for (int i = budget.fast ? 0 : index.getBackoff(slot); i > 0; i--) {
+      offerPrice *= BACKOFF_FACTOR;
+    }
+    if (value > offerPrice && rank >= peer.admissionValue()) {
       builder.add(index, slot, rank);
     } else if (remainingHours > 0 && copies.isUnsent(index, slot)) {
       // However short-lived, a message must leave its author.
@@ -202,11 +198,6 @@ final class WeightedForwarding implements Forwarding {
   }
 
   @Override
-  public boolean isAhead(CopyIndex index, int slot) {
-    return remoteCosts == null && valuation.isAhead(index, slot);
-  }
-
-  @Override
   public boolean isAtRelay(CopyIndex index, int slot) {
     return index.hasFlag(slot, CopyIndex.AT_RELAY) && remoteCosts == null;
   }
@@ -218,11 +209,11 @@ final class WeightedForwarding implements Forwarding {
   }
 
   @Override
-  public void handlePeerHolds(CopyIndex index, int slot, float share, boolean peerAhead) {
+  public void handlePeerHolds(CopyIndex index, int slot, float share, boolean atRelay) {
     giveShare(index, slot, share);
     index.setBackoff(slot, index.getBackoff(slot) + (budget.fast ? 0 : 1));
-    if (peerAhead) {
-      learnProgress(index, slot);
+    if (atRelay) {
+      index.setFlag(slot, CopyIndex.AT_RELAY, true);
     }
   }
 
@@ -236,30 +227,8 @@ final class WeightedForwarding implements Forwarding {
   }
 
   @Override
-  public void mergeOffer(
-      CopyIndex index, int slot, float share, boolean peerAhead, boolean atRelay) {
-    float keptShare = share * (isAhead(index, slot) && !peerAhead ? BEHIND_FACTOR : 1);
-    if (peerAhead) {
-      learnProgress(index, slot);
-    }
-    takeShare(index, slot, keptShare, atRelay);
-    if (RELABEL
-        && index == copies.getCopies(Label.PRIVATE)
-        && !index.hasFlag(slot, CopyIndex.COUNTED)) {
-      offeredPrivateAddresses.add(index.getAddress(slot));
-    }
-  }
-
-  @Override
-  public void finishOffer() {
-    for (int i = 0; i < offeredPrivateAddresses.size(); i++) {
-      long address = offeredPrivateAddresses.get(i);
-      int slot = copies.getCopies(Label.PRIVATE).find(address);
-      if (slot != CopyIndex.ABSENT && !copies.getCopies(Label.LOCAL).contains(address)) {
-        copies.moveToLocal(slot);
-      }
-    }
-    offeredPrivateAddresses.clear();
+  public void mergeOffer(CopyIndex index, int slot, float share, boolean atRelay) {
+    takeShare(index, slot, share, atRelay);
   }
 
   @Override
@@ -280,13 +249,6 @@ final class WeightedForwarding implements Forwarding {
     }
     if (depositing) {
       valuation.markDeposited(index, slot);
-    }
-  }
-
-  private void learnProgress(CopyIndex index, int slot) {
-    if (!valuation.isAhead(index, slot) && !valuation.isLocal(index.getZone(slot))) {
-      index.setWeight(slot, index.getWeight(slot) * BEHIND_FACTOR);
-      valuation.markAhead(index, slot);
     }
   }
 

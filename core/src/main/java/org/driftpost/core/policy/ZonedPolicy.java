@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
 final class ZonedPolicy implements RoutingPolicy {
-  private static final float MESSAGE_WEIGHT = 2;
+  private static final float MESSAGE_WEIGHT = 5;
   private static final float CONTROL_WEIGHT = Tuning.get("control_weight", 0.15);
 
   /** Each label keeps others' counted copies in at most this fraction of the durable store. */

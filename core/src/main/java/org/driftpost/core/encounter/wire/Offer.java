@@ -6,38 +6,33 @@ import org.driftpost.core.model.MalformedDataException;
 
 /**
  * Asks whether the peer lacks some envelopes. An entry is, from the high bits: a salted hash of the
- * address (24), whether the envelope has been nearer to its destination (1), whether a relay of
- * this zone has had it (1), and the coarse weight that the peer gets (6).
+ * address (25), whether a relay of this zone has had the envelope (1), and the coarse weight that
+ * the peer gets (6).
  */
 public record Offer(int[] entries) {
   public static final int MAX_ENTRY_COUNT = 2040;
-  public static final int VALUE_BITS = 24;
+  public static final int VALUE_BITS = 25;
 
   // The answers, 2 bits for each entry.
   public static final int WANTED = 0;
   public static final int HELD = 1;
-  public static final int HELD_AHEAD = 2;
+  public static final int HELD_AT_RELAY = 2;
 
   /** The peer has a vaccine, which follows. */
   public static final int VACCINATED = 3;
 
-  private static final int AHEAD_BIT = 0x80;
+  private static final int VALUE_SHIFT = Integer.SIZE - VALUE_BITS;
   private static final int AT_RELAY_BIT = 0x40;
   private static final int ANSWERS_PER_BYTE = 4;
 
-  public static int createEntry(long hash, boolean ahead, boolean atRelay, int coarseWeight) {
-    return Page.getValue(hash, VALUE_BITS) << Byte.SIZE
-        | (ahead ? AHEAD_BIT : 0)
+  public static int createEntry(long hash, boolean atRelay, int coarseWeight) {
+    return Page.getValue(hash, VALUE_BITS) << VALUE_SHIFT
         | (atRelay ? AT_RELAY_BIT : 0)
         | coarseWeight;
   }
 
   public static int getValue(int entry) {
-    return entry >>> Byte.SIZE;
-  }
-
-  public static boolean isAhead(int entry) {
-    return (entry & AHEAD_BIT) != 0;
+    return entry >>> VALUE_SHIFT;
   }
 
   public static boolean isAtRelay(int entry) {

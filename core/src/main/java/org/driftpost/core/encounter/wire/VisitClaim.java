@@ -10,12 +10,12 @@ import org.driftpost.core.crypto.Ed25519;
  * @param cursor from this relay's last stream during this stay, or 0
  * @param signature under the zone key, which permits uploads; or random bytes
  */
-public record VisitClaim(boolean download, int cursor, byte[] signature) {
+public record VisitClaim(boolean download, long cursor, byte[] signature) {
   public byte[] encode() {
-    return ByteBuffer.allocate(2 + Integer.BYTES + Ed25519.SIGNATURE_BYTES)
+    return ByteBuffer.allocate(2 + Long.BYTES + Ed25519.SIGNATURE_BYTES)
         .put(RecordKind.VISIT_CLAIM)
         .put((byte) (download ? 1 : 0))
-        .putInt(cursor)
+        .putLong(cursor)
         .put(signature)
         .array();
   }
@@ -23,6 +23,6 @@ public record VisitClaim(boolean download, int cursor, byte[] signature) {
   /** Decodes what follows the kind byte. */
   public static VisitClaim decode(ByteBuffer body) {
     return new VisitClaim(
-        (body.get() & 1) == 1, body.getInt(), RecordKind.readBytes(body, Ed25519.SIGNATURE_BYTES));
+        (body.get() & 1) == 1, body.getLong(), RecordKind.readBytes(body, Ed25519.SIGNATURE_BYTES));
   }
 }
