@@ -38,6 +38,9 @@ nominal rates, with no competing traffic and no duty cycle. The cells are the sh
 | `herders`, scale 0.3, seed 8 | Relays pass it on | 94.0 / 100 | 100 / 100 | 100 / 100 |
 | | Phones only | 93.9 / 100 | 100 / 100 | 100 / 100 |
 
+My first version missed two ways around the rule. A relay could tunnel an updated phone's link to a distant target, so the offer now names
+the sender's site. And it could probe any phone with the next network key, so phones accept that only from a day before the switch.
+
 The rule costs at most 3 points after two days, and nothing within the default overlap of 14 days. Restricting it further to `resident`
 links would also stop a holder of one code from marking phones this way. I rejected that: after a split, the old and the new file give
 different zones at one spot, and a phone that misses a rotation is cut off.

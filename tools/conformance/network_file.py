@@ -1,4 +1,4 @@
-"""docs/protocol/network-file.md: the file, relay beacons and the file's transfer."""
+"""docs/protocol/network-file.md: the file and its transfer."""
 
 import collections
 import math
@@ -99,15 +99,6 @@ class NetworkFile:
 
     def find_zone(self, point):
         return min((math.dist(point, site), zone) for zone, site in self.sites)[1]
-
-    def verify_relay_beacon(self, beacon, handshake_hash):
-        """Returns the certificate's number and position. `beacon` excludes the type byte."""
-        certificate, signature = beacon[:-SIGNATURE_BYTES], beacon[-SIGNATURE_BYTES:]
-        reader = verify_signature(self.signer, "driftpost/relay-certificate", certificate)
-        assert reader.read_uint() == 1
-        number, point = reader.read_uint(), (reader.read_sint(), reader.read_sint())
-        verify_signature(reader.remaining, "driftpost/relay-beacon", handshake_hash + signature)
-        return number, point
 
 
 def count_blocks(file_length):

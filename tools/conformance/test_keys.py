@@ -1,6 +1,7 @@
 """Enrollment, and the rotation of keys through a phone's encounters."""
 
 import json
+import struct
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
@@ -78,7 +79,7 @@ class EnrolledPhoneTest(DaemonTestCase):
 
         encounter = self.start_encounter()
         worker_key = self.code.derive_worker_key()
-        offer = encode_integer(2, 4) + encode_integer(len(update.data), 4)
+        offer = struct.pack(">4i", *self.code.home, 2, len(update.data))
         sending_key = derive_transfer_key(worker_key, encounter, True)
         encounter.send_record(TRANSFER, b"\4", encrypt_siv(sending_key, b"\4", offer))
         request = encrypt_siv(derive_transfer_key(worker_key, encounter, False), b"\5", b"")

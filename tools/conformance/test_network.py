@@ -4,7 +4,7 @@ import random
 
 from cryptography.exceptions import InvalidSignature
 
-from encounter import HELLO, RELAY_BEACON, TRANSFER, RELAY_BOX, Encounter
+from encounter import TRANSFER, Encounter
 from fixtures import FORD, MARKET, DaemonTestCase, create_envelopes
 from network_file import NetworkFile, count_blocks, encode_symbol
 from primitives import encode_integer
@@ -72,20 +72,6 @@ class RelayBoxTest(DaemonTestCase):
         cls.run_operator_command("relay", "provision", "Ford")
         cls.run_node_command("relay", "install", cls.network_directory / "bundles/ford.bundle")
         cls.start_daemon()
-
-    def test_beacon_certifies_the_position_until_revoked(self):
-        encounter = self.start_encounter(claim=b"")
-        self.assertEqual(encounter.receive_record(HELLO)[0], RELAY_BOX)
-        encounter.send_record(RELAY_BEACON, b"\1")
-        record = encounter.receive_record(RELAY_BEACON)
-        self.assertEqual(record[0], 2)
-        number, point = self.network.verify_relay_beacon(record[1:], encounter.link.handshake_hash)
-        for actual, expected in zip(point, self.network.project_position(*FORD)):
-            self.assertAlmostEqual(actual, expected, delta=1)
-        self.assertEqual(self.network.find_zone(point), self.zone)
-
-        self.run_operator_command("relay", "revoke", "Ford")
-        self.assertEqual(self.read_network_file().revoked_numbers, {number})
 
     def test_log_holds_the_network_file_and_an_acknowledged_deposit(self):
         [envelope] = self.store_envelopes(create_envelopes(1, self.zone), copy_count=0)

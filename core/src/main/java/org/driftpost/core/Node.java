@@ -23,6 +23,7 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Platform;
@@ -85,7 +86,7 @@ public final class Node implements AutoCloseable {
             new NetworkTransfer(
                 node.keyring,
                 node.clock::getNowSeconds,
-                node.movement::getCurrentZone,
+                () -> node.movement.isZoneCertain() ? node.movement.getLatestPosition() : null,
                 platform.random(),
                 update -> runUnlessUpdated(() -> updateNetwork(update))),
             new EnrollmentTransfer(enroller, code -> runUnlessUpdated(() -> enroll(code)))));
@@ -220,7 +221,10 @@ public final class Node implements AutoCloseable {
               + node.network.getSerialNumber()
               + " from the same operator");
     }
-    node.putRecord(RecordType.NETWORK, update.encode(), "a network file");
+    if (!node.reserveSpace(StoredNetwork.getRequiredBytes(update))) {
+      throw new RefusedException("store_full", "the store has no free space for the network file");
+    }
+    StoredNetwork.stage(node.records, update);
     node.commit();
     networkUpdated = true;
   }
@@ -232,10 +236,7 @@ public final class Node implements AutoCloseable {
    */
   public void enroll(EnrollmentCode code) {
     LoadedNode node = refreshNode();
-    NetworkFile update = enroller.stageCode(code, node::reserveSpace);
-    if (update != null) {
-      NodeRecords.put(node.records, RecordType.NETWORK, update.encode());
-    }
+    enroller.stageCode(code, node::reserveSpace);
     node.commit();
     networkUpdated = true;
   }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.Messenger;
@@ -48,6 +50,20 @@ final class FixtureNode implements Closeable {
                 new FixedClock(wallMillis),
                 new SecureRandomSource(),
                 NodeListener.NONE));
+  }
+
+  static void copyRelease(Path release, Path root) throws IOException {
+    try (Stream<Path> files = Files.walk(release)) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, root.resolve(release.relativize(file)));
+      }
+    }
+  }
+
+  /** Opens a node of the release in {@code root}, a minute after it was written. */
+  static FixtureNode openCopy(Path root, String name) throws IOException {
+    long wallMillis = Long.parseLong(Files.readString(root.resolve("wall-millis.txt")).strip());
+    return new FixtureNode(root.resolve(name), wallMillis + 60_000);
   }
 
   void sendText(String name, String text) {

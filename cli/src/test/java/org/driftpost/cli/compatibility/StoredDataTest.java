@@ -3,7 +3,6 @@ package org.driftpost.cli.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.compatibility.FixtureGenerator.getPassphraseOption;
 import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
-import static org.driftpost.cli.node.InProcessLink.runEncounter;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +29,9 @@ class StoredDataTest {
   @ParameterizedTest
   @MethodSource("listReleases")
   void nodesOpenWithAllTheirContent(Path release) throws IOException {
-    copyRelease(release);
+    FixtureNode.copyRelease(release, root);
     for (String name : FixtureGenerator.NODE_NAMES) {
-      try (FixtureNode node = openNode(name)) {
+      try (FixtureNode node = FixtureNode.openCopy(root, name)) {
         assertThat(node.describeContent())
             .isEqualTo(Files.readAllLines(root.resolve(name + ".txt")));
       }
@@ -41,34 +40,8 @@ class StoredDataTest {
 
   @ParameterizedTest
   @MethodSource("listReleases")
-  void storedKeysAndEnvelopesStillDeliver(Path release) throws IOException {
-    copyRelease(release);
-    try (FixtureNode plain = openNode("plain-phone");
-        FixtureNode encrypted = openNode("encrypted-phone");
-        FixtureNode relay = openNode("relay")) {
-      assertThat(plain.receiveTexts()).containsExactly("unread");
-
-      // The sender seals its pending message again, in the current envelope format.
-      runEncounter(encrypted.node, relay.node);
-      // A request has a random size, and the box also holds a handshake for this phone.
-      for (int visit = 0; visit < 4; visit++) {
-        runEncounter(plain.node, relay.node);
-      }
-      assertThat(plain.receiveTexts()).containsExactly("in the relay box");
-
-      encrypted.sendText("plain", "unread");
-      encrypted.sendText("plain", "new");
-      runEncounter(plain.node, encrypted.node);
-      assertThat(plain.receiveTexts())
-          .as("the repeated idempotency key sends nothing")
-          .containsExactly("new");
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("listReleases")
   void backupRestoresItsContactsAndMessages(Path release) throws IOException {
-    copyRelease(release);
+    FixtureNode.copyRelease(release, root);
     TestNode phone = new TestNode(root.resolve("restored"));
     String passphrase = getPassphraseOption(root);
 
@@ -83,7 +56,7 @@ class StoredDataTest {
   @ParameterizedTest
   @MethodSource("listReleases")
   void operatorSignsAnUpdateThatOldNodesAccept(Path release) throws IOException {
-    copyRelease(release);
+    FixtureNode.copyRelease(release, root);
     Path networkPath = root.resolve("operator/network.dpn");
     NetworkFile original = NetworkFile.decode(Files.readAllBytes(networkPath));
     assertThat(original.getZoneMap().getZoneCount()).isEqualTo(2);
@@ -97,22 +70,9 @@ class StoredDataTest {
         .doesNotContain("unprovisioned");
     runOperatorCommand("network", "update", "--set=max_resends=3", directory);
 
-    try (FixtureNode relay = openNode("relay")) {
+    try (FixtureNode relay = FixtureNode.openCopy(root, "relay")) {
       relay.node.updateNetwork(NetworkFile.decode(Files.readAllBytes(networkPath)));
       assertThat(relay.node.getNetwork().getInt(Setting.MAX_RESENDS)).isEqualTo(3);
-    }
-  }
-
-  private FixtureNode openNode(String name) throws IOException {
-    long wallMillis = Long.parseLong(Files.readString(root.resolve("wall-millis.txt")).strip());
-    return new FixtureNode(root.resolve(name), wallMillis + 60_000);
-  }
-
-  private void copyRelease(Path release) throws IOException {
-    try (Stream<Path> files = Files.walk(release)) {
-      for (Path file : files.skip(1).toList()) {
-        Files.copy(file, root.resolve(release.relativize(file)));
-      }
     }
   }
 }

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operator-guide.md with one daemon process per device, on loopback. */
 class RolloutTest {
-  private static final String MARKET_POSITION = "--position=-3.37,36.68";
-  private static final String FORD_POSITION = "--position=-3.33,36.74";
+  private static final List<String> ZONE_POSITIONS = List.of("-3.37,36.68", "-3.33,36.74");
 
   /** Claims and copy counts are partly random, so one trip does not always suffice. */
   private static final int MAX_ROUND_TRIPS = 8;
@@ -40,12 +39,20 @@ class RolloutTest {
 
   @Test
   void rolloutSucceedsFromCreationToHealthReport() throws Exception {
+    // The shortest delay that keeps worker and zone keys from the relays.
     assertThat(
-            operator.createNetwork(TestOperator.ROWS, "--set=privacy_delay_seconds=0").exitStatus())
+            operator.createNetwork(TestOperator.ROWS, "--set=privacy_delay_seconds=1").exitStatus())
         .isZero();
-    TestNode clinic = createPhone("clinic", MARKET_POSITION);
-    TestNode nurse = createPhone("nurse", FORD_POSITION);
-    TestNode driver = createPhone("driver");
+    TestNode clinic = createPhone("clinic", operator.writeCode("Market"), 0);
+    TestNode nurse = createPhone("nurse", operator.writeCode("Ford"), 1);
+    TestNode driver =
+        TestNode.create(
+            operator.root(),
+            "driver",
+            "--no-encrypt",
+            "--enrollment",
+            clinic.run("network", "invite"));
+    meetNode(driver, clinic);
     marketNodes.addAll(List.of(operator.installRelay("market"), operator.getNode(), clinic));
     fordNodes.addAll(List.of(operator.installRelay("ford"), nurse));
 
@@ -55,7 +62,7 @@ class RolloutTest {
 
     daemons.get(nurse).kill();
     clinic.run("send", "nurse", "on the way");
-    TestNode newPhone = createPhone("new-phone", FORD_POSITION);
+    TestNode newPhone = createPhone("new-phone", operator.writeCode("Ford"), 1);
     fordNodes.set(1, newPhone);
     newPhone.run("invite", "accept", "clinic", clinic.run("contact", "replace", "nurse"));
     travelUntil(driver, () -> newPhone.listField("text", "inbox").contains("on the way"));
@@ -63,17 +70,16 @@ class RolloutTest {
     String spreadsheet = operator.writeSpreadsheet("Lake,-3.3,36.86,150\n" + TestOperator.ROWS);
     assertThat(operator.run("network", "update", spreadsheet)).contains("Added Lake in zone 2.");
     operator.installRelay("lake");
-    travelUntil(driver, () -> newPhone.listField("zone_count", "status").contains("3"));
-    assertThat(fordNodes.get(0).listField("current_zone", "status")).containsExactly("1");
+    travelUntil(driver, () -> fordNodes.get(0).listField("zone_count", "status").contains("3"));
 
     Map<String, String> expected = Map.of("Market", "ok", "Ford", "ok", "Lake", "waiting");
     travelUntil(driver, () -> operator.readHealth().equals(expected));
   }
 
-  private TestNode createPhone(String name, String... positionOption) {
-    List<String> options = new ArrayList<>(List.of(positionOption));
-    options.add("--network=" + operator.getNetworkPath());
-    return TestNode.create(operator.root(), name, options.toArray(String[]::new));
+  private TestNode createPhone(String name, String codeFile, int zone) {
+    String position = "--position=" + ZONE_POSITIONS.get(zone);
+    return TestNode.create(
+        operator.root(), name, "--no-encrypt", "--enrollment", codeFile, position);
   }
 
   private void travelUntil(TestNode driver, Callable<Boolean> condition) throws Exception {
@@ -84,13 +90,11 @@ class RolloutTest {
     }
   }
 
-  /**
-   * The driver has no position, and learns each zone from its relay, the first of {@code nodes}.
-   */
+  /** The first of {@code nodes} is the zone's relay. */
   private void visitZone(TestNode driver, List<TestNode> nodes, int zone) throws IOException {
     TestNode relay = nodes.get(0);
+    driver.run("position", "set", ZONE_POSITIONS.get(zone));
     meetNode(driver, relay);
-    assertThat(driver.listField("current_zone", "status")).containsExactly(Integer.toString(zone));
     driver.run("trip", "set", Integer.toString(1 - zone), "--until=1d");
     for (TestNode resident : nodes.subList(1, nodes.size())) {
       meetNode(resident, relay);

@@ -7,16 +7,18 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * no record depends on the receiver's progress, which would link its encounters. Not thread-safe.
  *
  * <p>A relay could mark a phone by giving it a file before all others have it. So phones offer and
- * request under the worker key, and show a relay their serial number in their enrolled zone only.
+ * request under the worker key, and show a relay their serial number in their enrolled zone only. A
+ * sealed offer names the sender's site, since a relay could also tunnel it from far away.
  */
 public final class NetworkTransfer implements Extension.Factory {
   private static final byte OFFER = 1;
@@ -53,24 +56,27 @@ public final class NetworkTransfer implements Extension.Factory {
   private final Keyring keyring;
   private final NetworkFile network;
   private final LongSupplier nowSeconds;
-  private final IntSupplier currentZone;
+  private final Supplier<@Nullable Position> currentPosition;
   private final RandomSource random;
   private final Consumer<NetworkFile> installer;
 
   /** The unfinished downloads, the most recently offered last. */
   private final ArrayDeque<Download> downloads = new ArrayDeque<>(MAX_DOWNLOAD_COUNT);
 
-  /** {@code installer} receives each verified file that supersedes that of {@code keyring}. */
+  /**
+   * {@code currentPosition} is null without a valid fix. {@code installer} receives each verified
+   * file that supersedes that of {@code keyring}.
+   */
   public NetworkTransfer(
       Keyring keyring,
       LongSupplier nowSeconds,
-      IntSupplier currentZone,
+      Supplier<@Nullable Position> currentPosition,
       RandomSource random,
       Consumer<NetworkFile> installer) {
     this.keyring = keyring;
     network = keyring.getNetwork();
     this.nowSeconds = nowSeconds;
-    this.currentZone = currentZone;
+    this.currentPosition = currentPosition;
     this.random = random;
     this.installer = installer;
   }
@@ -86,11 +92,34 @@ public final class NetworkTransfer implements Extension.Factory {
   }
 
   private boolean sendsPlainOffer(Role peerRole) {
-    int enrolledZone = keyring.getEnrolledZone();
-    boolean atHome = enrolledZone >= 0 && enrolledZone == currentZone.getAsInt();
+    Position site = findSite();
+    boolean atHome =
+        site != null && network.getZoneMap().findZone(site) == keyring.getEnrolledZone();
     return keyring.isDerivedFromNetworkKey()
         || (peerRole == Role.RELAY
             && (keyring.getRole() == Role.RELAY || keyring.isCourier() || atHome));
+  }
+
+  /** Returns the nearest site, or null if it is unknown. With one zone, any site will do. */
+  private @Nullable Position findSite() {
+    ZoneMap map = network.getZoneMap();
+    Position position = map.getZoneCount() == 1 ? new Position(0, 0) : currentPosition.get();
+    return position == null ? null : map.findSitePosition(position);
+  }
+
+  /**
+   * Returns whether this node is in or beside the zone of {@code senderSite}, whose ID may differ
+   * in the sender's file. A node without a fix cannot tell, and a gateway's peers are far away.
+   */
+  private boolean isNearby(Position senderSite) {
+    Position site = findSite();
+    if (site == null || keyring.isCourier()) {
+      return true;
+    }
+    ZoneMap map = network.getZoneMap();
+    int zone = map.findZone(site);
+    int senderZone = map.findZone(senderSite);
+    return zone == senderZone || Arrays.binarySearch(map.getNeighbors(zone), senderZone) >= 0;
   }
 
   private Download resumeDownload(int serialNumber, int fileLength) {
@@ -150,10 +179,13 @@ public final class NetworkTransfer implements Extension.Factory {
       if (plainOfferSent) {
         controlRecords.add(prepend(encodeOffer(), OFFER));
       }
-      if (updated && peerRole == Role.PHONE) {
+      Position site = updated && peerRole == Role.PHONE ? findSite() : null;
+      if (site != null) {
         List<byte[]> workerKeys = keyring.getEnrolledWorkerKeys(nowSeconds.getAsLong());
         if (!workerKeys.isEmpty()) {
-          controlRecords.add(sealRecord(workerKeys.get(0), SEALED_OFFER, encodeOffer()));
+          ByteBuffer offer = ByteBuffer.allocate(4 * Integer.BYTES);
+          offer.putInt(site.xMetres()).putInt(site.yMetres()).put(encodeOffer());
+          controlRecords.add(sealRecord(workerKeys.get(0), SEALED_OFFER, offer.array()));
         }
       }
     }
@@ -217,7 +249,10 @@ public final class NetworkTransfer implements Extension.Factory {
       for (byte[] workerKey : keyring.getEnrolledWorkerKeys(nowSeconds.getAsLong())) {
         byte[] body = Siv.open(deriveKey(workerKey, !initiator), new byte[] {kind}, ciphertext);
         if (body != null && kind == SEALED_OFFER) {
-          handleOffer(ByteBuffer.wrap(body), sealRecord(workerKey, SEALED_REQUEST, new byte[0]));
+          ByteBuffer offer = ByteBuffer.wrap(body);
+          if (isNearby(new Position(offer.getInt(), offer.getInt()))) {
+            handleOffer(offer, sealRecord(workerKey, SEALED_REQUEST, new byte[0]));
+          }
         } else if (body != null) {
           handleRequest();
         }

@@ -14,6 +14,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -63,10 +64,9 @@ public final class Enroller {
   }
 
   /**
-   * Stages {@code code}, after which this object and its keyring are out of date. Returns the
-   * network file that the caller must install in the same commit, or null.
+   * Stages {@code code} and any newer file in it. This object and its keyring are then outdated.
    */
-  public @Nullable NetworkFile stageCode(EnrollmentCode code, IntPredicate reserveSpace) {
+  public void stageCode(EnrollmentCode code, IntPredicate reserveSpace) {
     if (code.getRole() != keyring.getRole()) {
       throw refuseCode(
           keyring.getRole() == Role.RELAY
@@ -75,7 +75,7 @@ public final class Enroller {
     }
     if (code.ticket != null) {
       stageTicket(code.ticket, reserveSpace);
-      return null;
+      return;
     }
     checkSigner(code.getNetwork().getSignerKey());
     Enrollment enrollment = Objects.requireNonNull(code.enrollment);
@@ -85,13 +85,14 @@ public final class Enroller {
       throw refuseCode("is revoked; ask the operator for a new one");
     }
     byte[] body = enrollment.encode();
-    int networkBytes = newer ? RecordStore.getRecordBytes(code.getNetwork().getEncodedLength()) : 0;
-    // Both records are mirrored.
-    requireSpace(reserveSpace, 2 * (RecordStore.getRecordBytes(body.length) + networkBytes));
+    int networkBytes = newer ? StoredNetwork.getRequiredBytes(code.getNetwork()) : 0;
+    requireSpace(reserveSpace, 2 * RecordStore.getRecordBytes(body.length) + networkBytes);
+    if (newer) {
+      StoredNetwork.stage(records, code.getNetwork());
+    }
     putRecord(RecordType.ENROLLMENT, body);
     removeRecord(RecordType.HELD_TICKET);
     removeRecord(RecordType.ISSUED_TICKETS);
-    return newer ? code.getNetwork() : null;
   }
 
   private void stageTicket(Ticket ticket, IntPredicate reserveSpace) {

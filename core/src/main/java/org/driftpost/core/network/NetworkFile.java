@@ -15,7 +15,7 @@ import org.driftpost.core.model.Position;
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
   /** Bounds the memory that a file, or its transfer, can take on a node. */
-  public static final int MAX_BYTES = 2 * 1024 * 1024;
+  public static final int MAX_BYTES = 4 * 1024 * 1024;
 
   private static final byte[] MAGIC = "DPNF".getBytes(US_ASCII);
   private static final int VERSION = 1;

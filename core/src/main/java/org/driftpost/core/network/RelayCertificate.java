@@ -3,13 +3,13 @@ package org.driftpost.core.network;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.Position;
 
-/** The operator's statement that the holder of a key is a relay box at a position. Immutable. */
+/** The operator's statement that the holder of a key is a relay at a position. Immutable. */
 final class RelayCertificate {
   private static final int VERSION = 1;
 
-  final int number;
+  private final int number;
   final Position position;
-  final byte[] publicKey;
+  private final byte[] publicKey;
   private final byte[] signature;
 
   private RelayCertificate(int number, Position position, byte[] publicKey, byte[] signature) {
@@ -29,9 +29,7 @@ final class RelayCertificate {
     reader.expectVersion(VERSION);
     return new RelayCertificate(
         reader.readUnsigned("certificate number", Integer.MAX_VALUE),
-        new Position(
-            reader.readSigned("x coordinate", 0, ZoneMap.MAX_COORDINATE_METRES),
-            reader.readSigned("y coordinate", 0, ZoneMap.MAX_COORDINATE_METRES)),
+        reader.readPosition(),
         reader.readBytes(Ed25519.KEY_BYTES),
         reader.readBytes(Ed25519.SIGNATURE_BYTES));
   }
@@ -52,8 +50,7 @@ final class RelayCertificate {
     return new FieldWriter()
         .writeUnsigned(VERSION)
         .writeUnsigned(number)
-        .writeSigned(position.xMetres())
-        .writeSigned(position.yMetres())
+        .writePosition(position)
         .writeBytes(publicKey);
   }
 }

@@ -2,9 +2,8 @@ package org.driftpost.core.network;
 
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.Position;
-import org.jspecify.annotations.Nullable;
 
-/** A relay box's certificate and private key, with which it signs beacons. Immutable. */
+/** A relay's certificate, which gives it its position, and the certified private key. Immutable. */
 public final class RelayCredential {
   private final RelayCertificate certificate;
   private final byte[] privateKey;
@@ -40,25 +39,5 @@ public final class RelayCredential {
   /** Returns whether the operator of {@code network} issued it and has not revoked it. */
   public boolean isValidIn(NetworkFile network) {
     return certificate.isValidIn(network);
-  }
-
-  /** Returns the box's position, or null unless the beacon is valid for this network and link. */
-  public static @Nullable Position verifyBeacon(
-      NetworkFile network, byte[] handshakeHash, byte[] buffer, int offset, int length) {
-    FieldReader reader = new FieldReader("relay beacon", buffer, offset, length);
-    RelayCertificate signer = RelayCertificate.decode(reader);
-    byte[] signature = reader.readBytes(Ed25519.SIGNATURE_BYTES);
-    return signer.isValidIn(network)
-            && SignaturePurpose.RELAY_BEACON.verify(signer.publicKey, handshakeHash, signature)
-        ? signer.position
-        : null;
-  }
-
-  /** Returns the certificate, and a signature that holds for one link only. */
-  public byte[] signBeacon(byte[] handshakeHash) {
-    return new FieldWriter()
-        .writeBytes(certificate.encode())
-        .writeBytes(SignaturePurpose.RELAY_BEACON.sign(privateKey, handshakeHash))
-        .toByteArray();
   }
 }

@@ -10,6 +10,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -24,8 +25,7 @@ public final class NodeRecords {
   public static void insert(RecordStore records, Role role, NetworkFile network) {
     byte[] nodeBody = {NODE_RECORD_VERSION, (byte) (role == Role.RELAY ? 1 : 0)};
     records.insert(RecordType.NODE, nodeBody, 0, nodeBody.length, 0);
-    byte[] networkBody = network.encode();
-    records.insert(RecordType.NETWORK, networkBody, 0, networkBody.length, 0);
+    StoredNetwork.stage(records, network);
   }
 
   static Role readRole(RecordStore records) {
@@ -33,7 +33,7 @@ public final class NodeRecords {
   }
 
   static NetworkFile readNetwork(RecordStore records) {
-    return decodeRecord(records, RecordType.NETWORK, NetworkFile::decode);
+    return StoredNetwork.read(records);
   }
 
   /** Returns the position in a relay's credential, or null if it has none. */

@@ -11,6 +11,7 @@ public enum RecordType {
   ENROLLMENT(7),
   HELD_TICKET(8),
   ISSUED_TICKETS(9),
+  NETWORK_PART(10),
   PREFERENCES(14),
   PEER_HISTORY(15),
 
@@ -30,6 +31,7 @@ public enum RecordType {
   static boolean isMirrored(int code) {
     return code == NODE.code
         || code == NETWORK.code
+        || code == NETWORK_PART.code
         || code == IDENTITY.code
         || code == ENROLLMENT.code
         || code == RELAY_CREDENTIAL.code;
@@ -42,6 +44,9 @@ public enum RecordType {
 
   /** Returns whether {@link RecordStore#eraseDeadRecords} erases the record's dead bodies. */
   static boolean isSecret(int code) {
-    return code != ENVELOPE.code && code != CLOCK.code && code != NETWORK.code;
+    return code != ENVELOPE.code
+        && code != CLOCK.code
+        && code != NETWORK.code
+        && code != NETWORK_PART.code;
   }
 }

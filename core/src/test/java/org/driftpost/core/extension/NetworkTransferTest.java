@@ -100,6 +100,16 @@ class NetworkTransferTest {
   }
 
   @Test
+  void offerFromBeyondTheAdjoiningZonesIsIgnored() {
+    Extension far = createTransfer(second, Role.PHONE, 2).create(new byte[32], false, Role.PHONE);
+    assertThat(exchangeRecords(startSession(receiver), far, 1000)).isEmpty();
+
+    Extension near = createTransfer(second, Role.PHONE, 1).create(new byte[32], false, Role.PHONE);
+    exchangeRecords(startSession(receiver), near, 1000);
+    assertThat(installed).containsExactly(second);
+  }
+
+  @Test
   void phoneOffersItsFileToARelayInItsEnrolledZoneOnly() {
     assertThat(
             createTransfer(second, Role.PHONE, 1)
@@ -116,7 +126,12 @@ class NetworkTransferTest {
     EnrollmentCode code =
         role == Role.PHONE ? new KeyAuthority(SIGNING_KEY, first).issueZoneCode(0) : null;
     Keyring keyring = TestEnrollment.loadKeyring(network, code, role);
-    return new NetworkTransfer(keyring, () -> 0, () -> currentZone, random, installed::add);
+    return new NetworkTransfer(
+        keyring,
+        () -> 0,
+        () -> first.getZoneMap().getSites(currentZone).get(0),
+        random,
+        installed::add);
   }
 
   private Extension startPeer(NetworkFile network) {

@@ -9,8 +9,10 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
@@ -21,7 +23,9 @@ import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 
-/** Updates, beacons and a box's own messages, between real nodes with the default settings. */
+/**
+ * Updates, key rotation and a relay's own messages, between real nodes with the default settings.
+ */
 class OperatedNetworkTest {
   private static final int DAY_SECONDS = 24 * 3600;
   private static final List<RelaySite> SITES =
@@ -30,7 +34,7 @@ class OperatedNetworkTest {
   private final TestNetwork network = new TestNetwork(createBuilder(SITES).build(), SIGNING_KEY, 1);
 
   @Test
-  void updateOf300BoxesSpreadsThroughShortLossyEncountersAndSurvivesPowerLoss() {
+  void updateOf300RelaysSpreadsThroughShortLossyEncountersAndSurvivesPowerLoss() {
     NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
     SITES.forEach(site -> builder.keepRelay(site, site.position()));
     createRandomSites(298, 200_000, 1).forEach(builder::addRelay);
@@ -54,60 +58,94 @@ class OperatedNetworkTest {
   }
 
   @Test
-  void rotationShutsOutOnlyNodesThatMissTheOverlap() {
-    TestDevice box = network.addRelay(0);
-    TestDevice present = network.addPhone(0);
-    TestDevice absent = network.addPhone(0);
-    long switchSeconds = network.clock.getWallMillis() / 1000 + DAY_SECONDS;
-    present.node.updateNetwork(
+  void rotationShutsOutARevokedRelayAndALeakedCodeThatGetTheUpdate() {
+    KeyHolder village = createHolder(1, KeyHolder.Kind.VILLAGE);
+    KeyHolder relayHolder = createHolder(2, KeyHolder.Kind.RELAY);
+    TestDevice source = enrollDevice(network.addPhone(0), village);
+    TestDevice phone = enrollDevice(network.addPhone(0), village);
+    TestDevice absent = enrollDevice(network.addPhone(0), village);
+    TestDevice relay = enrollDevice(network.addRelay(0), relayHolder);
+    TestDevice leaked = enrollDevice(network.addPhone(0), createHolder(3, KeyHolder.Kind.VILLAGE));
+    TestDevice stolen = enrollDevice(network.addRelay(0), createHolder(4, KeyHolder.Kind.RELAY));
+    NetworkFile update =
         NetworkBuilder.startUpdate(SIGNING_KEY, network.file)
-            .rotateKey(createKey(8), switchSeconds)
-            .build());
-    network.meet(present, box);
-    assertThat(acceptsBeacon(box, absent)).isTrue();
+            .addKeyGeneration(network.clock.getWallMillis() / 1000 + DAY_SECONDS)
+            .addKeyHolder(village)
+            .addKeyHolder(relayHolder)
+            .build();
+    source.node.updateNetwork(update);
+    for (TestDevice device : List.of(phone, relay, leaked, stolen)) {
+      network.meet(source, device);
+      assertThat(device.node.getNetwork()).isSameAs(update);
+    }
+    assertThat(acceptsBeacon(relay, absent)).isTrue();
 
-    network.clock.advanceSeconds(3 * DAY_SECONDS);
+    network.clock.advanceSeconds(2 * DAY_SECONDS);
 
-    assertThat(acceptsBeacon(box, present)).isTrue();
-    assertThat(acceptsBeacon(present, box)).isTrue();
-    assertThat(acceptsBeacon(box, absent)).isFalse();
+    for (TestDevice excluded : List.of(absent, leaked, stolen)) {
+      assertThat(acceptsBeacon(relay, excluded) || acceptsBeacon(excluded, relay)).isFalse();
+      assertThat(acceptsBeacon(phone, excluded) || acceptsBeacon(excluded, phone)).isFalse();
+    }
+    network.connect(source, "source", phone, "phone");
+    source.send("phone", "under the new keys");
+    for (TestDevice visitor : List.of(source, phone)) {
+      visitor.node.setPosition(TestNetwork.getPosition(0));
+      network.meet(visitor, relay);
+    }
+    assertThat(phone.receiveTexts()).containsExactly("under the new keys");
+  }
+
+  @Test
+  void updatePassesWhereTheTwoFilesGiveDifferentZones() {
+    NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
+    SITES.forEach(site -> builder.addRelay(site, 1));
+    NetworkFile merged = builder.build();
+    TestDevice source = network.addPhone(0);
+    TestDevice phone = network.addPhone(0);
+    source.node.updateNetwork(merged);
+    assertThat(source.node.getStatus().currentZone())
+        .isNotEqualTo(phone.node.getStatus().currentZone());
+
+    network.meet(source, phone);
+
+    assertThat(phone.node.getNetwork()).isSameAs(merged);
   }
 
   @Test
   void restartedRelayKnowsItsZoneButNeverMovesAPhone() {
-    TestDevice box = createUnplacedDevice(Role.RELAY);
-    box.node.setRelayCredential(
+    TestDevice relay = createUnplacedDevice(Role.RELAY);
+    relay.node.setRelayCredential(
         RelayCredential.issue(SIGNING_KEY, 1, TestNetwork.getPosition(1), createKey(3)));
-    box.restartAfterPowerLoss();
+    relay.restartAfterPowerLoss();
     TestDevice phone = createUnplacedDevice(Role.PHONE);
 
-    network.meet(phone, box);
+    network.meet(phone, relay);
 
-    assertThat(box.node.getStatus().currentZone()).isEqualTo(network.getZone(1));
+    assertThat(relay.node.getStatus().currentZone()).isEqualTo(network.getZone(1));
     assertThat(phone.node.getStatus().currentZone()).isEqualTo(-1);
   }
 
-  /** The courier meets the operator only, so no handshake reply is certain to reach the box. */
+  /** The courier meets the operator only, so no handshake reply is certain to reach the relay. */
   @Test
-  void boxInstalledLongAfterItsInvitationReachesTheOperatorForWeeks() {
+  void relayInstalledLongAfterItsInvitationReachesTheOperatorForWeeks() {
     TestDevice operator = network.addPhone(0);
-    TestDevice box = network.addRelay(1);
-    String invitation = operator.node.getMessenger().createInvitation("box");
+    TestDevice relay = network.addRelay(1);
+    String invitation = operator.node.getMessenger().createInvitation("relay");
     network.clock.advanceSeconds(60 * DAY_SECONDS);
-    box.node.getMessenger().acceptInvitation("operator", invitation);
+    relay.node.getMessenger().acceptInvitation("operator", invitation);
 
     List<String> expected = new ArrayList<>();
     List<String> received = new ArrayList<>();
     for (int day = 0; day < 40; day++) {
       expected.add("report " + day);
-      box.send("operator", "report " + day);
+      relay.send("operator", "report " + day);
       TestDevice courier = network.addPhone(0);
       network.clock.advanceSeconds(DAY_SECONDS / 4);
       courier.node.setPosition(TestNetwork.getPosition(1));
-      network.meet(courier, box);
+      network.meet(courier, relay);
       network.clock.advanceSeconds(DAY_SECONDS / 4);
       courier.node.setPosition(TestNetwork.getPosition(0));
-      for (int meeting = 0; meeting < 2; meeting++) {
+      for (int visit = 0; visit < 2; visit++) {
         network.meet(courier, operator);
         network.clock.advanceSeconds(DAY_SECONDS / 4);
       }
@@ -139,6 +177,15 @@ class OperatedNetworkTest {
     List<Integer> carriedZones = new ArrayList<>();
     courier.node.forEachEnvelope((address, zone, count) -> carriedZones.add(zone));
     assertThat(carriedZones).contains(2);
+  }
+
+  private static KeyHolder createHolder(int number, KeyHolder.Kind kind) {
+    return new KeyHolder(number, kind, List.of(TestNetwork.getPosition(0)));
+  }
+
+  private TestDevice enrollDevice(TestDevice device, KeyHolder holder) {
+    device.node.enroll(new KeyAuthority(SIGNING_KEY, network.file).issueCode(holder));
+    return device;
   }
 
   private TestDevice createUnplacedDevice(Role role) {

@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 
+import java.util.Base64;
 import java.util.List;
 import org.bouncycastle.util.Arrays;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
@@ -18,6 +22,7 @@ import org.driftpost.core.network.ZoneMap;
 
 /** Signs the input as a network file, since anyone can sign one with a key of their own. */
 final class NetworkFuzzTarget implements FuzzTarget {
+  private static final int CHECKSUM_BYTES = 8;
   private static final byte[] LABEL = "driftpost/network-file\0".getBytes(US_ASCII);
 
   private final NetworkFile network =
@@ -40,7 +45,7 @@ final class NetworkFuzzTarget implements FuzzTarget {
             removeSignature(network.encode()),
             removeSignature(update),
             credential.encode(),
-            credential.signBeacon(LABEL));
+            decodeCode(new KeyAuthority(SIGNING_KEY, network).issueZoneCode(1).toText()));
     assertThat(appendSignature(seeds.get(1))).isEqualTo(update);
     return seeds;
   }
@@ -51,7 +56,7 @@ final class NetworkFuzzTarget implements FuzzTarget {
         List.of(
             () -> queryNetwork(NetworkFile.decode(appendSignature(input))),
             () -> RelayCredential.decode(input, 0, input.length).isValidIn(network),
-            () -> RelayCredential.verifyBeacon(network, LABEL, input, 0, input.length));
+            () -> EnrollmentCode.parse(encodeCode(input)).toText());
     for (Runnable decoder : decoders) {
       try {
         decoder.run();
@@ -71,6 +76,17 @@ final class NetworkFuzzTarget implements FuzzTarget {
         assertThat(zones.getDailyTrips(zone, neighbor)).isNotNegative();
       }
     }
+  }
+
+  /** Returns the body of a code, without its checksum. */
+  private static byte[] decodeCode(String text) {
+    byte[] bytes = Base64.getUrlDecoder().decode(text.substring(EnrollmentCode.PREFIX.length()));
+    return Arrays.copyOf(bytes, bytes.length - CHECKSUM_BYTES);
+  }
+
+  private static String encodeCode(byte[] body) {
+    byte[] bytes = Arrays.concatenate(body, Arrays.copyOf(Sha256.hash(body), CHECKSUM_BYTES));
+    return EnrollmentCode.PREFIX + Base64.getUrlEncoder().encodeToString(bytes);
   }
 
   private static byte[] appendSignature(byte[] content) {

@@ -1,0 +1,99 @@
+package org.driftpost.cli.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
+import static org.driftpost.cli.node.InProcessLink.runEncounter;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.EnrollmentStatus.State;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.host.api.StatedPosition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Performs the steps of CHANGELOG.md on the stored network of release 0.1.0. The devices run at the
+ * time of the fixture, so they get the node calls of the commands.
+ */
+class UpgradeTest {
+  private final Path root;
+  private final String directoryOption;
+
+  UpgradeTest(@TempDir Path root) throws IOException {
+    this.root = root;
+    directoryOption = "--network-dir=" + root.resolve("operator");
+    FixtureNode.copyRelease(Path.of("src/test/stored-data/0.1.0"), root);
+  }
+
+  @Test
+  void enrollmentKeepsContactsAndMessagesAndDeliversAPendingSend() throws IOException {
+    runOperatorCommand("network", "enroll", "--all", directoryOption);
+    try (FixtureNode relay = FixtureNode.openCopy(root, "relay");
+        FixtureNode first = FixtureNode.openCopy(root, "plain-phone");
+        FixtureNode second = FixtureNode.openCopy(root, "encrypted-phone")) {
+      List<String> firstContent = listUserContent(first);
+      List<String> secondContent = listUserContent(second);
+      assertThat(first.receiveTexts()).containsExactly("unread");
+
+      relay.node.enroll(readCode("market.relay-code"));
+      first.node.enroll(readCode("market.code"));
+      second.node.enroll(EnrollmentCode.parse(first.node.createOneTimeCode().toText()));
+      assertThat(listUserContent(first)).isEqualTo(firstContent);
+      assertThat(listUserContent(second)).isEqualTo(secondContent);
+      runEncounter(first.node, second.node);
+      for (FixtureNode device : List.of(relay, first, second)) {
+        assertThat(device.node.getStatus().enrollment().state()).isEqualTo(State.ENROLLED);
+        assertThat(device.node.getStatus().homeZone()).isZero();
+      }
+      StatedPosition.setPosition(first.node, -3.37, 36.68);
+      StatedPosition.setPosition(second.node, -3.37, 36.68);
+
+      // The sender seals its pending message again, in the current envelope format.
+      runEncounter(first.node, second.node);
+      assertThat(first.receiveTexts()).containsExactly("in the relay box");
+      second.sendText("plain", "unread");
+      second.sendText("plain", "new");
+      runEncounter(first.node, second.node);
+      assertThat(first.receiveTexts())
+          .as("the repeated idempotency key sends nothing")
+          .containsExactly("new");
+    }
+  }
+
+  @Test
+  void rotationReachesAnOldRelayOnceItHasItsCode() throws IOException {
+    TestNode.Result refusal =
+        TestNode.execute("network", "update", "--rotate-key", directoryOption);
+    assertThat(refusal.exitStatus()).isEqualTo(1);
+    assertThat(refusal.err()).contains("cuts off these relays", "Market; Ford");
+
+    runOperatorCommand("network", "enroll", "--all", directoryOption);
+    runOperatorCommand("network", "update", "--rotate-key", directoryOption);
+
+    try (FixtureNode relay = FixtureNode.openCopy(root, "relay")) {
+      relay.node.enroll(readCode("market.relay-code"));
+      relay.node.updateNetwork(
+          NetworkFile.decode(Files.readAllBytes(root.resolve("operator/network.dpn"))));
+      assertThat(relay.node.getNetwork().getKeySchedule().getNewestNumber()).isEqualTo(1);
+      assertThat(relay.node.getStatus().enrollment().state()).isEqualTo(State.ENROLLED);
+    }
+  }
+
+  private EnrollmentCode readCode(String name) throws IOException {
+    return EnrollmentCode.parse(Files.readString(root.resolve("operator/codes").resolve(name)));
+  }
+
+  private static List<String> listUserContent(FixtureNode device) {
+    List<String> lines =
+        device.describeContent().stream()
+            .filter(l -> l.matches(".(contact|inbox|outbox),.*"))
+            .toList();
+    assertThat(lines).isNotEmpty();
+    return lines;
+  }
+}

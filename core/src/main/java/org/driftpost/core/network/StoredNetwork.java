@@ -1,0 +1,70 @@
+package org.driftpost.core.network;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+
+/**
+ * A node's network file in its store. The NETWORK record holds the first 128 KiB, and each
+ * NETWORK_PART record a one-byte index and the next 128 KiB, since a record's size is limited.
+ */
+public final class StoredNetwork {
+  private static final int PART_BYTES = 128 * 1024;
+
+  private StoredNetwork() {}
+
+  public static NetworkFile read(RecordStore records) {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    records.forEach(
+        RecordType.NETWORK, (id, buffer, offset, length) -> file.write(buffer, offset, length));
+    SortedMap<Byte, byte[]> parts = new TreeMap<>();
+    records.forEach(
+        RecordType.NETWORK_PART,
+        (id, buffer, offset, length) ->
+            parts.put(buffer[offset], Arrays.copyOfRange(buffer, offset + 1, offset + length)));
+    parts.values().forEach(part -> file.write(part, 0, part.length));
+    try {
+      return NetworkFile.decode(file.toByteArray());
+    } catch (MalformedDataException e) {
+      throw new StorageException(
+          "The store's NETWORK record cannot be decoded; another release of Driftpost may have"
+              + " written it",
+          e);
+    }
+  }
+
+  /** Returns the free space that {@link #stage} needs: every record is mirrored. */
+  public static int getRequiredBytes(NetworkFile network) {
+    int length = network.getEncodedLength();
+    return 2 * (length + (length / PART_BYTES + 1) * RecordStore.getRecordBytes(1));
+  }
+
+  /** Stages {@code network} in place of any stored file. A refusal leaves the old file whole. */
+  public static void stage(RecordStore records, NetworkFile network) {
+    IntArrayList oldIds = new IntArrayList();
+    records.forEach(RecordType.NETWORK, (id, buffer, offset, length) -> oldIds.add(id));
+    records.forEach(RecordType.NETWORK_PART, (id, buffer, offset, length) -> oldIds.add(id));
+    byte[] file = network.encode();
+    IntArrayList newIds = new IntArrayList();
+    try {
+      newIds.add(records.insert(RecordType.NETWORK, file, 0, Math.min(file.length, PART_BYTES), 0));
+      for (int start = PART_BYTES; start < file.length; start += PART_BYTES) {
+        byte[] part =
+            Arrays.copyOfRange(file, start - 1, Math.min(file.length, start + PART_BYTES));
+        part[0] = (byte) (start / PART_BYTES);
+        newIds.add(records.insert(RecordType.NETWORK_PART, part, 0, part.length, 0));
+      }
+    } catch (RefusedException e) {
+      Arrays.stream(newIds.toArray()).forEach(records::remove);
+      throw e;
+    }
+    Arrays.stream(oldIds.toArray()).forEach(records::remove);
+  }
+}
