@@ -23,3 +23,7 @@ A relay scans continuously, so it dials: the median to an encounter is 2.0 s, ag
 
 The first BlueZ link delivered, but BlueZ kept each LE connection open after our channel had closed. On a relay, each neighbour would have held one of the controller's few
 connections. The link now asks BlueZ to disconnect, and the test waits for that and for a second encounter.
+
+The test then still hung in about one run in three, always after BlueZ had restarted, which was a false lead. The HCI trace showed a connect that met the millisecond in which
+the peer pauses its advertisement. The virtual controller failed it with a zero address, and Linux 6.1 made no further attempt. A real controller can get stuck too, and nobody
+is there to restart a relay, so 4 failed connects in a row now power-cycle the adapter.

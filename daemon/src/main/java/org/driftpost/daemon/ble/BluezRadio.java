@@ -34,6 +34,7 @@ public final class BluezRadio extends ThreadedRadio {
   private @Nullable BluezAdvertisement advertisement;
   private @Nullable BluetoothAddress localAddress;
   private @Nullable L2capSocket listener;
+  private boolean resetPending;
 
   private BluezRadio(String adapterName, EventLoop loop) {
     super(loop::wakeUp);
@@ -67,6 +68,10 @@ public final class BluezRadio extends ThreadedRadio {
       String path = getAdapterPath();
       Properties adapter =
           connection.getRemoteObject(BluezInterfaces.BUS_NAME, path, Properties.class);
+      if (resetPending) {
+        adapter.Set(BluezInterfaces.ADAPTER, "Powered", false);
+        resetPending = false;
+      }
       adapter.Set(BluezInterfaces.ADAPTER, "Powered", true);
       listenOn(BluetoothAddress.fromProperties(adapter.GetAll(BluezInterfaces.ADAPTER)));
       new BluezScanner(connection, path, this::addScanReport).start();
@@ -88,6 +93,14 @@ public final class BluezRadio extends ThreadedRadio {
     } catch (DBusException | DBusExecutionException | IOException e) {
       log.logWarning("cannot use Bluetooth adapter " + adapterName + ": " + e.getMessage());
     }
+  }
+
+  /** Linux 6.1 makes no further connection after certain failures, until a power cycle. */
+  @Override
+  public void resetController() {
+    log.logWarning("resetting Bluetooth adapter " + adapterName + ", whose connects all fail");
+    resetPending = true;
+    disconnectBus();
   }
 
   @Override

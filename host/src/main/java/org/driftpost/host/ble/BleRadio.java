@@ -26,6 +26,9 @@ public interface BleRadio extends Closeable {
   /** Returns false if the last restart failed, or the radio has stopped since. */
   boolean isRunning();
 
+  /** Resets a controller that may be stuck, if the platform allows it. The radio then stops. */
+  default void resetController() {}
+
   /** Returns whether peers can discover this device. Some controllers can only scan. */
   boolean isAdvertising();
 

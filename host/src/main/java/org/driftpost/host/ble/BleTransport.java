@@ -27,6 +27,9 @@ public final class BleTransport implements Transport {
   /** Android refuses more than 5 scan starts in 30 s. */
   private static final long RESTART_RETRY_MILLIS = 10_000;
 
+  /** This many failed connects in a row suggest a stuck controller. */
+  private static final int RESET_FAILURE_COUNT = 4;
+
   /** While peers wait for a channel, an encounter ends at this age. */
   private static final long TIME_SLICE_MILLIS = 30_000;
 
@@ -49,6 +52,7 @@ public final class BleTransport implements Transport {
 
   private long lastPollMillis;
   private long connectFailureCount;
+  private int failureCountSinceChannel;
 
   /** The transport closes {@code radio}. */
   public BleTransport(BleRadio radio, RandomSource random) {
@@ -147,12 +151,22 @@ public final class BleTransport implements Transport {
       }
       if (session.isClosed()) {
         sessions.remove(session);
-        connectFailureCount += session.isConnected() ? 0 : 1;
+        countOutcome(session.isConnected());
         // Released reservations may give the other encounters something to send.
         deadlineMillis = nowMillis;
       }
     }
     return deadlineMillis;
+  }
+
+  /** Nobody is there to restart a relay whose controller has stopped connecting. */
+  private void countOutcome(boolean connected) {
+    connectFailureCount += connected ? 0 : 1;
+    failureCountSinceChannel = connected ? 0 : failureCountSinceChannel + 1;
+    if (failureCountSinceChannel >= RESET_FAILURE_COUNT && sessions.isEmpty()) {
+      failureCountSinceChannel = 0;
+      radio.resetController();
+    }
   }
 
   /** Dials at most one peer, and returns the time at which to try again. */
@@ -178,7 +192,7 @@ public final class BleTransport implements Transport {
       sessions.add(new BleSession(radio.connect(peer.startAttempt(nowMillis)), peer, nowMillis));
     } catch (IOException e) {
       peer.handleSessionEnd(false, nowMillis);
-      connectFailureCount++;
+      countOutcome(/* connected= */ false);
     }
     return nowMillis;
   }

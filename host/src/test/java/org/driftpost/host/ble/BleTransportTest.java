@@ -87,6 +87,34 @@ class BleTransportTest {
   }
 
   @Test
+  void relayPassesMessageBetweenVisitorsOfTwentySeconds() throws IOException {
+    sender.sendTo(recipient, 1);
+    bed.runFor(2 * MINUTE_MILLIS);
+    recipient.radio.moveTo(1);
+    bed.runFor(MINUTE_MILLIS);
+    sender.node.getMessenger().send("device1", new byte[1], 3600, null);
+    bed.addDevice(Role.RELAY, 2);
+
+    for (Device visitor : List.of(sender, recipient)) {
+      assertThat(recipient.deliveredCount).isOne();
+      visitor.radio.moveTo(2);
+      bed.runFor(20_000);
+      visitor.radio.moveTo(3 + bed.devices.indexOf(visitor));
+    }
+
+    assertThat(recipient.deliveredCount).isEqualTo(2);
+  }
+
+  @Test
+  void relayResetsControllerThatHasStoppedConnecting() throws IOException {
+    sender.radio.moveTo(1);
+    Device relay = bed.addDevice(Role.RELAY, 1);
+    relay.radio.stuck = true;
+
+    assertThat(bed.runUntil(() -> relay.getEncounterCount() == 1, 2 * MINUTE_MILLIS)).isTrue();
+  }
+
+  @Test
   void transferThatIsCutByRangeEndsAndResumesAtNextEncounter() {
     sender.sendTo(recipient, 200);
     assertThat(bed.runUntil(() -> recipient.deliveredCount > 0, MINUTE_MILLIS)).isTrue();

@@ -68,6 +68,7 @@ final class SimulatedConnection {
   private void finishConnect() {
     SimulatedRadio peer = air.findAdvertiser(peerAddress);
     if (peer == null
+        || initiator.stuck
         || !initiator.isInRange(peer)
         || peer.listConnections().size() >= SimulatedRadio.CONNECTION_LIMIT) {
       return;

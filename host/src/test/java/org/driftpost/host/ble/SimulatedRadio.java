@@ -24,6 +24,7 @@ public final class SimulatedRadio implements BleRadio {
   final Runnable wakeUp;
   boolean canAdvertise = true;
   boolean powered = true;
+  boolean stuck;
   int rssiDbm = -70;
   int dialCount;
   int restartCount;
@@ -75,6 +76,15 @@ public final class SimulatedRadio implements BleRadio {
   public boolean isRunning() {
     synchronized (air) {
       return started;
+    }
+  }
+
+  /** Android lets no app do this. */
+  @Override
+  public void resetController() {
+    if (scanningContinuously) {
+      stuck = false;
+      close();
     }
   }
 
