@@ -12,7 +12,9 @@ import android.net.Uri;
 import android.os.Build;
 import android.os.PowerManager;
 import android.provider.Settings;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.driftpost.android.background.AndroidBleRadio;
 
 /** What the owner has to allow or switch on, in the order in which the app asks. */
@@ -28,13 +30,27 @@ public enum Requirement {
   public final int titleId;
   public final int reasonId;
 
-  /** The code under which the chat page warns while the requirement is not met. */
-  public final String warningCode;
+  private final String warningCode;
 
   Requirement(int titleId, int reasonId, String warningCode) {
     this.titleId = titleId;
     this.reasonId = reasonId;
     this.warningCode = warningCode;
+  }
+
+  /** Returns the codes under which the chat page warns of what is missing. */
+  public static Set<String> listWarningCodes(Context context, AppSettings settings) {
+    Set<String> codes = new LinkedHashSet<>();
+    for (Requirement requirement : values()) {
+      if (!requirement.isMet(context)) {
+        codes.add(requirement.warningCode);
+      }
+    }
+    // Such a phone has no link at all.
+    if (!AndroidBleRadio.isSupported(context) && !settings.isSet(AppSettings.Flag.RELAY_WIFI)) {
+      codes.add(NEARBY_DEVICES.warningCode);
+    }
+    return codes;
   }
 
   /** Returns whether this phone and its Android version have the requirement at all. */

@@ -45,7 +45,7 @@ public final class RelayWifi extends ConnectivityManager.NetworkCallback {
     if (Build.VERSION.SDK_INT < Build.VERSION_CODES.Q) {
       return trySetConfiguredNetwork(wifi, saved);
     }
-    return saved ? Api29.trySuggestOpenNetwork(wifi, SSID) : Api29.tryRemoveSuggestions(wifi);
+    return Api29.trySetSuggestion(wifi, SSID, saved);
   }
 
   @SuppressWarnings("deprecation") // Android 8 and 9 have no suggestions.

@@ -34,17 +34,17 @@ public final class Api29 {
     return device.createInsecureL2capChannel(psm);
   }
 
-  public static boolean trySuggestOpenNetwork(WifiManager wifi, String ssid) {
+  /** Adds or removes the suggestion to join an open network. */
+  public static boolean trySetSuggestion(WifiManager wifi, String ssid, boolean suggested) {
     WifiNetworkSuggestion.Builder builder = new WifiNetworkSuggestion.Builder().setSsid(ssid);
     if (Build.VERSION.SDK_INT >= Build.VERSION_CODES.S) {
       Api31.requestChangingMacAddress(builder);
     }
-    return wifi.addNetworkSuggestions(List.of(builder.build()))
-        == WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
-  }
-
-  public static boolean tryRemoveSuggestions(WifiManager wifi) {
-    return wifi.removeNetworkSuggestions(List.of())
-        == WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
+    List<WifiNetworkSuggestion> suggestions = List.of(builder.build());
+    int status =
+        suggested
+            ? wifi.addNetworkSuggestions(suggestions)
+            : wifi.removeNetworkSuggestions(suggestions);
+    return status == WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
   }
 }

@@ -12,7 +12,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -86,10 +85,7 @@ final class AppRoutes {
   private JsonNode describeStatus() {
     ObjectNode status = Json.createObject();
     ArrayNode warnings = status.putArray("warnings");
-    Arrays.stream(Requirement.values())
-        .filter(requirement -> !requirement.isMet(activity))
-        .map(requirement -> requirement.warningCode)
-        .distinct()
+    Requirement.listWarningCodes(activity, activity.app.getSettings())
         .forEach(code -> warnings.addObject().put("code", code));
     return status;
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import android.app.KeyguardManager;
 import android.content.Intent;
-import java.util.Arrays;
 import org.driftpost.android.ApkProvider;
 import org.driftpost.android.AppSettings;
 import org.driftpost.android.AppSettings.Flag;
@@ -39,7 +38,7 @@ public final class SettingsActivity extends LockableActivity {
     super.onResume();
     AppSettings settings = app.getSettings();
     ScreenLayout layout = new ScreenLayout(this, R.string.settings_title);
-    if (!Arrays.stream(Requirement.values()).allMatch(requirement -> requirement.isMet(this))) {
+    if (!Requirement.listWarningCodes(this, settings).isEmpty()) {
       layout.addError(R.string.requirements_missing);
     }
     layout.addButton(R.string.permissions_title, () -> openScreen(PermissionsActivity.class));

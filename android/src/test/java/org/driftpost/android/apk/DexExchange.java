@@ -69,6 +69,10 @@ final class DexExchange {
     call(alice, "POST", "/v1/messages", "to", "Bob", "text", TEXT);
     runUntil(phones, () -> call(bob, "GET", "/v1/inbox").iterator().hasNext());
 
+    for (String path : List.of("/v1/conversations", "/v1/unread", "/v1/villages")) {
+      call(bob, "GET", path);
+    }
+
     ByteArrayOutputStream backup = new ByteArrayOutputStream();
     String passphrase = "passphrase";
     bob.writeBackup(backup, passphrase);

@@ -13,6 +13,8 @@ import android.content.Intent;
 import android.content.pm.ApplicationInfo;
 import android.database.Cursor;
 import android.net.Uri;
+import android.net.wifi.WifiManager;
+import android.net.wifi.WifiNetworkSuggestion;
 import android.os.Build;
 import android.os.ParcelFileDescriptor;
 import android.provider.OpenableColumns;
@@ -22,18 +24,22 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.util.List;
 import org.driftpost.android.FakeKeystore;
 import org.driftpost.android.PhoneRule;
 import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
 import org.driftpost.android.Screens;
 import org.driftpost.android.TestPhone;
+import org.driftpost.android.TestValley;
 import org.junit.Before;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.android.controller.ActivityController;
+import org.robolectric.annotation.Config;
+import org.robolectric.shadows.ShadowToast;
 
 /** The lock, the wipe, the permissions and the APK's hand-over. */
 @RunWith(RobolectricTestRunner.class)
@@ -115,6 +121,48 @@ public class SettingsTest {
   }
 
   @Test
+  @Config(sdk = 26)
+  public void phoneWithoutBleWarnsUntilRelayWifiIsOnAndSavesNetwork() {
+    phones.grantLocation();
+    assertThat(listWarningCodes()).contains("permission_missing");
+
+    Screens.tapButton(phone.openScreen(PermissionsActivity.class).get(), R.string.wifi_title);
+
+    assertThat(listWarningCodes()).containsExactly("battery_restricted");
+    assertThat(getApplication().getSystemService(WifiManager.class).getConfiguredNetworks())
+        .extracting("SSID")
+        .containsExactly("\"Driftpost\"");
+  }
+
+  @Test
+  @Config(sdk = 35)
+  public void relayWifiIsSuggestedOnlyAfterConsentAndWithChangingAddress() {
+    WifiManager wifi = getApplication().getSystemService(WifiManager.class);
+    Activity settings = phone.openScreen(SettingsActivity.class).get();
+    assertThat(wifi.getNetworkSuggestions()).isEmpty();
+
+    Screens.tapButton(settings, R.string.wifi_title);
+
+    assertThat(wifi.getNetworkSuggestions())
+        .singleElement()
+        .matches(
+            suggestion ->
+                suggestion.getMacRandomizationSetting()
+                    == WifiNetworkSuggestion.RANDOMIZATION_NON_PERSISTENT);
+  }
+
+  @Test
+  public void operatorCodeFileEnrollsExistingPhoneAndOtherFileIsRefused() throws IOException {
+    Activity settings = phone.openScreen(SettingsActivity.class).get();
+    String code = TestValley.createEnrollmentCode();
+
+    assertThat(openCodeFile(settings, code.substring(0, code.length() / 2)))
+        .isEqualTo(settings.getString(R.string.code_invalid));
+    assertThat(openCodeFile(settings, "\ufeffYour code:\r\n" + code + "\r\n"))
+        .isEqualTo(settings.getString(R.string.enrolled));
+  }
+
+  @Test
   @SuppressWarnings("deprecation") // The typed getParcelableExtra needs Android 13.
   public void sharedFileIsInstalledApk() throws IOException {
     File apk = phones.newFile();
@@ -134,6 +182,20 @@ public class SettingsTest {
       assertThat(cursor.getString(0)).isEqualTo("driftpost.apk");
       assertThat(input).hasContent("the installed APK");
     }
+  }
+
+  private List<String> listWarningCodes() {
+    return phone.getPage().call("GET", "/app/status").findValuesAsText("code");
+  }
+
+  /** Returns the text of the resulting toast. */
+  private String openCodeFile(Activity settings, String content) throws IOException {
+    File file = phones.newFile();
+    Files.writeString(file.toPath(), content);
+    Screens.tapButton(settings, R.string.open_code_file);
+    Screens.pickFile(settings, file);
+    phone.awaitIdle();
+    return ShadowToast.getTextOfLatestToast();
   }
 
   private static void confirmCredential(Activity lock, int resultCode) {
