@@ -4,6 +4,7 @@ import android.content.Intent;
 import android.os.Bundle;
 import android.util.AndroidRuntimeException;
 import android.view.ViewGroup;
+import android.widget.ProgressBar;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -81,7 +82,7 @@ public final class ChatActivity extends LockableActivity {
   }
 
   private void openNode() {
-    new ScreenLayout(this, R.string.please_wait);
+    new ScreenLayout(this, R.string.please_wait).addView(new ProgressBar(this));
     awaitResult(
         app.getController().submit(node -> node),
         node -> showPage(),
