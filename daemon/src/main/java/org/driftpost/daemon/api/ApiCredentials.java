@@ -65,10 +65,7 @@ public final class ApiCredentials {
         return entry.getKey();
       }
     }
-    // Until the page starts sessions.
-    return MessageDigest.isEqual(pageKey.getBytes(UTF_8), token.getBytes(UTF_8))
-        ? Scope.PAGE
-        : null;
+    return null;
   }
 
   ObjectNode answerChallenge(String clientNonce) {

@@ -1,0 +1,227 @@
+package org.driftpost.cli.page;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.host.api.Route;
+import org.junit.jupiter.api.Test;
+
+/** Adding, finding, changing and removing contacts. */
+class ContactTest extends PageFixture {
+  @Test
+  void invitationIsScannedShownAgainAndVerified() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startPhone("Clinic");
+    page.open(nurse);
+    page.tapButtons("add.title", "invite.title", "invite.submit");
+    page.waitForText(".error", "Type a name");
+    page.type("name", "Clinic");
+    page.tapButtons("invite.submit");
+    String invitation = page.scanQrCode();
+    page.pressBack();
+    page.tapButtons("contact.show_invitation");
+    page.waitForTexts(".code", invitation);
+
+    clinic.accept("Nurse", invitation);
+    nurse.meet(clinic);
+    page.waitForText("#screen", "has been used");
+    page.tapButtons("invitation.write");
+    page.tap(".chat-title", "");
+    page.waitForTexts(
+        ".safety-number", clinic.listField(Route.LIST_CONTACTS, "safety_number").get(0));
+  }
+
+  @Test
+  void pastedInvitationMayHaveWordsAroundItAndErrorsArePlain() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    String invitation = startPhone("Clinic").invite("Nurse");
+    String ownInvitation = nurse.invite("José");
+    page.open(nurse);
+    page.tapButtons("add.title", "accept.title");
+    submitInvitation("Clinic", invitation.substring(0, invitation.length() - 4));
+    page.waitForText(".error", "not a whole invitation");
+    submitInvitation("Clinic", ownInvitation);
+    page.waitForText(".error", "your own invitation");
+    submitInvitation("Clinic", startEnrolledPhone("Stranger").invite("Nurse"));
+    page.waitForText(".error", "another organization");
+    submitInvitation("Jose\u0301", invitation);
+    page.waitForText(".error", "already have a contact with this name");
+    submitInvitation("Clinic", "Hi! Add me: " + invitation + ".\nThanks");
+    page.waitForText(".notice", "Not connected to Clinic yet");
+  }
+
+  @Test
+  void invitationThatAnotherPersonUsedIsReported() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startPhone("Clinic");
+    TestPhone other = startPhone("Other");
+    String invitation = clinic.invite("Nurse");
+    other.accept("Clinic", invitation);
+    other.meet(clinic);
+    nurse.accept("Clinic", invitation);
+    nurse.meet(clinic);
+    page.open(nurse);
+    page.waitForTexts(".problem .preview", "Could not connect");
+    page.openChat("Clinic");
+    page.waitForText(".notice", "Someone else used this invitation");
+    assertThat(page.listTexts(".composer")).isEmpty();
+  }
+
+  @Test
+  void searchIgnoresAccentsOrderAndSpacesAndEveryContactCanBeBrowsed() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.run(
+        node ->
+            node.getMessenger()
+                .runBatch(
+                    () ->
+                        IntStream.range(0, 300)
+                            .forEach(
+                                index -> node.getMessenger().createInvitation("Worker " + index))));
+    nurse.invite("José García");
+    nurse.invite("सीता गुरुङ");
+    nurse.invite("सात");
+    page.open(nurse);
+    assertThat(page.listTexts(".name")).hasSizeLessThan(40);
+    page.runScript("document.querySelector('.viewport').scrollTop = 1e6");
+    page.waitForText(".name", "Worker 299");
+
+    page.type("search", "garcia  JOSE ");
+    page.waitForTexts(".name", "José García");
+    page.type("search", "सिता");
+    page.waitForTexts(".name", "सीता गुरुङ");
+    page.type("search", "nobody");
+    page.waitForText(".empty", "No name matches");
+  }
+
+  @Test
+  void renamedContactKeepsItsHistoryAndANewOneInheritsNothing() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Robert").deliver(nurse, "for the nurse");
+    page.openChat(nurse, "Robert");
+    page.type("text", "a draft");
+    page.tap(".chat-title", "");
+    page.tapButtons("rename.title");
+    page.type("name", "Bob");
+    page.tapButtons("rename.submit");
+    page.waitForAbsence("dialog");
+    page.tapButtons("action.back");
+    page.waitForTexts("#screen h1, .text, [name=text]", "Bob", "for the nurse", "a draft");
+
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove", "remove.submit");
+    page.waitForText("#home .empty", "Add a contact");
+    nurse.invite("Bob");
+    page.openChat("Bob");
+    page.waitForText(".history .empty", "No messages");
+    assertThat(page.listTexts("[name=text]")).containsExactly("");
+  }
+
+  @Test
+  void introductionNeedsAcceptanceAndLeavesWithItsIntroducer() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    startContact(office, "Ram");
+    startContact(office, "Head Office");
+    page.openChat(office, "Sita");
+    page.tap(".chat-title", "");
+    page.tapButtons("introduce.title");
+    for (String name : List.of("Ram", "Head Office")) {
+      page.tap("#screen .name", name);
+      page.tapButtons("introduce.submit");
+      page.waitForText("#toast", name);
+    }
+    office.meet(sita);
+
+    page.openChat(sita, "Head Office");
+    page.waitForText(".notice", "Office introduces you to Head Office");
+    assertThat(page.listTexts(".composer")).isEmpty();
+    page.tapButtons("introduction.decline");
+    page.waitForTexts(".name", "Ram", "Office");
+    page.openChat("Ram");
+    page.tapButtons("introduction.submit");
+    page.type("name", "Ram Thapa");
+    page.tapButtons("introduction.submit");
+    page.waitForAbsence("dialog");
+    page.waitForText(".composer", "");
+    page.waitForTexts("#screen h1", "Ram Thapa");
+
+    page.pressBack();
+    page.openChat("Office");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove");
+    page.tap(".choice", "Office introduced: Ram Thapa");
+    page.tapButtons("remove.submit");
+    page.waitForText("#home .empty", "Add a contact");
+  }
+
+  @Test
+  void replacementStopsSendingUntilTheNewPhoneIsConfirmed() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone stolen = startContact(office, "Ram");
+    sita.connectTo(stolen);
+
+    page.openChat(office, "Ram");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.replace", "replace.submit");
+    String invitation = page.scanQrCode();
+    page.pressBack();
+    page.tapButtons("report.title");
+    page.tap("#screen .name", "Sita");
+    page.tapButtons("report.submit");
+    page.waitForText("#toast", "Sita");
+    office.meet(sita);
+    sita.send("Ram", "private");
+
+    page.openChat(sita, "Ram");
+    page.waitForText(".notice", "Office says that Ram no longer has this phone");
+    page.waitForText(".reason", "has stopped");
+    assertThat(page.listTexts(".composer")).isEmpty();
+
+    TestPhone ram = startPhone("Ram");
+    ram.accept("Office", invitation);
+    ram.meet(office);
+    office.execute(Route.INTRODUCE_CONTACTS, "first", "Sita", "second", "Ram");
+    office.meet(sita);
+    office.meet(ram);
+    ram.execute(Route.CONFIRM_CONTACT, "name", "Sita");
+    page.waitForText(".notice", "Ram has a new phone");
+    page.tapButtons("replacement.submit", "replacement.submit");
+    page.waitForText(".composer", "");
+    sita.meet(stolen);
+    sita.meet(ram);
+    assertThat(stolen.execute(Route.LIST_INBOX)).isEmpty();
+    assertThat(ram.listField(Route.LIST_INBOX, "text")).containsExactly("private");
+  }
+
+  @Test
+  void backClosesOneDialogOrScreenAtATime() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.invite("Clinic");
+    page.open(nurse);
+    page.type("search", "cli");
+    page.openChat("Clinic");
+    page.tap(".chat-title", "");
+    page.tapButtons("rename.title");
+    page.pressBack();
+    page.waitForTexts("h1, dialog", "Contact details");
+    page.pressBack();
+    page.waitForTexts("h1", "Clinic");
+    page.pressBack();
+    page.waitForTexts("h1, [name=search]", "Driftpost", "cli");
+
+    page.tapButtons("menu.title", "menu.wipe");
+    page.reload();
+    page.waitForTexts("h1, dialog", "Menu");
+    page.tapButtons("action.back");
+    page.waitForTexts("h1", "Driftpost");
+  }
+
+  private void submitInvitation(String name, String text) throws Exception {
+    page.type("code", text);
+    page.type("name", name);
+    page.tapButtons("accept.submit");
+  }
+}

@@ -1,0 +1,102 @@
+package org.driftpost.cli.page;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.host.api.Route;
+import org.junit.jupiter.api.Test;
+
+/** Travel, enrollment, the clock, settings and the wipe. */
+class DeviceTest extends PageFixture {
+  @Test
+  void tripAndPositionAreChosenByVillageName() throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    page.open(nurse);
+    page.tapButtons("menu.title", "travel.title", "trip.title");
+    page.type("search", "jose");
+    page.tap("#screen .name", "San José");
+    page.tap(".choice", "7 days");
+    page.tapButtons("duration.submit");
+    page.waitForText("[data-key='trip.change']", "San José");
+    assertThat(nurse.getCommands().run("status")).contains("San José");
+    page.tapButtons("trip.end");
+    page.waitForText("[data-key='trip.title']", "Plan a trip");
+
+    page.tapButtons("position.title");
+    page.tap("#screen .name", "Sikles");
+    page.waitForText("[data-key='position.title']", "Sikles");
+    page.tapButtons("position.title", "coordinates.title");
+    submitCoordinates("near the school");
+    page.waitForText(".error", "Type two numbers");
+
+    submitCoordinates("२८,० ८४,५");
+    page.waitForText("[data-key='position.title']", "San José");
+  }
+
+  @Test
+  void settingsAreStoredInTheNode() throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    page.open(nurse);
+    page.tapButtons("menu.title", "retention.title");
+    page.tap(".choice", "7 days");
+    page.tapButtons("retention.submit", "travel.title");
+    page.tap(".choice", "Private travel");
+    page.waitUntil(
+        "private travel",
+        () -> nurse.execute(Route.GET_STATUS).at("/settings/private_travel").asBoolean());
+    assertThat(nurse.execute(Route.GET_STATUS).at("/settings/retention_days").asInt()).isEqualTo(7);
+    page.reload();
+    page.waitForText("[name=private_travel]:checked", "");
+  }
+
+  @Test
+  void colleagueIsEnrolledWithAOneTimeCode() throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    TestPhone colleague = startUnenrolledPhone("Colleague");
+    page.open(nurse);
+    page.tapButtons("menu.title", "enrollment.title", "colleague.title");
+    String code = page.scanQrCode();
+
+    page.open(colleague);
+    page.tap(".summary button", "");
+    page.tapButtons("enrollment.title");
+    page.type("code", "not a code");
+    page.tapButtons("enrollment.submit");
+    page.waitForText(".error", "does not work here");
+    page.type("code", code);
+    page.tapButtons("enrollment.submit");
+    page.waitForText("#screen h2", "not finished");
+    colleague.meet(nurse);
+    page.waitForText("#screen h2", "Enrolled: Ghandruk");
+  }
+
+  @Test
+  void untrustedClockIsCorrectedFromItsWarning() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.close();
+    nurse.getCommands().resetClockToEpoch();
+    nurse.start();
+    page.open(nurse);
+    page.tap(".summary button", "The date looks wrong");
+    page.tapButtons("clock.title", "clock.submit");
+    page.waitForAbsence("dialog, [data-code=clock_untrusted]");
+    assertThat(nurse.execute(Route.GET_STATUS).path("clock_trusted").asBoolean()).isTrue();
+  }
+
+  @Test
+  void wipeErasesTheNodeAndThePage() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    nurse.invite("Clinic");
+    page.open(nurse);
+    page.tapButtons("menu.title", "menu.wipe", "wipe.submit");
+    page.waitForTexts("body", "Everything was erased.");
+    nurse.close();
+    assertThat(nurse.getCommands().tryRun("contact", "list").exitStatus()).isEqualTo(1);
+    assertThat((String) page.runScript("return document.body.textContent"))
+        .doesNotContain("Clinic");
+  }
+
+  private void submitCoordinates(String text) throws Exception {
+    page.type("coordinates", text);
+    page.tapButtons("coordinates.submit");
+  }
+}

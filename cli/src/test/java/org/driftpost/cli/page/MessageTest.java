@@ -1,0 +1,133 @@
+package org.driftpost.cli.page;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.driftpost.host.api.Route;
+import org.junit.jupiter.api.Test;
+
+/** Writing, the states of a message, and the actions on it. */
+class MessageTest extends PageFixture {
+  private static final String MARKUP = "<img src=x onerror=\"document.title='x'\"><b>{name} $&</b>";
+
+  @Test
+  void queuedMessageGivesItsReasonUntilItIsDelivered() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startPhone("Clinic");
+    String invitation = nurse.invite("Clinic");
+    page.openChat(nurse, "Clinic");
+    page.waitForText(".notice", "No answer from Clinic");
+    page.sendText("first");
+    page.waitForText(".reason", "has used your invitation");
+
+    clinic.accept("Nurse", invitation);
+    nurse.meet(clinic);
+    page.waitForText(".meta", "Delivered");
+    page.waitForAbsence("#screen .notice, .reason");
+    page.sendText("second");
+    page.waitForText(".reason", "Go near a colleague");
+    nurse.meet(startPhone("Carrier"));
+    page.waitForText(".meta", "On its way");
+  }
+
+  @Test
+  void expiredMessageStandsOutAndCanBeSentAgain() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    nurse.execute(Route.SEND_MESSAGE, "to", "Clinic", "text", "urgent", "ttl_seconds", 1);
+    nurse.getCommands().waitForOutbox("unconfirmed");
+    page.open(nurse);
+    page.waitForTexts(".problem .preview", "urgent");
+    page.openChat("Clinic");
+    page.waitForText(".failed", "Expired, not confirmed");
+    page.tapButtons("message.resend");
+    page.waitForText(".meta", "Waiting");
+    page.waitForAbsence(".failed");
+    nurse.meet(clinic);
+    assertThat(clinic.listField(Route.LIST_INBOX, "text")).containsExactly("urgent");
+  }
+
+  @Test
+  void messagesCanBeCancelledAndDeleted() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    clinic.deliver(nurse, "secret");
+    nurse.send("Clinic", "mistake");
+    page.openChat(nurse, "Clinic");
+    page.tap(".text", "mistake");
+    page.tapButtons("message.cancel");
+    page.waitForText(".meta", "Cancelled");
+    nurse.meet(clinic);
+    assertThat(clinic.execute(Route.LIST_INBOX)).isEmpty();
+
+    page.tap(".text", "secret");
+    page.tapButtons("message.delete", "delete_message.submit");
+    page.waitForTexts(".text", "mistake");
+    assertThat(nurse.execute(Route.LIST_INBOX)).isEmpty();
+
+    page.type("text", "a draft");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.clear", "clear.submit");
+    page.waitForText(".history .empty", "No messages");
+    assertThat(page.listTexts("[name=text]")).containsExactly("");
+    assertThat(nurse.execute(Route.LIST_OUTBOX)).isEmpty();
+  }
+
+  @Test
+  void blankAndOversizedTextsAreNotSentButLongNepaliIs() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    page.type("text", " \n\u200b\u00a0");
+    assertThat(page.listTexts("#send:disabled")).hasSize(1);
+    page.type("text", "a".repeat(231));
+    page.waitForTexts(".remaining", "Too long by about 1 letter");
+    assertThat(page.listTexts("#send:disabled")).hasSize(1);
+    page.type("text", "a".repeat(230));
+    page.waitForTexts(".remaining", "About 0 letters left");
+
+    String nepali = "नमस्ते".repeat(35);
+    page.sendText(nepali);
+    nurse.meet(clinic);
+    assertThat(clinic.listField(Route.LIST_INBOX, "text")).containsExactly(nepali);
+  }
+
+  @Test
+  void usersTextStaysText() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, MARKUP).deliver(nurse, MARKUP);
+    page.openChat(nurse, MARKUP);
+    page.waitForTexts(".text", MARKUP);
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove");
+    page.waitForTexts("dialog h2", "Remove " + MARKUP + "?");
+    assertThat(page.runScript("return document.querySelectorAll('img, b').length")).isEqualTo(0L);
+  }
+
+  @Test
+  void backupRestoresAndBothSidesLearnWhatWasLost() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    page.open(clinic);
+    page.tapButtons("menu.title", "backup.title");
+    page.type("passphrase", "blue cool box");
+    page.type("repetition", "blue cool fox");
+    page.tapButtons("backup.submit");
+    page.waitForText(".error", "differ");
+    page.type("repetition", "blue cool box");
+    page.tapButtons("backup.submit");
+    page.waitForText("#screen h2", "Backup saved");
+    Path backup = Path.of(page.listTexts(".code").get(0));
+
+    nurse.send("Clinic", "first", "second");
+    TestPhone restored = restorePhone("Clinic", backup, "blue cool box");
+
+    nurse.meet(restored);
+    page.openChat(nurse, "Clinic");
+    page.waitForText(".notice", "lacks 2 of your messages");
+    page.tapButtons("lost.resend");
+    page.waitForAbsence("#screen .notice");
+    nurse.meet(restored);
+    assertThat(restored.listField(Route.LIST_INBOX, "text")).containsExactly("first", "second");
+  }
+}

@@ -1,0 +1,194 @@
+package org.driftpost.cli.page;
+
+import static org.junit.jupiter.api.Assertions.fail;
+
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.RGBLuminanceSource;
+import com.google.zxing.common.HybridBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
+import java.awt.image.BufferedImage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import javax.imageio.ImageIO;
+import org.driftpost.daemon.host.RetryTimer;
+import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.JavascriptException;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.logging.LogEntry;
+
+/** What a user can do and see on the chat page. Each action waits for its visible target. */
+final class TestPage {
+  private static final long TIMEOUT_MILLIS = 60_000;
+  // Translations put isolation marks around names.
+  private static final String FIND_SCRIPT =
+      """
+      const getText = (element) => (element.innerText || element.value || '').replace(/[\\u2068\\u2069]/g, '');
+      const matches = [...document.querySelectorAll(arguments[0])].filter((element) =>
+        element.checkVisibility({ visibilityProperty: true }) && getText(element).includes(arguments[1]));
+      """;
+  private static final String TARGET_SCRIPT =
+      FIND_SCRIPT
+          + """
+          const scope = document.querySelector('dialog') || document;
+          return matches.find((element) => scope.contains(element) && !element.disabled && !element.readOnly);
+          """;
+
+  private final ChromeDriver browser = TestBrowser.getBrowser();
+  private PollAction pollAction = () -> {};
+
+  /** Work that runs before each check of a condition. */
+  interface PollAction {
+    void run() throws IOException;
+  }
+
+  void setPollAction(PollAction action) {
+    pollAction = action;
+  }
+
+  ChromeDriver getBrowser() {
+    return browser;
+  }
+
+  void open(TestPhone phone) throws Exception {
+    browser.get(phone.getCommands().run("chat"));
+    waitForText("#home h1", "Driftpost");
+  }
+
+  void openChat(TestPhone phone, String name) throws Exception {
+    open(phone);
+    openChat(name);
+  }
+
+  void openChat(String name) throws Exception {
+    tap("#home .name", name);
+    waitForText("#screen h1", name);
+  }
+
+  void reload() {
+    browser.navigate().refresh();
+  }
+
+  void pressBack() {
+    browser.navigate().back();
+  }
+
+  Object runScript(String script, Object... arguments) {
+    return browser.executeScript(script, arguments);
+  }
+
+  /** Taps the controls whose labels have these translation keys, one after another. */
+  void tapButtons(String... keys) throws Exception {
+    for (String key : keys) {
+      tap("button[data-key='" + key + "']", "");
+    }
+  }
+
+  /** Taps the first element that matches {@code selector} and contains {@code text}. */
+  void tap(String selector, String text) throws Exception {
+    waitUntil(
+        "a tap on " + selector + " with '" + text + "'",
+        () -> {
+          WebElement element = (WebElement) runScript(TARGET_SCRIPT, selector, text);
+          if (element != null) {
+            element.click();
+          }
+          return element != null;
+        });
+  }
+
+  /** Replaces the text of the field named {@code fieldName}. */
+  void type(String fieldName, String text) throws Exception {
+    String selector = "[name='" + fieldName + "']";
+    String script =
+        TARGET_SCRIPT.replace("return", "const field =")
+            + "field?.focus(); field?.select(); return !!field;";
+    waitUntil("an editable " + selector, () -> (Boolean) runScript(script, selector, ""));
+    browser.executeCdpCommand("Input.insertText", Map.of("text", text));
+  }
+
+  void sendText(String text) throws Exception {
+    type("text", text);
+    tap("#send", "");
+    waitForText(".outgoing .text", text);
+  }
+
+  /** Returns the text of each visible element that matches {@code selector}. */
+  List<String> listTexts(String selector) {
+    List<?> texts = (List<?>) runScript(FIND_SCRIPT + "return matches.map(getText);", selector, "");
+    return texts.stream().map(String::valueOf).toList();
+  }
+
+  void waitForText(String selector, String text) throws Exception {
+    waitUntil(
+        selector + " with '" + text + "'",
+        () -> listTexts(selector).stream().anyMatch(shown -> shown.contains(text)));
+  }
+
+  /** Waits until the matching elements have exactly these texts. */
+  void waitForTexts(String selector, String... texts) throws Exception {
+    waitUntil(selector + " = " + List.of(texts), () -> listTexts(selector).equals(List.of(texts)));
+  }
+
+  void waitForAbsence(String selector) throws Exception {
+    waitForTexts(selector);
+  }
+
+  /** Waits until a JavaScript expression is truthy. */
+  void waitForScript(String expression) throws Exception {
+    waitUntil(expression, () -> (Boolean) runScript("return Boolean(" + expression + ")"));
+  }
+
+  void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    RetryTimer timer = new RetryTimer(Long.getLong("page.timeoutMillis", TIMEOUT_MILLIS));
+    Exception lastFailure = null;
+    do {
+      try {
+        pollAction.run();
+        if (condition.call()) {
+          return;
+        }
+      } catch (StaleElementReferenceException
+          | ElementNotInteractableException
+          | JavascriptException e) {
+        lastFailure = e;
+      }
+    } while (timer.awaitRetry());
+    fail(
+        "expected "
+            + description
+            + ", but the page shows "
+            + listTexts("body").toString().replaceAll("\n+", " | "),
+        lastFailure);
+  }
+
+  /** Returns the text that a camera reads from the QR code on the screen. */
+  String scanQrCode() throws Exception {
+    waitForText(".qr-code", "");
+    WebElement canvas = (WebElement) runScript(TARGET_SCRIPT, ".qr-code", "");
+    BufferedImage image =
+        ImageIO.read(new ByteArrayInputStream(canvas.getScreenshotAs(OutputType.BYTES)));
+    int width = image.getWidth();
+    int[] pixels = image.getRGB(0, 0, width, image.getHeight(), null, 0, width);
+    var bitmap =
+        new BinaryBitmap(
+            new HybridBinarizer(new RGBLuminanceSource(width, image.getHeight(), pixels)));
+    return new QRCodeReader().decode(bitmap, Map.of(DecodeHintType.PURE_BARCODE, true)).getText();
+  }
+
+  /** Leaves the page, and returns its script errors. A refusal or an outage is not one. */
+  List<String> close() {
+    runScript("localStorage.clear()");
+    browser.get("about:blank");
+    return browser.manage().logs().get("browser").getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.contains("Failed to load resource"))
+        .toList();
+  }
+}

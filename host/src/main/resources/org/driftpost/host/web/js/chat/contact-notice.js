@@ -1,0 +1,111 @@
+// What is unusual about a contact, and the next step.
+
+import { translate } from '../i18n.js';
+import { openScreen } from '../router.js';
+import { confirmRemoval } from '../screens/contact.js';
+import { changeNode } from '../store.js';
+import {
+  createButton,
+  createField,
+  createInput,
+  createNotice,
+  createParagraph,
+  getName,
+} from '../widgets/controls.js';
+import { openFormDialog } from '../widgets/dialog.js';
+import { showToast } from '../widgets/toast.js';
+import { getCondition } from './states.js';
+
+const PRIMARY = { style: 'primary' };
+
+const acceptContact = ({ contact_id }, parameters) =>
+  changeNode('POST', '/v1/contacts/accept', { contact_id, ...parameters });
+const declineContact = ({ contact_id }) =>
+  changeNode('POST', '/v1/contacts/decline', { contact_id });
+
+function createIntroductionButtons(contact) {
+  const openDialog = () => {
+    const input = createInput('name', { value: contact.name });
+    openFormDialog('introduction', {
+      values: contact,
+      children: [createParagraph('introduction.text', contact), createField('field.name', input)],
+      action: () => acceptContact(contact, { new_name: getName(input) }),
+    });
+  };
+  return [
+    createButton('introduction.decline', () => declineContact(contact)),
+    createButton('introduction.submit', openDialog, PRIMARY),
+  ];
+}
+
+/** Each decision sends messages to another device, so it states its risk and asks first. */
+function createDecisionButton(key, decide, contact, options) {
+  const openDialog = () =>
+    openFormDialog(key, {
+      values: contact,
+      children: createParagraph(`${key}.text`, contact),
+      action: () => decide(contact),
+    });
+  return createButton(`${key}.submit`, openDialog, options);
+}
+
+const createKeepButton = (contact) => createDecisionButton('keep_phone', declineContact, contact);
+const createRemoveButton = (contact) =>
+  createButton('contact.remove', () => confirmRemoval(contact));
+const createInvitationButton = ({ contact_id: contactId }) =>
+  createButton('contact.show_invitation', () => openScreen('invitation', contactId));
+
+const BUTTON_FACTORIES = {
+  introduced: createIntroductionButtons,
+  invited: createInvitationButton,
+  connecting: () => null,
+  unanswered: (contact) => contact.state === 'invited' && createInvitationButton(contact),
+  invitation_used: createRemoveButton,
+  replacement_reported: createKeepButton,
+  replacement_offered: (contact) => [
+    createKeepButton(contact),
+    createDecisionButton('replacement', acceptContact, contact, PRIMARY),
+  ],
+  restore_unconfirmed: (contact) => [
+    createKeepButton(contact),
+    createDecisionButton('restore', acceptContact, contact, PRIMARY),
+  ],
+  superseded: (contact) => createDecisionButton('take_back', acceptContact, contact),
+};
+
+function createLostNotice({ contact_id, name, refusedCount: count }) {
+  const resendMessages = async () => {
+    const messages = await changeNode('POST', '/v1/messages/resend', { contact_id });
+    showToast(translate('lost.resent', { count: messages.length }));
+  };
+  return createNotice(
+    'lost.text',
+    { name, count },
+    createButton('lost.resend', resendMessages, PRIMARY),
+  );
+}
+
+/** Returns the JSON value that `createContactNotices` takes. */
+export function selectNoticeFields(conversation) {
+  const { contact_id, name, state, refused_count: refusedCount } = conversation;
+  const introducer =
+    conversation.replacement_reported_by ||
+    conversation.introduced_by ||
+    translate('contact.removed_introducer');
+  return {
+    contact_id,
+    name,
+    state,
+    refusedCount,
+    introducer,
+    condition: getCondition(conversation),
+  };
+}
+
+export function createContactNotices(contact) {
+  const { condition } = contact;
+  if (condition !== 'established') {
+    return createNotice(`notice.${condition}`, contact, BUTTON_FACTORIES[condition](contact));
+  }
+  return contact.refusedCount > 0 && createLostNotice(contact);
+}

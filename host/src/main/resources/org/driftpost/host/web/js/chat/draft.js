@@ -1,0 +1,130 @@
+// A conversation's unsent text. The node stores it together with the idempotency key of its send, so
+// a repeated send is one message, also after a reload or a restart.
+
+import { callApi, getConnectionError } from '../api/client.js';
+import { ignoreApiError, isOutage } from '../api/errors.js';
+import { createRandomHex } from '../api/login-key.js';
+import { getConversation, refreshStore } from '../store.js';
+import { Signal, coalesceCalls, waitMillis } from '../tasks.js';
+
+const SAVE_DELAY_MILLIS = 500;
+const RETRY_DELAY_MILLIS = 1000;
+
+const draftsByContactId = new Map();
+
+/** Repeats an idempotent request until the node answers it. */
+async function callUntilAnswered(method, path, getParameters) {
+  for (;;) {
+    try {
+      return await callApi(method, path, getParameters());
+    } catch (error) {
+      if (!isOutage(error)) {
+        throw error;
+      }
+    }
+    await waitMillis(RETRY_DELAY_MILLIS);
+  }
+}
+
+class Draft {
+  constructor(contactId) {
+    this.contactId = contactId;
+    this.text = this.savedText = getConversation(contactId).draft;
+    // Null until the key of a stored draft has loaded. Until then the draft must not change.
+    this.idempotencyKey = this.text ? null : createRandomHex();
+    this.isSending = false;
+    this.sendError = null;
+    this.saveTimeoutId = 0;
+    this.changed = new Signal();
+    this.save = coalesceCalls(() => this.writeText().catch(ignoreApiError));
+    if (this.text) {
+      this.loadStoredDraft().catch(ignoreApiError);
+    }
+  }
+
+  async loadStoredDraft() {
+    const getParameters = () => ({ contact_id: this.contactId, limit: 1 });
+    const { draft } = await callUntilAnswered('GET', '/v1/conversation', getParameters);
+    this.text = this.savedText = draft.text;
+    this.idempotencyKey = draft.idempotency_key || createRandomHex();
+    this.changed.notifyListeners();
+  }
+
+  isSaved() {
+    return this.text === this.savedText;
+  }
+
+  setText(text) {
+    this.text = text;
+    this.sendError = null;
+    if (!text) {
+      this.idempotencyKey = createRandomHex();
+    }
+    clearTimeout(this.saveTimeoutId);
+    this.saveTimeoutId = setTimeout(this.save, SAVE_DELAY_MILLIS);
+    this.changed.notifyListeners();
+  }
+
+  async writeText() {
+    if (!this.isSaved()) {
+      let text;
+      await callUntilAnswered('PUT', '/v1/drafts', () => {
+        text = this.text;
+        return { contact_id: this.contactId, text, idempotency_key: this.idempotencyKey };
+      });
+      this.savedText = text;
+      refreshStore();
+    }
+  }
+
+  /** Resolves to whether the node stored the message; if not, `sendError` says why. */
+  async send() {
+    const { contactId, text, idempotencyKey } = this;
+    const parameters = {
+      contact_id: contactId,
+      text: text.trim(),
+      idempotency_key: idempotencyKey,
+    };
+    this.isSending = true;
+    this.sendError = null;
+    this.changed.notifyListeners();
+    try {
+      await callUntilAnswered('POST', '/v1/messages', () => parameters);
+      // The send deletes the stored draft, but a concurrent save can have stored it again.
+      this.savedText = null;
+      this.idempotencyKey = createRandomHex();
+      // What was typed during the send is the next draft.
+      this.setText(this.text.startsWith(text) ? this.text.slice(text.length) : this.text);
+    } catch (error) {
+      this.sendError = error;
+    }
+    this.isSending = false;
+    this.changed.notifyListeners();
+    return !this.sendError;
+  }
+}
+
+export function getDraft(contactId) {
+  if (!draftsByContactId.has(contactId)) {
+    draftsByContactId.set(contactId, new Draft(contactId));
+  }
+  return draftsByContactId.get(contactId);
+}
+
+/** Drops the page's copy, after the node has erased the conversation. */
+export function forgetDraft(contactId) {
+  draftsByContactId.delete(contactId);
+}
+
+function saveDrafts() {
+  draftsByContactId.forEach((draft) => draft.save());
+}
+
+document.addEventListener('visibilitychange', saveDrafts);
+addEventListener('beforeunload', (event) => {
+  saveDrafts();
+  if (getConnectionError() && [...draftsByContactId.values()].some((draft) => !draft.isSaved())) {
+    event.preventDefault();
+    event.returnValue = true;
+  }
+});

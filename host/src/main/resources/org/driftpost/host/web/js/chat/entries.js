@@ -1,0 +1,68 @@
+// The lines of a history: messages and gaps from the node, and the labels between them.
+
+import { createElement, createUserText } from '../dom.js';
+import { formatDay, formatTime, translate } from '../i18n.js';
+import { createButton } from '../widgets/controls.js';
+import { createIcon } from '../widgets/icons.js';
+import { openMessageMenu, resendMessage } from './message-menu.js';
+import { MESSAGE_STATE_ICONS, isFailedState } from './states.js';
+
+/** Returns distinct JSON values. Only those that stand for an item have a `cursor`. */
+export function listEntries(items, dividerCursor) {
+  const entries = [];
+  let previousDay = null;
+  items.forEach((item, index) => {
+    const day = item.created ? formatDay(item.created) : previousDay;
+    if (day !== previousDay) {
+      entries.push({ type: 'day', day, nextCursor: item.cursor });
+      previousDay = day;
+    }
+    if (item.cursor === dividerCursor) {
+      entries.push({ type: 'divider' });
+    }
+    // Reading a message does not change its element.
+    entries.push({ ...item, unread: undefined });
+    if (item.state === 'queued' && (items[index + 1] || {}).state !== 'queued') {
+      entries.push({ type: 'reason', reason: item.queued_reason, previousCursor: item.cursor });
+    }
+  });
+  return entries;
+}
+
+function createMessage(message) {
+  const { state } = message;
+  const isOutgoing = message.direction === 'out';
+  const isFailed = isFailedState(state);
+  const label = isOutgoing ? translate(`state.${state}`) : message.late && translate('chat.late');
+  const meta = [formatTime(message.created), label].filter(Boolean).join(' · ');
+  const element = createElement(
+    isOutgoing ? `li.message.outgoing.${state}` : 'li.message.incoming',
+    { onclick: (event) => event.target.closest('button.secondary') || openMessageMenu(message) },
+    createUserText('p.text', message.text),
+    // A button, so that a keyboard and a screen reader reach the menu too.
+    createElement(
+      'button.meta',
+      { type: 'button' },
+      meta,
+      isOutgoing && createIcon(MESSAGE_STATE_ICONS[state]),
+    ),
+    isFailed &&
+      message.can_resend &&
+      createButton('message.resend', () => resendMessage(message), { icon: 'repeat' }),
+  );
+  element.classList.toggle('failed', isFailed);
+  return element;
+}
+
+const ELEMENT_FACTORIES = {
+  message: createMessage,
+  gap: ({ missing_count: count }) =>
+    createElement('li.event.gap', {}, translate('chat.gap', { count })),
+  day: ({ day }) => createElement('li.day', {}, day),
+  divider: () => createElement('li.divider', {}, translate('chat.divider')),
+  reason: ({ reason }) => createElement('li.reason', {}, translate(`queued.${reason}`)),
+};
+
+export function createEntryElement(entry) {
+  return ELEMENT_FACTORIES[entry.type](entry);
+}

@@ -1,0 +1,56 @@
+// The details of one message, and the actions on it.
+
+import { createUserText } from '../dom.js';
+import { formatDayAndTime, translate } from '../i18n.js';
+import { changeNode } from '../store.js';
+import { copyText } from '../widgets/codes.js';
+import { createParagraph } from '../widgets/controls.js';
+import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
+import { showToast } from '../widgets/toast.js';
+
+export async function resendMessage({ id }) {
+  await changeNode('POST', '/v1/messages/resend', { id });
+  showToast(translate('message.resent'));
+}
+
+function confirmDeletion({ id, can_cancel: isUnsent }) {
+  openFormDialog('delete_message', {
+    children: createParagraph(isUnsent ? 'delete_message.unsent' : 'delete_message.text'),
+    isDanger: true,
+    action: () => changeNode('DELETE', '/v1/messages', { id }),
+  });
+}
+
+export function openMessageMenu(message) {
+  const { id, state, text } = message;
+  const isOutgoing = message.direction === 'out';
+  const details = [
+    createUserText('p.text.quote', text),
+    createParagraph('message.written', { time: formatDayAndTime(message.created) }),
+    isOutgoing &&
+      createParagraph(
+        state === 'queued' ? `queued.${message.queued_reason}` : `state.${state}.text`,
+      ),
+    ['queued', 'sent'].includes(state) &&
+      createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
+  ];
+  openMenuDialog(translate(isOutgoing ? `state.${state}` : 'message.received'), details, [
+    message.can_resend && {
+      key: 'message.resend',
+      icon: 'repeat',
+      action: () => resendMessage(message),
+    },
+    message.can_cancel && {
+      key: 'message.cancel',
+      icon: 'cancel',
+      action: () => changeNode('POST', '/v1/messages/cancel', { id }),
+    },
+    { key: 'action.copy', icon: 'copy', action: () => copyText(text) },
+    {
+      key: 'message.delete',
+      icon: 'trash',
+      isDanger: true,
+      action: () => confirmDeletion(message),
+    },
+  ]);
+}

@@ -1,0 +1,64 @@
+// The two ways to add a contact: invite them, or use their invitation.
+
+import { ApiError } from '../api/errors.js';
+import { createElement } from '../dom.js';
+import { translate } from '../i18n.js';
+import { openScreen, openTopScreen } from '../router.js';
+import { changeNode } from '../store.js';
+import { createCodeField } from '../widgets/codes.js';
+import {
+  createField,
+  createForm,
+  createInput,
+  createMenuItem,
+  createParagraph,
+  getName,
+} from '../widgets/controls.js';
+import { createPage } from '../widgets/layout.js';
+
+export function createAddScreen() {
+  const createEntry = (name, icon) =>
+    createMenuItem(`${name}.title`, icon, () => openScreen(name), {
+      detail: translate(`${name}.detail`),
+    });
+  const menu = createElement(
+    'div.menu',
+    {},
+    createEntry('invite', 'qrCode'),
+    createEntry('accept', 'scan'),
+  );
+  return { content: createPage(translate('add.title'), createParagraph('add.text'), menu) };
+}
+
+export function createInviteScreen() {
+  const nameInput = createInput('name', { autofocus: true });
+  const createInvitation = async () => {
+    const { contact_id: contactId } = await changeNode('POST', '/v1/invitations', {
+      name: getName(nameInput),
+    });
+    await openTopScreen('chat', contactId);
+    openScreen('invitation', contactId);
+  };
+  const form = createForm('invite.submit', createInvitation, createField('field.name', nameInput));
+  return { content: createPage(translate('invite.title'), form) };
+}
+
+export function createAcceptScreen() {
+  const nameInput = createInput('name');
+  const code = createCodeField('accept.code', () => nameInput.focus());
+  const acceptInvitation = async () => {
+    if (!code.input.value.trim()) {
+      throw new ApiError('invitation_invalid');
+    }
+    const contact = await changeNode('POST', '/v1/contacts', {
+      name: getName(nameInput),
+      uri: code.input.value,
+    });
+    await openTopScreen('chat', contact.contact_id);
+  };
+  const form = createForm('accept.submit', acceptInvitation, [
+    code.content,
+    createField('field.name', nameInput),
+  ]);
+  return { content: createPage(translate('accept.title'), form) };
+}

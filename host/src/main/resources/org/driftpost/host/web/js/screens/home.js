@@ -1,0 +1,140 @@
+// The conversation list. It stays alive below the other screens, with its search and scroll position.
+
+import { MESSAGE_STATE_ICONS, canWriteTo, getCondition, isFailedState } from '../chat/states.js';
+import { createElement, createRenderer, createUserText } from '../dom.js';
+import { formatDigits, formatTimeOrDay, translate } from '../i18n.js';
+import { openTopScreen } from '../router.js';
+import { getStatus, listConversations } from '../store.js';
+import {
+  createActionButton,
+  createButton,
+  createIconButton,
+  createMenuItem,
+  createParagraph,
+} from '../widgets/controls.js';
+import { createIcon } from '../widgets/icons.js';
+import { createAvatar } from '../widgets/layout.js';
+import { SearchableList } from '../widgets/searchable-list.js';
+import { openLanguageDialog } from './menu.js';
+import { describeTrip } from './travel.js';
+import { getWarningTitleKey, listOpenWarnings } from './warnings.js';
+
+/** Returns the row's second line: the most important of the state, the draft and the last message. */
+function getPreview(conversation) {
+  const { draft, last_message: message, refused_count: refusedCount } = conversation;
+  const condition = getCondition(conversation);
+  if (!canWriteTo(conversation) || condition === 'unanswered') {
+    return { icon: 'warning', text: translate(`contact.${condition}`), isProblem: true };
+  }
+  if (refusedCount > 0) {
+    return {
+      icon: 'warning',
+      text: translate('lost.summary', { count: refusedCount }),
+      isProblem: true,
+    };
+  }
+  if (condition !== 'established' && conversation.unread_count === 0) {
+    return { icon: 'clock', text: translate(`contact.${condition}`) };
+  }
+  if (draft && conversation.unread_count === 0) {
+    return { icon: 'edit', text: translate('home.draft', { text: draft }) };
+  }
+  if (!message) {
+    return { text: translate('home.no_messages') };
+  }
+  return {
+    icon: MESSAGE_STATE_ICONS[message.state],
+    text: message.text,
+    isProblem: isFailedState(message.state),
+  };
+}
+
+function createRow(conversation) {
+  const { contact_id: contactId, name, unread_count: count, last_message: message } = conversation;
+  const { icon, text, isProblem } = getPreview(conversation);
+  const time = message && createElement('small.time', {}, formatTimeOrDay(message.time));
+  const badge =
+    count > 0 &&
+    createElement(
+      'span.badge',
+      { 'aria-label': translate('chat.unread', { count }) },
+      formatDigits(count),
+    );
+  const lines = [
+    createElement('span.line', {}, createUserText('span.name', name), time),
+    createElement(
+      isProblem ? 'span.line.problem' : 'span.line',
+      {},
+      icon && createIcon(icon),
+      createUserText('span.preview', text),
+      badge,
+    ),
+  ];
+  const row = createActionButton(
+    count > 0 ? 'button.row.unread' : 'button.row',
+    () => openTopScreen('chat', contactId),
+    createAvatar(contactId, name),
+    createElement('span.lines', {}, lines),
+  );
+  row.dataset.contactId = contactId;
+  return row;
+}
+
+function createSummary([warningCodes, tripText]) {
+  const moreCount = warningCodes.length - 1;
+  const detail = moreCount > 0 && translate('home.more_warnings', { count: moreCount });
+  const openWarnings = () => openTopScreen('warnings');
+  return [
+    warningCodes.length > 0 &&
+      createElement(
+        'div.warnings',
+        {},
+        createMenuItem(getWarningTitleKey(warningCodes[0]), 'warning', openWarnings, { detail }),
+      ),
+    tripText &&
+      createMenuItem('home.trip', 'trip', () => openTopScreen('travel'), { detail: tripText }),
+  ];
+}
+
+export function createHomeScreen() {
+  const welcome = [
+    createElement('h2', {}, translate('home.welcome')),
+    createParagraph('home.empty'),
+  ];
+  const list = new SearchableList('search.contacts', createRow, welcome);
+  const summary = createElement('div.summary');
+  const renderSummary = createRenderer(summary, createSummary);
+  const header = createElement(
+    'header',
+    {},
+    createElement('h1', {}, 'Driftpost'),
+    createIconButton('menu.language', 'language', openLanguageDialog),
+    createIconButton('menu.title', 'menu', () => openTopScreen('menu')),
+  );
+  const addButton = createButton('add.title', () => openTopScreen('add'), {
+    style: 'primary',
+    icon: 'add',
+  });
+  let shownDate = new Date().toDateString();
+
+  return {
+    content: [header, summary, list.element, addButton],
+    update(openContactId) {
+      const { trip } = getStatus();
+      renderSummary([listOpenWarnings().map(({ code }) => code), trip && describeTrip(trip)]);
+      if (shownDate !== new Date().toDateString()) {
+        // Rows show today's times without a day.
+        shownDate = new Date().toDateString();
+        list.setItems([]);
+      }
+      if (list.items !== listConversations()) {
+        list.setItems(listConversations());
+        const unreadCount = list.items.reduce((sum, { unread_count: count }) => sum + count, 0);
+        document.title = unreadCount > 0 ? `(${formatDigits(unreadCount)}) Driftpost` : 'Driftpost';
+      }
+      for (const row of list.rows.querySelectorAll('.row')) {
+        row.setAttribute('aria-current', row.dataset.contactId === openContactId);
+      }
+    },
+  };
+}

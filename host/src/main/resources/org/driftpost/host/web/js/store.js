@@ -1,0 +1,121 @@
+// The page's copy of the node's status and conversation list. Values are replaced, never mutated.
+
+import { IS_APP, callApi, callSlowApi, getConnectionError } from './api/client.js';
+import { ignoreApiError } from './api/errors.js';
+import { canWriteTo } from './chat/states.js';
+import { Signal, coalesceCalls } from './tasks.js';
+
+// The poll finds a hung node. Expiry raises no event, so every few polls refresh everything.
+const POLL_INTERVAL_MILLIS = 5000;
+const POLLS_PER_REFRESH = 6;
+// The conversations themselves show these.
+const CONTACT_WARNING_CODES = ['messages_refused', 'contact_needs_decision'];
+const nameCollator = new Intl.Collator(undefined, { numeric: true });
+
+/** Notified when `getStatus` or `listConversations` may have changed. */
+export const storeChanged = new Signal();
+/** Notified when any message may have changed. */
+export const messagesChanged = new Signal();
+
+let status = null;
+let revision = null;
+let conversations = [];
+const conversationsById = new Map();
+
+/** Returns null until the first response. */
+export function getStatus() {
+  return status;
+}
+
+/** Returns the conversations: those that need a decision, then the most recent. */
+export function listConversations() {
+  return conversations;
+}
+
+export function getConversation(contactId) {
+  return conversationsById.get(contactId);
+}
+
+export function compareNames(first, second) {
+  return nameCollator.compare(first.name, second.name);
+}
+
+function compareConversations(first, second) {
+  const getTime = ({ last_message: message }) => (message ? message.time : '');
+  const [firstTime, secondTime] = [getTime(first), getTime(second)];
+  return (
+    canWriteTo(first) - canWriteTo(second) ||
+    (secondTime > firstTime) - (secondTime < firstTime) ||
+    compareNames(first, second)
+  );
+}
+
+function applyConversations(result) {
+  revision = result.revision;
+  if (result.complete) {
+    conversationsById.clear();
+  } else if (result.removed_ids.length + result.conversations.length === 0) {
+    return;
+  }
+  result.removed_ids.forEach((contactId) => conversationsById.delete(contactId));
+  result.conversations.forEach((changed) => conversationsById.set(changed.contact_id, changed));
+  conversations = [...conversationsById.values()].sort(compareConversations);
+}
+
+async function fetchStatus() {
+  const [nodeStatus, appStatus] = await Promise.all([
+    callApi('GET', '/v1/status'),
+    IS_APP && callSlowApi('GET', '/app/status').catch(ignoreApiError),
+  ]);
+  const appWarnings = (appStatus ? appStatus.warnings : []).map((warning) => ({
+    ...warning,
+    isApp: true,
+  }));
+  const nodeWarnings = nodeStatus.warnings.filter(
+    ({ code }) => !CONTACT_WARNING_CODES.includes(code),
+  );
+  return { ...nodeStatus, warnings: [...appWarnings, ...nodeWarnings] };
+}
+
+/** Reloads everything. It resolves also in an outage, which the connection banner shows. */
+export const refreshStore = coalesceCalls(async () => {
+  messagesChanged.notifyListeners();
+  try {
+    const [newStatus, result] = await Promise.all([
+      fetchStatus(),
+      callApi('GET', '/v1/conversations', revision ? { since: revision } : {}),
+    ]);
+    status = newStatus;
+    applyConversations(result);
+  } catch (error) {
+    return ignoreApiError(error);
+  }
+  storeChanged.notifyListeners();
+});
+
+const refreshStatus = coalesceCalls(async () => {
+  status = await fetchStatus();
+  storeChanged.notifyListeners();
+});
+
+/** Calls an operation that changes the node, and resolves to its result once the store shows it. */
+export async function changeNode(method, path, parameters) {
+  const result = await callApi(method, path, parameters);
+  await refreshStore();
+  return result;
+}
+
+export function startPolling() {
+  let pollCount = 0;
+  setInterval(() => {
+    if (document.hidden) {
+      return;
+    }
+    if (!status || getConnectionError() || ++pollCount % POLLS_PER_REFRESH === 0) {
+      refreshStore();
+    } else {
+      refreshStatus().catch(ignoreApiError);
+    }
+  }, POLL_INTERVAL_MILLIS);
+  document.addEventListener('visibilitychange', () => document.hidden || refreshStore());
+}

@@ -1,0 +1,65 @@
+// Modal dialogs. Back, Escape and a tap outside close them.
+
+import { createElement } from '../dom.js';
+import { translate } from '../i18n.js';
+import { goBack, pushDialogEntry } from '../router.js';
+import { createChoice, createForm, createMenuItem } from './controls.js';
+
+/** Shows a dialog, and returns an async function that closes it if it is still open. */
+function openDialog(title, children) {
+  const heading = createElement('h2#dialog-title', {}, title);
+  const content = createElement('div', {}, heading, children);
+  const dialog = createElement('dialog', { 'aria-labelledby': heading.id }, content);
+  const close = async () => dialog.isConnected && goBack();
+  dialog.addEventListener('click', (event) => event.target === dialog && close());
+  dialog.onclose = close;
+  pushDialogEntry(() => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+  return close;
+}
+
+/**
+ * Shows a form whose title and button have the keys `KEY.title` and `KEY.submit`. Once `action`
+ * succeeds, the dialog closes, and then `onDone` gets the result.
+ */
+export function openFormDialog(key, { values, children, isDanger, action, onDone = () => {} }) {
+  const handleSubmit = async () => {
+    const result = await action();
+    await close();
+    await onDone(result);
+  };
+  const options = { style: isDanger ? 'danger' : 'primary', cancel: () => close() };
+  const close = openDialog(
+    translate(`${key}.title`, values),
+    createForm(`${key}.submit`, handleSubmit, children, options),
+  );
+}
+
+/** Shows `children` and a menu of `{key, icon, action, isDanger}`; falsy `items` are left out. */
+export function openMenuDialog(title, children, items) {
+  const createItem = ({ key, icon, action, isDanger }) =>
+    createMenuItem(key, icon, () => close().then(action), { isDanger });
+  const allItems = [...items.filter(Boolean), { key: 'action.close', icon: 'back' }];
+  const close = openDialog(title, [
+    children,
+    createElement('div.menu', {}, allItems.map(createItem)),
+  ]);
+}
+
+/** As `openFormDialog`, for one of `choices`, each `[value, label]`. `action` gets the value. */
+export function openChoiceDialog(key, { choices, initialChoice, children, action, ...options }) {
+  let choice = initialChoice;
+  const createRadio = ([value, label]) => {
+    const properties = { type: 'radio', name: 'choice', value, checked: value === choice };
+    return createChoice(
+      createElement('input', { ...properties, onchange: () => (choice = value) }),
+      label,
+    );
+  };
+  openFormDialog(key, {
+    ...options,
+    children: [children, choices.map(createRadio)],
+    action: () => action(choice),
+  });
+}
