@@ -8,6 +8,7 @@ from handoff_checks import HandoffChecker
 from history import History, Report
 from message_checks import MessageChecker
 from record import load_events
+from vaccine_checks import VaccineChecker
 
 FAULT_FIGURES = {
     "kill": "kills",
@@ -26,15 +27,17 @@ def check_records(records_directory, requirements):
     histories = {path.name: History(path.name, load_events(path)) for path in directories}
     if not _check_completeness(histories, report):
         return report
-    handoffs = HandoffChecker(report)
+    handoffs, vaccines = HandoffChecker(report), VaccineChecker(report)
     for directory in directories:
         history = histories[directory.name]
         _check_daemon(history, report)
         _check_store(history, report)
-        _replay_audit_logs(history, directory, handoffs.add_node(history.name))
+        _replay_audit_logs(history, directory, handoffs.add_node(history.name), vaccines)
         _check_log(history, directory / "daemon.log", report)
     handoffs.check_handoffs()
-    MessageChecker(histories, report).check_messages()
+    messages = MessageChecker(histories, report)
+    messages.check_messages()
+    vaccines.check_vaccines(messages.get_delivery_times())
     check_contacts(histories, report)
     for figure, minimum in requirements.items():
         if report.figures[figure] < minimum:
@@ -103,7 +106,7 @@ def _check_store(history, report):
             report.add_violation("damage", f"{history.name} reports damage at {call.start}")
 
 
-def _replay_audit_logs(history, directory, counts):
+def _replay_audit_logs(history, directory, counts, vaccines):
     for event in history.events:
         if event["kind"] == "restore_begin":
             counts.handle_restore()
@@ -112,4 +115,6 @@ def _replay_audit_logs(history, directory, counts):
         elif event["kind"] == "start":
             path = directory / f"audit-{event['sequence']}.log"
             # A daemon that is killed early has not created its log.
-            counts.replay_log(path.read_text() if path.exists() else "")
+            text = path.read_text() if path.exists() else ""
+            counts.replay_log(text)
+            vaccines.read_log(history.name, text)

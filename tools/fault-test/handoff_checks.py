@@ -5,14 +5,14 @@ import dataclasses
 
 MAX_COUNT_CAP = 255
 STEP_ORDER = ("PROVISIONAL_ADD", "SUBTRACT", "FINAL_ADD")
-REMOVALS_OUTSIDE_HANDOFFS = ("EXPIRED", "EVICTED", "RESTORED")
+REMOVALS_OUTSIDE_HANDOFFS = ("EXPIRED", "EVICTED", "RESTORED", "VACCINATED", "WITHDRAWN")
 
 
 @dataclasses.dataclass
 class Change:
     """A staged count, and the step or the removal reason that the log gives for it."""
 
-    digest: str
+    address: str
     count: int
     step: str | None = None
     handoff_id: str | None = None
@@ -27,9 +27,9 @@ def parse_audit_log(text):
     interrupt were staged and may have been committed.
     """
     lines = text.split("\n")[:-1]
-    if lines and lines[0] != "version 1":
-        raise ValueError(f"expected an audit log of version 1, but it starts with {lines[0]!r}")
-    staged, loaded = [], None
+    if lines and lines[0] != "version 2":
+        raise ValueError(f"expected an audit log of version 2, but it starts with {lines[0]!r}")
+    staged, loaded, counted_address = [], None, None
     for kind, *fields in map(str.split, lines[1:]):
         if kind == "loaded":
             loaded[fields[0]] = int(fields[1])
@@ -42,11 +42,13 @@ def parse_audit_log(text):
         elif kind == "step":
             change = staged[-1]
             change.step, change.handoff_id, change.given_count = *fields[:2], int(fields[2])
-        elif kind == "removed":
+        elif kind == "removed" and fields[1] == counted_address:
+            # The removal of a cache copy follows no count.
             staged[-1].removal = fields[0]
         elif kind in ("commit", "open"):
             yield "commit" if kind == "commit" else "interrupt", staged
             staged, loaded = [], {} if kind == "open" else None
+        counted_address = fields[0] if kind == "count" else None
     yield "interrupt", staged
 
 
@@ -55,9 +57,10 @@ class HandoffChecker:
         self.report = report
         self.steps = collections.defaultdict(list)
         self.authors = {}
-        self.exempt_digests = set()
+        self.exempt_addresses = set()
+        self.withdrawals = set()
         self.capped_counts = set()
-        # The largest first or rescaled count, which the cap must not be below.
+        # The largest first count, which the cap must not be below.
         self.max_assigned_count = 0
         self._nodes = []
 
@@ -70,21 +73,24 @@ class HandoffChecker:
         for handoff_id, steps in self.steps.items():
             self._check_handoff(handoff_id, steps)
         self._check_cap()
-        held = {digest for node in self._nodes for digest, count in node.counts.items() if count}
+        for address, name in self.withdrawals:
+            if self.authors.get(address, name) != name:
+                self.report.add_violation("count", f"{name} withdrew the foreign copy {address}")
+        held = {address for node in self._nodes for address, count in node.counts.items() if count}
         self.report.figures["envelopes"] = len(self.authors)
-        for digest in self.authors.keys() - held:
-            if digest in self.exempt_digests:
-                self.report.figures["envelopes_ended_by_eviction_or_restore"] += 1
+        for address in self.authors.keys() - held:
+            if address in self.exempt_addresses:
+                self.report.figures["envelopes_ended_outside_handoffs"] += 1
             else:
-                self.report.add_violation("last_copy", f"no node holds envelope {digest}")
-        for digest in held - self.authors.keys() - self.exempt_digests:
-            self.report.add_violation("count", f"no node created envelope {digest}")
+                self.report.add_violation("last_copy", f"no node holds envelope {address}")
+        for address in held - self.authors.keys() - self.exempt_addresses:
+            self.report.add_violation("count", f"no node created envelope {address}")
 
     def _check_cap(self):
-        """The network's settings determine one cap for all nodes."""
+        """The cap applies to each of a node's two labels, whose sum is logged."""
         cap = min(self.capped_counts, default=MAX_COUNT_CAP)
         self.report.figures["count_cap"] = cap if self.capped_counts else 0
-        if len(self.capped_counts) > 1 or not self.max_assigned_count <= cap <= MAX_COUNT_CAP:
+        if not self.max_assigned_count <= cap <= MAX_COUNT_CAP:
             self.report.add_violation(
                 "count", f"caps of {self.capped_counts}, but a count of {self.max_assigned_count}"
             )
@@ -92,7 +98,7 @@ class HandoffChecker:
     def _check_handoff(self, handoff_id, steps):
         names = sorted((change.step for change, _ in steps), key=STEP_ORDER.index)
         description = f"handoff {handoff_id} has the durable steps and differences {steps}"
-        identities = {(change.digest, change.given_count) for change, _ in steps}
+        identities = {(change.address, change.given_count) for change, _ in steps}
         if tuple(names) != STEP_ORDER[: len(names)] or len(identities) > 1:
             self.report.add_violation("handoff_order", description)
         # The exchange could have stopped after any step, so each prefix must keep the bound.
@@ -121,11 +127,11 @@ class NodeCounts:
         self._interrupted = []
         self._is_restored = False
         self._awaits_restored_load = False
-        self._stale_digests = set()
+        self._stale_addresses = set()
 
     def handle_restore(self):
-        self._checker.exempt_digests.update(self.counts)
-        self._checker.exempt_digests.update(change.digest for change in self._interrupted)
+        self._checker.exempt_addresses.update(self.counts)
+        self._checker.exempt_addresses.update(change.address for change in self._interrupted)
         self._is_restored = self._awaits_restored_load = True
 
     def replay_log(self, text):
@@ -139,9 +145,9 @@ class NodeCounts:
 
     def handle_ready(self):
         """The daemon served requests, so it has finished with any restore."""
-        if self._stale_digests:
-            self._add_violation("restore", f"kept {len(self._stale_digests)} restored envelopes")
-        self._is_restored, self._stale_digests = False, set()
+        if self._stale_addresses:
+            self._add_violation("restore", f"kept {len(self._stale_addresses)} restored envelopes")
+        self._is_restored, self._stale_addresses = False, set()
 
     def _add_violation(self, check, description):
         self._report.add_violation(check, f"{self._name} {description}")
@@ -151,7 +157,7 @@ class NodeCounts:
         interrupted, self._interrupted = self._interrupted, []
         if self._awaits_restored_load:
             self._awaits_restored_load = False
-            self._stale_digests = set(loaded)
+            self._stale_addresses = set(loaded)
         elif loaded == self.counts:
             self._report.figures["interrupted_commits_lost"] += bool(interrupted)
         else:
@@ -165,12 +171,14 @@ class NodeCounts:
 
     def _apply_changes(self, changes):
         for change in changes:
-            previous = self.counts.get(change.digest, 0)
+            previous = self.counts.get(change.address, 0)
             if change.removal:
                 self._check_removal(change, previous)
-                self.counts.pop(change.digest, None)
+                self.counts[change.address] = change.count
+                if change.count == 0:
+                    del self.counts[change.address]
                 continue
-            self.counts[change.digest] = change.count
+            self.counts[change.address] = change.count
             if change.step in STEP_ORDER:
                 self._checker.steps[change.handoff_id].append((change, change.count - previous))
             elif not self._is_valid_outside_handoff(change, previous):
@@ -180,24 +188,20 @@ class NodeCounts:
         if change.step == "CAP":
             self._checker.capped_counts.add(change.count)
             return previous > change.count
-        if change.count != previous:
-            self._checker.max_assigned_count = max(self._checker.max_assigned_count, change.count)
-        if change.step == "RESCALE":
-            self._report.figures["rescaled_counts"] += 1
-            return previous > 0 and change.count > 0
-        if change.count == previous:
-            self._report.figures["deposits"] += 1
-            return True
-        is_new = change.digest not in self._checker.authors
-        self._checker.authors[change.digest] = self._name
+        self._checker.max_assigned_count = max(self._checker.max_assigned_count, change.count)
+        is_new = change.address not in self._checker.authors
+        self._checker.authors[change.address] = self._name
         return is_new and previous == 0
 
     def _check_removal(self, change, previous):
-        self._stale_digests.discard(change.digest)
+        self._stale_addresses.discard(change.address)
         self._report.figures["evictions"] += change.removal == "EVICTED"
         if change.removal == "RESTORED" and not self._is_restored:
-            self._add_violation("restore", f"dropped {change.digest} without a restore")
-        if previous and change.removal in REMOVALS_OUTSIDE_HANDOFFS:
-            self._checker.exempt_digests.add(change.digest)
-        elif previous:
-            self._add_violation("count", f"removed {previous} copies: {change}")
+            self._add_violation("restore", f"dropped {change.address} without a restore")
+        if change.removal == "WITHDRAWN":
+            self._checker.withdrawals.add((change.address, self._name))
+        removed_count = previous - change.count
+        if removed_count > 0 and change.removal in REMOVALS_OUTSIDE_HANDOFFS:
+            self._checker.exempt_addresses.add(change.address)
+        elif removed_count:
+            self._add_violation("count", f"removed {removed_count} copies: {change}")

@@ -72,6 +72,10 @@ class MessageChecker:
                 self._report.add_violation("duplicate", f"{message} has two delivery times")
             self._check_outcome(message)
 
+    def get_delivery_times(self):
+        """Returns the delivery time by message ID. Call it after check_messages."""
+        return {id_: each.delivery_time for each in self._messages.values() for id_ in each.ids}
+
     def _load_sends(self, history):
         self._report.figures["batches"] += len(history.list_calls("/v1/batch"))
         for call in history.list_sends():

@@ -15,11 +15,11 @@ PROVISIONAL_LOG = "open\ncount e 4\nstep PROVISIONAL_ADD h 8\n"
 RECEIVER_LOG = PROVISIONAL_LOG + "commit\ncount e 9\nstep FINAL_ADD h 8\ncommit\n"
 CUSTODY_LOG = (
     "open\ncount e 1\ncommit\ncount e 0\nstep SUBTRACT h 1\n"
-    "count e 0\nremoved HANDED_OVER\ncommit\n"
+    "count e 0\nremoved HANDED_OVER e 0\ncommit\n"
 )
 ZERO_ADJUSTMENT_LOG = (
     "open\ncount e 1\nstep PROVISIONAL_ADD h 1\ncommit\n"
-    "count e 0\nstep FINAL_ADD h 1\ncount e 0\nremoved ADJUSTED_TO_ZERO\ncommit\n"
+    "count e 0\nstep FINAL_ADD h 1\ncount e 0\nremoved ADJUSTED_TO_ZERO e 0\ncommit\n"
 )
 
 
@@ -53,7 +53,7 @@ class FakeNode:
 
     def add_audit_logs(self, *texts):
         for text in texts:
-            self.audit_logs[self.add_event(1, "start")] = "version 1\n" + text
+            self.audit_logs[self.add_event(1, "start")] = "version 2\n" + text
 
     def add_restore(self, snapshot_time, restore_time, *audit_logs):
         self.add_event(snapshot_time, "kill", was_ready=True)
@@ -225,6 +225,18 @@ class MessageTest(CheckerTestCase):
         self.bob.final_listings["inbox"] = [self.received]
         self.assert_violations("late")
 
+    def test_vaccine_after_delivery_passes(self):
+        self.send_message()
+        self.deliver_message()
+        self.alice.add_audit_logs("sealed e 1\nremoved VACCINATED e 21000\n")
+        self.assert_violations()
+
+    def test_vaccine_before_delivery_fails(self):
+        self.send_message()
+        self.deliver_message()
+        self.alice.add_audit_logs("sealed e 1\nremoved VACCINATED e 19000\n")
+        self.assert_violations("false_vaccine")
+
     def test_second_id_for_one_key_fails(self):
         self.send_message()
         self.deliver_message()
@@ -358,9 +370,15 @@ class HandoffTest(CheckerTestCase):
         self.bob.add_restore(5, 6)
         self.assert_violations("last_copy")
 
-    def test_rescale_passes(self):
-        self.alice.add_audit_logs("open\ncount e 16\ncount e 40\nstep RESCALE 0 0\ncommit\n")
+    def test_removal_of_cache_copy_changes_no_count(self):
+        self.alice.add_audit_logs("open\ncount e 16\nremoved EVICTED f 0\ncommit\n")
+        self.alice.add_audit_logs("open\nloaded e 16\nclose\n")
         self.assert_violations()
+
+    def test_withdrawal_by_carrier_fails(self):
+        self.alice.add_audit_logs(GIVER_LOG)
+        self.bob.add_audit_logs(RECEIVER_LOG + "count e 0\nremoved WITHDRAWN e 0\ncommit\n")
+        self.assert_violations("count")
 
     def add_capped_handoff(self, cap):
         self.alice.add_audit_logs(GIVER_LOG.replace("e 16", "e 9").replace("e 8", "e 1"))
@@ -375,11 +393,6 @@ class HandoffTest(CheckerTestCase):
         self.add_capped_handoff(8)
         self.assert_violations("count")
 
-    def test_second_cap_fails(self):
-        self.add_capped_handoff(11)
-        self.bob.add_audit_logs("open\nloaded e 11\ncount e 10\nstep CAP h 8\ncommit\n")
-        self.assert_violations("count")
-
     def test_unexplained_count_change_fails(self):
         self.alice.add_audit_logs("open\ncount e 16\ncount e 40\ncommit\n")
         self.assert_violations("count")
@@ -390,7 +403,7 @@ class HandoffTest(CheckerTestCase):
         self.assert_violations("restore")
 
     def test_restore_response_without_restore_fails(self):
-        self.alice.add_audit_logs("open\ncount e 16\ncount e 0\nremoved RESTORED\ncommit\n")
+        self.alice.add_audit_logs("open\ncount e 16\ncount e 0\nremoved RESTORED e 0\ncommit\n")
         self.assert_violations("restore")
 
 

@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
@@ -25,7 +26,7 @@ final class AuditLog implements NodeListener, Closeable {
 
   /** Creates {@code path}, which must not exist. {@code events} still gets its notifications. */
   AuditLog(Path path, NodeListener events, DaemonLog log) throws IOException {
-    PrivateFiles.createFile(path, "version 1\n".getBytes(US_ASCII));
+    PrivateFiles.createFile(path, "version 2\n".getBytes(US_ASCII));
     output = new FileOutputStream(path.toFile(), true);
     this.events = events;
     this.log = log;
@@ -37,13 +38,18 @@ final class AuditLog implements NodeListener, Closeable {
   }
 
   @Override
-  public void onEnvelopeLoaded(long digest, int count) {
-    writeLine("loaded " + Long.toHexString(digest) + " " + count);
+  public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
+    writeLine("sealed " + Long.toHexString(address) + " " + HexFormat.of().toHexDigits(messageId));
   }
 
   @Override
-  public void onCountChanged(long digest, int count) {
-    writeLine("count " + Long.toHexString(digest) + " " + count);
+  public void onEnvelopeLoaded(long address, int count) {
+    writeLine("loaded " + Long.toHexString(address) + " " + count);
+  }
+
+  @Override
+  public void onCountChanged(long address, int count) {
+    writeLine("count " + Long.toHexString(address) + " " + count);
   }
 
   @Override
@@ -54,7 +60,8 @@ final class AuditLog implements NodeListener, Closeable {
 
   @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
-    writeLine("removed " + reason);
+    writeLine(
+        "removed " + reason + " " + Long.toHexString(address) + " " + System.currentTimeMillis());
   }
 
   @Override
