@@ -160,7 +160,9 @@ public final class Coordinator {
     ReplayResult result = ResultCollector.collect(settings, logs);
     result.recordTiming(
         TimeUnit.NANOSECONDS.toMillis(cpuNanos + sumStatuses(attempt, Messages.Status::cpuNanos)),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        TimeUnit.NANOSECONDS.toMillis(
+            sumStatuses(attempt, Messages.Status::busyNanos) / attempt.getStatuses().size()));
     attempt.pruneSnapshots(Integer.MAX_VALUE).join();
     return new DistributedResult(result, figures);
   }

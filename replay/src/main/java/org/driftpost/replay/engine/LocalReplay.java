@@ -40,6 +40,7 @@ public record LocalReplay(
     long startNanos = System.nanoTime();
     long startCpuNanos = ProcessCpu.getNanos();
     ReplayResult result;
+    long busyNanos;
     try (ScenarioEvents events = new ScenarioEvents(scenario, settings);
         ChunkPool pool = new ChunkPool(memoryBytes, spillDirectory);
         Shard shard =
@@ -57,11 +58,13 @@ public record LocalReplay(
       }
       shard.finish();
       progress.onProgress(shard.getProgressSeconds());
+      busyNanos = shard.getBusyNanos();
       result = ResultCollector.collect(settings, shard.getLogs());
     }
     result.recordTiming(
         TimeUnit.NANOSECONDS.toMillis(ProcessCpu.getNanos() - startCpuNanos),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        TimeUnit.NANOSECONDS.toMillis(busyNanos));
     return result;
   }
 }

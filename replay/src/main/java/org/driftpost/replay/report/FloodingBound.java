@@ -44,7 +44,10 @@ final class FloodingBound {
     sample.sort(Comparator.comparingInt(MessageRow::index));
     int ttlSeconds = scenario.getSettings().messageTtlSeconds();
     Flood flood = new Flood();
-    int lastSeconds = scenario.getSettings().measureToSeconds() + ttlSeconds;
+    int lastSeconds =
+        Math.min(
+            scenario.getSettings().measureToSeconds() + ttlSeconds,
+            scenario.getSettings().durationSeconds());
     try (RowReader<EncounterRow> reader = scenario.openEncounters()) {
       for (EncounterRow row;
           flood.pendingCount > 0

@@ -15,7 +15,7 @@ public final class HtmlPage {
       table{border-collapse:collapse;width:100%;font-variant-numeric:tabular-nums;font-size:15px}
       td,th{padding:.25em .5em;text-align:right;border-bottom:1px solid #ddd}
       td:first-child,th:first-child{text-align:left}td+td{white-space:nowrap}
-      .legend{text-align:center}.legend span{border-left:1.2em solid;padding:0 .8em 0 .4em;white-space:nowrap}
+      .legend{text-align:center;font-size:13px}.legend span{border-left:1.2em solid;padding:0 .8em 0 .4em;white-space:nowrap}
       """;
 
   private final StringBuilder html = new StringBuilder();

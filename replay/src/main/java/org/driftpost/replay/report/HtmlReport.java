@@ -47,7 +47,7 @@ final class HtmlReport {
     if (all.path("offered").asInt() == 0) {
       return "No message was written in the measured period.";
     }
-    return "In this simulation, %s of %s messages arrived before they expired after %s, and %s within a day."
+    return "In this simulation, %s of %s messages arrived within %s, and %s within a day."
         .formatted(
             formatPercent(all.path("within_ttl")),
             formatCount(all.path("offered")),
@@ -75,9 +75,9 @@ final class HtmlReport {
     long violationCount = report.path("promise_violations").asLong();
     return String.format(
         Locale.ROOT,
-        "An average phone used its radio for %.0f minutes a day and Wi-Fi for %.1f, and %s.",
+        "An average phone used %.0f minutes of radio and %.0f seconds of Wi-Fi a day, and %s.",
         report.at("/phone_airtime_s_per_day/radio/mean").asDouble() / 60,
-        report.at("/phone_airtime_s_per_day/wifi/mean").asDouble() / 60,
+        report.at("/phone_airtime_s_per_day/wifi/mean").asDouble(),
         violationCount == 0
             ? "no message arrived twice, changed or at the wrong person"
             : "the software made " + violationCount + " errors, listed below");

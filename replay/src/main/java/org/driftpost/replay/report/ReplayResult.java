@@ -36,6 +36,7 @@ public final class ReplayResult {
   private final long[][] usages;
   private long cpuMillis;
   private long wallMillis;
+  private long busyMillis;
 
   public ReplayResult(int nodeCount) {
     usages = new long[Usage.values().length][nodeCount];
@@ -77,7 +78,9 @@ public final class ReplayResult {
     usages[usage.ordinal()][node] += amount;
   }
 
-  public synchronized void recordTiming(long cpuMillis, long wallMillis) {
+  /** {@code busyMillis} is the mean time for which a thread had a task. */
+  public synchronized void recordTiming(long cpuMillis, long wallMillis, long busyMillis) {
+    this.busyMillis = busyMillis;
     this.cpuMillis = cpuMillis;
     this.wallMillis = wallMillis;
   }
@@ -149,6 +152,10 @@ public final class ReplayResult {
 
   synchronized long getCpuMillis() {
     return cpuMillis;
+  }
+
+  synchronized long getBusyMillis() {
+    return busyMillis;
   }
 
   synchronized long getWallMillis() {

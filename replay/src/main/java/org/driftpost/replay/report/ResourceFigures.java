@@ -56,6 +56,7 @@ final class ResourceFigures {
         .putObject("timing")
         .put("encounters", result.getEncounterCount())
         .put("wall_s", result.getWallMillis() / 1000.0)
+        .put("busy_share", (double) result.getBusyMillis() / Math.max(1, result.getWallMillis()))
         .put("cpu_s", result.getCpuMillis() / 1000.0)
         .put(
             "cpu_ms_per_encounter",

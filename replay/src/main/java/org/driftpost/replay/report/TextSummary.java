@@ -79,10 +79,11 @@ final class TextSummary {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%d encounters in %.1f s, %.2f ms of CPU each",
+            "%d encounters in %.1f s, %.2f ms of CPU each, threads %.0f%% busy",
             timing.path("encounters").asLong(),
             timing.path("wall_s").asDouble(),
-            timing.path("cpu_ms_per_encounter").asDouble()));
+            timing.path("cpu_ms_per_encounter").asDouble(),
+            100 * timing.path("busy_share").asDouble()));
     lines.add("Promise violations: " + report.path("promise_violations").asLong());
     report
         .path("violations")

@@ -28,11 +28,14 @@ public final class VillageMap {
   private final DoubleSummaryStatistics yRange;
   private final double pixelsPerMetre;
   private final int height;
+  private final double meanPhoneCount;
   private final StringBuilder routes = new StringBuilder();
 
   /** {@code entries} has the worst village first, and is not empty. */
   public VillageMap(JsonNode entries) {
     villages = entries.valueStream().toList();
+    meanPhoneCount =
+        villages.stream().mapToInt(village -> village.path("phones").asInt()).average().orElse(1);
     xRange =
         villages.stream()
             .mapToDouble(village -> village.path("x_m").asDouble())
@@ -67,26 +70,22 @@ public final class VillageMap {
         SvgPlot.openSvg("Delivery by village", height)
             .insert("<svg".length(), " class='map'")
             .append(routes);
-    double meanPhones =
-        villages.stream().mapToInt(village -> village.path("phones").asInt()).average().orElse(1);
-    double meanRadius = Math.min(10, 80 / Math.sqrt(villages.size()));
+
     // The worst are drawn last, and so are never covered.
     for (int index = villages.size() - 1; index >= 0; index--) {
       JsonNode village = villages.get(index);
-      double radius =
-          meanRadius
-              * Math.max(0.5, Math.min(2, Math.sqrt(village.path("phones").asInt() / meanPhones)));
+
       svg.append(
           SvgPlot.format(
               "<circle cx='%.1f' cy='%.1f' r='%.1f' fill='%s' stroke='#555' stroke-width='.6'><title>%s: %s</title></circle>",
               toX(village),
               toY(village),
-              radius,
+              getRadius(village),
               findBand(village).color(),
               HtmlPage.escape(village.path("village").asText()),
               Figures.formatPercent(village.path("within_ttl"))));
     }
-    appendLabels(svg, meanRadius);
+    appendLabels(svg);
     double barMetres = Math.pow(10, Math.floor(Math.log10(SvgPlot.WIDTH / 3.0 / pixelsPerMetre)));
     svg.append(
         SvgPlot.format(
@@ -107,7 +106,7 @@ public final class VillageMap {
   }
 
   /** Names the worst villages, except where a name would cover an earlier one. */
-  private void appendLabels(StringBuilder svg, double radius) {
+  private void appendLabels(StringBuilder svg) {
     List<JsonNode> labelled = new ArrayList<>();
     for (JsonNode village : villages.subList(0, Math.min(MAX_LABEL_COUNT, villages.size()))) {
       if (labelled.stream()
@@ -123,9 +122,17 @@ public final class VillageMap {
                 Math.min(SvgPlot.WIDTH - getHalfWidth(village), toX(village)));
         svg.append(
             SvgPlot.drawText(
-                x, toY(village) - radius - 6, "middle", village.path("village").asText()));
+                x,
+                toY(village) - getRadius(village) - 3,
+                "middle",
+                village.path("village").asText()));
       }
     }
+  }
+
+  private double getRadius(JsonNode village) {
+    double factor = Math.sqrt(village.path("phones").asInt() / meanPhoneCount);
+    return Math.min(10, 80 / Math.sqrt(villages.size())) * Math.max(0.5, Math.min(2, factor));
   }
 
   private static double getHalfWidth(JsonNode village) {

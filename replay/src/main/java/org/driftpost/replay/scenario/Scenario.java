@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.SiteTree;
 import org.driftpost.operator.table.TableReader;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,11 @@ public final class Scenario {
   private final Path directory;
   private final ScenarioSettings settings;
   private final List<NodeRow> nodes;
-  private final RelayLocator relayLocator;
+
+  /** The relays that have a position, in the order of {@link #relayTree}. */
+  private final int[] locatedRelays;
+
+  private final SiteTree relayTree;
   private final int[] nearestRelays;
   private final int[][] contacts;
 
@@ -42,8 +47,15 @@ public final class Scenario {
     this.directory = directory;
     this.settings = settings;
     this.nodes = nodes;
-    relayLocator = new RelayLocator(nodes);
-    nearestRelays = findNearestRelays(nodes, relayLocator);
+    locatedRelays =
+        IntStream.range(0, nodes.size())
+            .filter(node -> isRelay(node) && getNode(node).position() != null)
+            .toArray();
+    relayTree = new SiteTree(Arrays.stream(locatedRelays).mapToObj(this::getHome).toList());
+    nearestRelays =
+        nodes.stream()
+            .mapToInt(row -> row.position() == null ? -1 : findNearestRelay(row.position()))
+            .toArray();
     this.contacts = contacts;
   }
 
@@ -173,7 +185,8 @@ public final class Scenario {
 
   /** Returns the relay node nearest to {@code position}, or -1 if no relay has a position. */
   public int findNearestRelay(Position position) {
-    return relayLocator.findNearestRelay(position);
+    int index = relayTree.findIndex(position);
+    return index < 0 ? -1 : locatedRelays[index];
   }
 
   public MessageRange getRange(int sender, int recipient) {
@@ -279,10 +292,6 @@ public final class Scenario {
                 table.getEnum(2, FaultRow.FaultKind.values())));
   }
 
-  RelayLocator getRelayLocator() {
-    return relayLocator;
-  }
-
   private static int getOtherNode(TableReader table, int column, int firstNode, int nodeCount) {
     int node = table.getInt(column, 0, nodeCount - 1);
     if (node == firstNode) {
@@ -331,11 +340,5 @@ public final class Scenario {
     return Arrays.stream(lists)
         .map(list -> list.stream().sorted().distinct().toArray())
         .toArray(int[][]::new);
-  }
-
-  private static int[] findNearestRelays(List<NodeRow> nodes, RelayLocator locator) {
-    return nodes.stream()
-        .mapToInt(row -> row.position() == null ? -1 : locator.findNearestRelay(row.position()))
-        .toArray();
   }
 }

@@ -88,7 +88,7 @@ public final class ScenarioNetwork {
       }
       return row != null
           && row.position() != null
-          && scenario.getRelayLocator().findNearestRelay(row.position()) >= 0;
+          && scenario.findNearestRelay(row.position()) >= 0;
     }
   }
 
@@ -123,7 +123,7 @@ public final class ScenarioNetwork {
         if (position == null) {
           continue;
         }
-        int relay = scenario.getRelayLocator().findNearestRelay(position);
+        int relay = scenario.findNearestRelay(position);
         for (int node : new int[] {row.nodeA(), row.nodeB()}) {
           int last = lastRelays[node];
           if (last >= 0 && last != relay && !scenario.isRelay(node)) {
