@@ -73,6 +73,13 @@ final class ConditionOptions {
   private double courierShare;
 
   @Option(
+      names = "--private-travel",
+      paramLabel = "SHARE",
+      converter = ShareConverter.class,
+      description = "The share of phones that erase what they carry on leaving a zone.")
+  private double privateTravelShare;
+
+  @Option(
       names = "--no-reenrollment",
       description =
           "A worker keeps the keys of the first home, even after two nights in another zone.")
@@ -132,6 +139,7 @@ final class ConditionOptions {
         clockSkewSeconds,
         invitedShare,
         courierShare,
+        privateTravelShare,
         !noReenrollment);
   }
 

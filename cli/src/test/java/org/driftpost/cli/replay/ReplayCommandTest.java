@@ -74,7 +74,8 @@ class ReplayCommandTest {
             "--fix-error=500",
             "--clock-skew=120",
             "--invited-channels=0.5",
-            "--couriers=0.2");
+            "--couriers=0.2",
+            "--private-travel=0.3");
     assertThat(runReplay(output, notices::add, conditions.toArray(String[]::new))).isZero();
     String expected = Files.readString(output.resolve("deliveries.csv"));
     assertThat(expected).contains(",delivered,").isNotEqualTo(expectedDeliveries);

@@ -27,7 +27,7 @@ final class EventCodec {
 
   static void write(Event event, int otherWorker, ByteBuffer target) {
     target.put((byte) getTag(event)).putInt(event.timeSeconds()).putInt(event.node());
-    if (event instanceof Event.Meeting slice) {
+    if (event instanceof Event.EncounterSlice slice) {
       target.putLong(slice.id()).putInt(slice.airtimeMillis());
       target.putInt(slice.peer()).putInt(otherWorker).put((byte) slice.link().ordinal());
       Position position = slice.position();
@@ -59,7 +59,7 @@ final class EventCodec {
     Position position =
         (tag & POSITION_FLAG) == 0 ? null : new Position(source.getInt(), source.getInt());
     return new RoutedEvent(
-        new Event.Meeting(
+        new Event.EncounterSlice(
             id,
             timeSeconds,
             airtimeMillis,
@@ -73,7 +73,7 @@ final class EventCodec {
   }
 
   private static int getTag(Event event) {
-    if (event instanceof Event.Meeting slice) {
+    if (event instanceof Event.EncounterSlice slice) {
       return ENCOUNTER
           | (slice.position() != null ? POSITION_FLAG : 0)
           | (slice.nodeCrashes() ? NODE_CRASHES_FLAG : 0)

@@ -2,21 +2,27 @@ package org.driftpost.replay.distributed;
 
 import java.util.function.IntPredicate;
 import org.driftpost.replay.engine.Event;
+import org.driftpost.replay.scenario.LinkType;
 
 /**
- * Estimates of the work for an event, in units of one side of a local encounter between phones. An
- * encounter's sides are its nodes; a restart's are the shutdown and the boot. The estimates only
- * guide the placement, and the measured speeds absorb their error.
+ * Estimates of the work for an event, in units of one side of a local radio encounter between
+ * phones. An encounter's sides are its nodes; a restart's are the shutdown and the boot. The
+ * estimates only guide the placement, and the measured speeds absorb their error.
  */
 enum EventCost {
   /** Between neighbours, its turns share packets with those of many other encounters. */
-  PHONE_ENCOUNTER(1, 1),
+  PHONE_RADIO(1, 3),
 
-  /** It has twice the turns, and each is a packet of its own. */
-  RELAY_ENCOUNTER(2, 16),
+  PHONE_WIFI(7, 8),
+
+  /** A relay's other encounters wait for each turn's round trip, which counts as a cost. */
+  RELAY_RADIO(2, 16),
+
+  /** The relay streams megabytes, in hundreds of turns. */
+  RELAY_WIFI(12, 80),
 
   /** Across workers it passes the node's snapshot. */
-  RESTART(5, 8),
+  RESTART(5, 40),
 
   /** A send or a fault. */
   NEGLIGIBLE(0, 0);
@@ -32,12 +38,14 @@ enum EventCost {
   }
 
   static EventCost classify(Event event, IntPredicate isRelay) {
-    if (event instanceof Event.Meeting slice) {
-      return isRelay.test(slice.node()) || isRelay.test(slice.peer())
-          ? RELAY_ENCOUNTER
-          : PHONE_ENCOUNTER;
+    if (!(event instanceof Event.EncounterSlice slice)) {
+      return NEGLIGIBLE;
     }
-    return NEGLIGIBLE;
+    boolean radio = slice.link() == LinkType.RADIO;
+    if (isRelay.test(slice.node()) || isRelay.test(slice.peer())) {
+      return radio ? RELAY_RADIO : RELAY_WIFI;
+    }
+    return radio ? PHONE_RADIO : PHONE_WIFI;
   }
 
   /** Returns the cost for a worker that has one side if {@code remote}, and otherwise both. */

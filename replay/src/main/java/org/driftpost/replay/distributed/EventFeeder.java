@@ -67,7 +67,7 @@ final class EventFeeder implements AutoCloseable {
   private int route(Event event, int[] workerByNode) {
     int worker = workerByNode[event.node()];
     int otherWorker = worker;
-    if (event instanceof Event.Meeting slice) {
+    if (event instanceof Event.EncounterSlice slice) {
       otherWorker = workerByNode[slice.peer()];
     }
     EventCost cost = EventCost.classify(event, scenario::isRelay);

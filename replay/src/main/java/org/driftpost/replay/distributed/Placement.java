@@ -28,8 +28,8 @@ final class Placement implements AutoCloseable {
   private final Scenario scenario;
   private final int periodSeconds;
   private final int workerCount;
-  private final RowReader<Event.Meeting> events;
-  private Event.@Nullable Meeting nextEvent;
+  private final RowReader<Event.EncounterSlice> events;
+  private Event.@Nullable EncounterSlice nextEvent;
 
   /** Where the last plan leaves each node. */
   private int @Nullable [] lastWorkerByNode;
@@ -50,7 +50,7 @@ final class Placement implements AutoCloseable {
               workerCount + node, lastWorkerByNode[node], EventCost.RESTART.networkCost);
         }
       }
-      Event.Meeting event = nextEvent != null ? nextEvent : events.read();
+      Event.EncounterSlice event = nextEvent != null ? nextEvent : events.read();
       while (event != null && event.timeSeconds() < startSeconds + periodSeconds) {
         if (event.timeSeconds() >= startSeconds) {
           addEvent(event, builder);
@@ -74,7 +74,7 @@ final class Placement implements AutoCloseable {
       return lastWorkerByNode;
     }
 
-    private void addEvent(Event.Meeting slice, WeightedGraph.Builder builder) {
+    private void addEvent(Event.EncounterSlice slice, WeightedGraph.Builder builder) {
       int first = workerCount + slice.node();
       int second = workerCount + slice.peer();
       boolean visit =

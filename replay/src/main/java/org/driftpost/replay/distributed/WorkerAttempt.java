@@ -19,6 +19,7 @@ import org.driftpost.replay.engine.Shard;
 import org.driftpost.replay.engine.ShardHost;
 import org.driftpost.replay.engine.SnapshotHost;
 import org.driftpost.replay.engine.Turn;
+import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's share of one attempt: its nodes, from one checkpoint to the end or a failure. */
@@ -118,14 +119,17 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     return eventLoop;
   }
 
-  /** A relay has its encounters one after the other, so their turns are the critical path. */
+  /**
+   * A relay has its encounters one after the other, so their turns are the critical path. A fast
+   * link's turns fill packets by themselves.
+   */
   @Override
-  public void sendTurn(int worker, Event.Meeting slice, Turn turn) {
+  public void sendTurn(int worker, Event.EncounterSlice slice, Turn turn) {
     peers.queueTurn(
         worker,
         slice.id(),
         turn,
-        EventCost.classify(slice, relays::get) == EventCost.RELAY_ENCOUNTER);
+        slice.link() != LinkType.RADIO || relays.get(slice.node()) || relays.get(slice.peer()));
   }
 
   @Override
@@ -136,7 +140,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   @Override
   public void recordEvent(Event event, boolean remote) {
     finishedCost.add(EventCost.classify(event, relays::get).getWorkerCost(remote));
-    if (event instanceof Event.Meeting) {
+    if (event instanceof Event.EncounterSlice) {
       (remote ? remoteSideCount : localEncounterCount).increment();
     }
     if (remote && event.timeSeconds() > remoteProgressSeconds) {
@@ -186,7 +190,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
       if (routed.otherWorker() == assignment.workerIndex()) {
         shard.submit(routed.event());
       } else {
-        shard.submitRemote((Event.Meeting) routed.event(), routed.otherWorker());
+        shard.submitRemote((Event.EncounterSlice) routed.event(), routed.otherWorker());
       }
     }
   }

@@ -10,6 +10,7 @@ package org.driftpost.replay.engine;
  * @param invitedShare the share of channels that start from an accepted invitation, and so need a
  *     handshake through the network
  * @param courierShare the share of phones that are couriers
+ * @param privateTravelShare the share of phones, couriers aside, that use private travel
  * @param reenrollment whether a worker enrolls again after two nights in another zone
  */
 public record DeviceOptions(
@@ -19,8 +20,9 @@ public record DeviceOptions(
     int clockSkewSeconds,
     double invitedShare,
     double courierShare,
+    double privateTravelShare,
     boolean reenrollment) {
-  public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0, 0, true);
+  public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0, 0, 0, true);
 
   public DeviceOptions withCourierShare(double share) {
     return new DeviceOptions(
@@ -30,6 +32,7 @@ public record DeviceOptions(
         clockSkewSeconds,
         invitedShare,
         share,
+        privateTravelShare,
         reenrollment);
   }
 }

@@ -12,12 +12,7 @@ public interface EncounterHook {
   EncounterHook NONE = (side, original) -> original;
 
   /** One side of an encounter. {@code clock} is the node's own, and advances with the link. */
-  record Side(Event.Meeting slice, int nodeIndex, int peerIndex, Node node, Clock clock) {
-    /** The former name of {@link #slice}. */
-    public Event.Meeting meeting() {
-      return slice;
-    }
-  }
+  record Side(Event.EncounterSlice slice, int nodeIndex, int peerIndex, Node node, Clock clock) {}
 
   /** Returns {@code original}, a wrapper that observes it, or a replacement. */
   Participant intercept(Side side, Participant original);

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** One device's part in one encounter, from its position fix to reading what arrived. */
 final class EncounterSide {
 
-  private final Event.Meeting slice;
+  private final Event.EncounterSlice slice;
   private final ReplayDevice device;
   private final boolean initiator;
+  private final Turn outgoing = new Turn();
   private @Nullable Participant participant;
   private @Nullable LinkSide link;
 
@@ -31,7 +32,7 @@ final class EncounterSide {
   }
 
   EncounterSide(
-      Event.Meeting slice, ReplayDevice device, RunSettings settings, EncounterHook hook) {
+      Event.EncounterSlice slice, ReplayDevice device, RunSettings settings, EncounterHook hook) {
     this.slice = slice;
     this.device = device;
     initiator = slice.node() == device.getIndex();
@@ -62,7 +63,8 @@ final class EncounterSide {
             slice.airtimeMillis(),
             device.getClock(),
             device.getBudget(slice.link()),
-            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer));
+            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer),
+            outgoing);
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */
@@ -76,9 +78,23 @@ final class EncounterSide {
       device.handleException(e);
     }
     // The device has failed, so the link is gone.
-    Turn abort = new Turn();
-    abort.last = true;
-    return incoming.last ? null : abort;
+    incoming.waitForFrame(Integer.MAX_VALUE);
+    if (incoming.last) {
+      return null;
+    }
+    outgoing.last = true;
+    incoming.clear();
+    outgoing.markComplete();
+    return outgoing;
+  }
+
+  /** Returns the one turn that this side reuses. */
+  Turn getOutgoing() {
+    return outgoing;
+  }
+
+  long getFrameBytes() {
+    return link == null ? 0 : link.getFrameBytes();
   }
 
   void end() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the smaller of its two nodes' shares. Airtime that one side cannot use is not passed on to
  * another encounter.
  */
-final class EncounterSlicer implements RowReader<Event.Meeting> {
+final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
   /** A longer contact is a series of encounters, so that what a node learns meanwhile spreads. */
   static final int SLICE_SECONDS = 120;
 
@@ -70,7 +70,7 @@ final class EncounterSlicer implements RowReader<Event.Meeting> {
   }
 
   @Override
-  public Event.@Nullable Meeting read() {
+  public Event.@Nullable EncounterSlice read() {
     while (window.isEmpty() || window.getLast().startSeconds < window.getFirst().endSeconds) {
       OpenSlice slice = pollSlice();
       if (slice == null) {
@@ -84,7 +84,7 @@ final class EncounterSlicer implements RowReader<Event.Meeting> {
     }
     EncounterRow row = slice.row;
     boolean cut = slice.endSeconds < row.endSeconds();
-    return new Event.Meeting(
+    return new Event.EncounterSlice(
         encounterCount++,
         slice.startSeconds,
         takeAirtimeMillis(slice),

@@ -20,7 +20,7 @@ public sealed interface Event {
    * @param nodeCrashes whether a fault of {@code node} ends the encounter
    * @param peerCrashes whether a fault of {@code peer} ends the encounter
    */
-  record Meeting(
+  record EncounterSlice(
       long id,
       int timeSeconds,
       int airtimeMillis,

@@ -21,7 +21,7 @@ final class RemoteEncounters {
     this.host = host;
   }
 
-  void submit(Event.Meeting slice, ReplayDevice device, int peerWorker)
+  void submit(Event.EncounterSlice slice, ReplayDevice device, int peerWorker)
       throws InterruptedException {
     scheduler.submit(new SideTask(slice, device, peerWorker));
   }
@@ -39,12 +39,12 @@ final class RemoteEncounters {
 
   /** Gives up its thread while the turn is the peer's. */
   private final class SideTask extends TaskScheduler.Task {
-    private final Event.Meeting slice;
+    private final Event.EncounterSlice slice;
     private final ReplayDevice device;
     private final int peerWorker;
     private @Nullable EncounterSide side;
 
-    SideTask(Event.Meeting slice, ReplayDevice device, int peerWorker) {
+    SideTask(Event.EncounterSlice slice, ReplayDevice device, int peerWorker) {
       super(true, device.getIndex());
       this.slice = slice;
       this.device = device;
@@ -54,11 +54,13 @@ final class RemoteEncounters {
     @Override
     boolean run() {
       boolean initiator = slice.node() == device.getIndex();
-      Turn incoming = initiator && side == null ? new Turn() : pollTurn();
+      Turn incoming = initiator && side == null ? Turn.createFirst() : pollTurn();
       while (incoming != null) {
         if (side == null) {
           side = new EncounterSide(slice, device, settings, EncounterHook.NONE);
         }
+        // The peer has consumed a copy of the last turn.
+        side.getOutgoing().clear();
         Turn outgoing = side.takeTurn(incoming);
         if (outgoing != null) {
           host.sendTurn(peerWorker, slice, outgoing);

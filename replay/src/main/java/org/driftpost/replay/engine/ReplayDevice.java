@@ -109,17 +109,22 @@ final class ReplayDevice {
     }
     Position home = Objects.requireNonNullElse(spec.row().position(), new Position(0, 0));
     created.enroll(issuer.getVillageCode(home));
+    if (Seeds.createRandom(settings.seed(), Seeds.Purpose.PRIVATE_TRAVEL, getIndex(), 0)
+            .nextDouble()
+        < settings.devices().privateTravelShare()) {
+      created.setPrivateTravel(true);
+    }
     if (settings.devices().reenrollment()) {
       residence.startAt(issuer.getNetwork().getZoneMap().findZone(home));
     }
   }
 
-  @Nullable Position getPosition(Event.Meeting slice) {
+  @Nullable Position getPosition(Event.EncounterSlice slice) {
     return spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
   }
 
   /** Gives a phone its position fix for {@code slice}, and enrolls it if its owner has moved. */
-  void handlePosition(Node running, Position position, Event.Meeting slice) {
+  void handlePosition(Node running, Position position, Event.EncounterSlice slice) {
     if (residence.handleVisit(
         issuer.getNetwork().getZoneMap().findZone(position), slice.timeSeconds())) {
       running.enroll(issuer.getVillageCode(position));

@@ -19,7 +19,7 @@ public final class ScenarioEvents implements RowReader<Event> {
   private final RowReader<MessageRow> messages;
   private final EncounterSlicer encounters;
   private @Nullable MessageRow nextMessage;
-  private Event.@Nullable Meeting nextEncounter;
+  private Event.@Nullable EncounterSlice nextEncounter;
 
   public ScenarioEvents(Scenario scenario, RunSettings settings) {
     durationSeconds = scenario.getSettings().durationSeconds();
@@ -32,14 +32,15 @@ public final class ScenarioEvents implements RowReader<Event> {
   }
 
   /** Opens the encounters alone. */
-  public static RowReader<Event.Meeting> openEncounters(Scenario scenario, RunSettings settings) {
+  public static RowReader<Event.EncounterSlice> openEncounters(
+      Scenario scenario, RunSettings settings) {
     return createEncounterSlicer(scenario, settings, readFaults(scenario));
   }
 
   @Override
   public @Nullable Event read() {
     MessageRow message = nextMessage;
-    Event.Meeting slice = nextEncounter;
+    Event.EncounterSlice slice = nextEncounter;
     int encounterSeconds = slice == null ? durationSeconds - 1 : slice.timeSeconds();
     int messageSeconds = message == null ? Integer.MAX_VALUE : message.timeSeconds();
     FaultRow fault = faults.peek();

@@ -17,7 +17,8 @@ final class Seeds {
     SETUP,
     FIX,
     CLOCK,
-    INVITATION
+    INVITATION,
+    PRIVATE_TRAVEL
   }
 
   private Seeds() {}

@@ -76,7 +76,7 @@ public final class Shard implements AutoCloseable {
   public void submit(Event event) throws InterruptedException {
     submitPeriodicTasks(event.timeSeconds(), Map.of());
     ReplayDevice device = getDevice(event.node());
-    if (event instanceof Event.Meeting slice) {
+    if (event instanceof Event.EncounterSlice slice) {
       scheduler.submit(new LocalEncounter(slice, device, getDevice(slice.peer())));
     } else if (event instanceof Event.Send send) {
       submitLocal(device, () -> device.send(send));
@@ -86,7 +86,7 @@ public final class Shard implements AutoCloseable {
   }
 
   /** Like {@link #submit}, for an encounter with one node on {@code peerWorker}. */
-  public void submitRemote(Event.Meeting slice, int peerWorker) throws InterruptedException {
+  public void submitRemote(Event.EncounterSlice slice, int peerWorker) throws InterruptedException {
     submitPeriodicTasks(slice.timeSeconds(), Map.of());
     int node = devicesByNode[slice.node()] != null ? slice.node() : slice.peer();
     Objects.requireNonNull(remoteEncounters).submit(slice, getDevice(node), peerWorker);
@@ -227,11 +227,11 @@ public final class Shard implements AutoCloseable {
   }
 
   private final class LocalEncounter extends TaskScheduler.Task {
-    private final Event.Meeting slice;
+    private final Event.EncounterSlice slice;
     private final ReplayDevice initiator;
     private final ReplayDevice responder;
 
-    LocalEncounter(Event.Meeting slice, ReplayDevice initiator, ReplayDevice responder) {
+    LocalEncounter(Event.EncounterSlice slice, ReplayDevice initiator, ReplayDevice responder) {
       super(false, slice.node(), slice.peer());
       this.slice = slice;
       this.initiator = initiator;
@@ -242,10 +242,9 @@ public final class Shard implements AutoCloseable {
     boolean run() {
       EncounterSide first = new EncounterSide(slice, initiator, settings, hook);
       EncounterSide second = new EncounterSide(slice, responder, settings, hook);
-      Turn turn = new Turn();
-      for (int index = 0; turn != null; index++) {
-        turn = (index % 2 == 0 ? first : second).takeTurn(turn);
-      }
+      boolean withRelay = initiator.getRole() == Role.RELAY || responder.getRole() == Role.RELAY;
+      new LocalExchange(first, second, withRelay ? scheduler::tryRunOnIdleThread : helper -> false)
+          .run();
       first.end();
       second.end();
       recordEvent(slice, false);

@@ -8,7 +8,7 @@ public interface ShardHost {
   Executor getEventLoop();
 
   /** Queues a turn for {@code worker}. */
-  void sendTurn(int worker, Event.Meeting slice, Turn turn);
+  void sendTurn(int worker, Event.EncounterSlice slice, Turn turn);
 
   /** Sends the queued turns that are due: all of them if the calling thread is {@code idle}. */
   void flushTurns(boolean idle);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * trace order, so the oldest unfinished encounter is in the window of both of its processes.
  */
 final class TaskScheduler {
-  private static final int WINDOW_TASK_COUNT = 1 << 17;
+  private static final int WINDOW_TASK_COUNT = 1 << 19;
   private static final int LOCK_SPIN_COUNT =
       Runtime.getRuntime().availableProcessors() > 1 ? 10_000 : 0;
   private static final int BATCH_TASK_COUNT = 256;
@@ -67,6 +67,7 @@ final class TaskScheduler {
   private int pendingCount;
   private int awaitedPendingCount;
   private boolean closed;
+  private volatile int idleThreadCount;
   private volatile @Nullable Throwable failure;
 
   TaskScheduler(int nodeCount) {
@@ -116,6 +117,33 @@ final class TaskScheduler {
         }
         enqueueIfReady(task);
       }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Queues {@code action} before the nodes' tasks, unless no thread would be left for it. */
+  boolean tryRunOnIdleThread(Runnable action) {
+    if (idleThreadCount == 0) {
+      return false;
+    }
+    acquireLock();
+    try {
+      if (idleThreadCount <= readyTasks.size()) {
+        return false;
+      }
+      Task task =
+          new Task(false) {
+            @Override
+            boolean run() {
+              action.run();
+              return true;
+            }
+          };
+      task.dependentOrder = Long.MIN_VALUE;
+      pendingCount++;
+      enqueueIfReady(task);
+      return true;
     } finally {
       lock.unlock();
     }
@@ -213,11 +241,14 @@ final class TaskScheduler {
   }
 
   /** Returns the next task, or null once closed. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The lock is held.
   @Nullable Task waitForTask() {
     acquireLock();
     try {
       while (readyTasks.isEmpty() && !closed) {
+        idleThreadCount++;
         taskReady.awaitUninterruptibly();
+        idleThreadCount--;
       }
       return readyTasks.poll();
     } finally {

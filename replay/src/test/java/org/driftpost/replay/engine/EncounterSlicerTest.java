@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.driftpost.replay.engine.Event.Meeting;
+import org.driftpost.replay.engine.Event.EncounterSlice;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.FaultRow;
 import org.driftpost.replay.scenario.LinkSettings;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class EncounterSlicerTest {
   @Test
   void overlappingEncountersOnOneLinkTypeShareAirtime() {
-    List<Meeting> encounters =
+    List<EncounterSlice> encounters =
         readEncounters(
             List.of(),
             createRow(0, 40, 0, 1),
@@ -28,24 +28,24 @@ class EncounterSlicerTest {
             createRow(60, 70, 0, 1));
 
     assertThat(encounters)
-        .extracting(Meeting::airtimeMillis)
+        .extracting(EncounterSlice::airtimeMillis)
         .containsExactly(30_000, 20_000, 30_000, 10_000);
   }
 
   @Test
   void longContactIsSlicedInTimeOrderUpToTheEndOfTheScenario() {
-    List<Meeting> encounters =
+    List<EncounterSlice> encounters =
         readEncounters(List.of(), createRow(700, 5_000, 0, 1), createRow(850, 860, 2, 3));
 
     assertThat(encounters)
-        .extracting(Meeting::timeSeconds, Meeting::airtimeMillis)
+        .extracting(EncounterSlice::timeSeconds, EncounterSlice::airtimeMillis)
         .containsExactly(
             tuple(700, 120_000), tuple(820, 120_000), tuple(850, 10_000), tuple(940, 60_000));
   }
 
   @Test
   void faultCutsTheEncounterAndDestructionRemovesLaterOnes() {
-    List<Meeting> encounters =
+    List<EncounterSlice> encounters =
         readEncounters(
             List.of(
                 new FaultRow(15, 1, FaultRow.FaultKind.CRASH),
@@ -55,7 +55,8 @@ class EncounterSlicerTest {
             createRow(200, 250, 2, 0));
 
     assertThat(encounters)
-        .extracting(Meeting::airtimeMillis, Meeting::nodeCrashes, Meeting::peerCrashes)
+        .extracting(
+            EncounterSlice::airtimeMillis, EncounterSlice::nodeCrashes, EncounterSlice::peerCrashes)
         .containsExactly(tuple(5_000, false, true), tuple(10_000, true, false));
   }
 
@@ -67,15 +68,15 @@ class EncounterSlicerTest {
   void setupTimeShortensOnlyTheFirstSliceOfAContact() {
     LinkSettings link = new LinkSettings(1_000, 90, 10, 0, 7.5, 7.5, 1, 0, 0);
     assertThat(readEncounters(link, List.of(), createRow(0, 150, 0, 1), createRow(200, 205, 2, 3)))
-        .extracting(Meeting::airtimeMillis)
+        .extracting(EncounterSlice::airtimeMillis)
         .containsExactly(112_500, 30_000, 0);
   }
 
-  private static List<Meeting> readEncounters(List<FaultRow> faults, EncounterRow... rows) {
+  private static List<EncounterSlice> readEncounters(List<FaultRow> faults, EncounterRow... rows) {
     return readEncounters(new LinkSettings(1_000, 90, 10, 0), faults, rows);
   }
 
-  private static List<Meeting> readEncounters(
+  private static List<EncounterSlice> readEncounters(
       LinkSettings link, List<FaultRow> faults, EncounterRow... rows) {
     ScenarioSettings scenario =
         new ScenarioSettings(
@@ -93,9 +94,9 @@ class EncounterSlicerTest {
           @Override
           public void close() {}
         };
-    List<Meeting> encounters = new ArrayList<>();
+    List<EncounterSlice> encounters = new ArrayList<>();
     try (EncounterSlicer stream = new EncounterSlicer(reader, faults, settings)) {
-      for (Meeting slice; (slice = stream.read()) != null; ) {
+      for (EncounterSlice slice; (slice = stream.read()) != null; ) {
         encounters.add(slice);
       }
     }

@@ -73,9 +73,10 @@ class LinkSideTest {
               millis,
               side.clock,
               new TransmitBudget(link),
-              Seeds.createRandom(1, Seeds.Purpose.LOSS, 0, index));
+              Seeds.createRandom(1, Seeds.Purpose.LOSS, 0, index),
+              new Turn());
     }
-    Turn turn = new Turn();
+    Turn turn = Turn.createFirst();
     for (int index = 0; turn != null; index++) {
       turn = sides[index % 2].takeTurn(turn);
     }
