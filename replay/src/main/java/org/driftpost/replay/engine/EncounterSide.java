@@ -14,7 +14,6 @@ final class EncounterSide {
   private final Event.EncounterSlice slice;
   private final ReplayDevice device;
   private final boolean initiator;
-  private final Turn outgoing = new Turn();
   private @Nullable Participant participant;
   private @Nullable LinkSide link;
 
@@ -63,8 +62,7 @@ final class EncounterSide {
             slice.airtimeMillis(),
             device.getClock(),
             device.getBudget(slice.link()),
-            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer),
-            outgoing);
+            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer));
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */
@@ -78,23 +76,9 @@ final class EncounterSide {
       device.handleException(e);
     }
     // The device has failed, so the link is gone.
-    incoming.waitForFrame(Integer.MAX_VALUE);
-    if (incoming.last) {
-      return null;
-    }
-    outgoing.last = true;
-    incoming.clear();
-    outgoing.markComplete();
-    return outgoing;
-  }
-
-  /** Returns the one turn that this side reuses. */
-  Turn getOutgoing() {
-    return outgoing;
-  }
-
-  long getFrameBytes() {
-    return link == null ? 0 : link.getFrameBytes();
+    Turn abort = new Turn();
+    abort.last = true;
+    return incoming.last ? null : abort;
   }
 
   void end() {

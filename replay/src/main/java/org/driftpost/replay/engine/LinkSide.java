@@ -26,7 +26,7 @@ final class LinkSide {
   private final long startMillis;
   private final long durationMicros;
   private final TransmitBudget budget;
-  private final Turn outgoing;
+  private final Turn outgoing = new Turn();
   private @Nullable Encounter encounter;
   private boolean started;
   private boolean budgetExhausted;
@@ -43,9 +43,7 @@ final class LinkSide {
       int airtimeMillis,
       VirtualClock clock,
       TransmitBudget budget,
-      RandomSource lossRandom,
-      Turn outgoing) {
-    this.outgoing = outgoing;
+      RandomSource lossRandom) {
     this.participant = participant;
     this.initiator = initiator;
     this.model = model;
@@ -65,22 +63,21 @@ final class LinkSide {
       started = true;
       encounter = participant.startEncounter(properties);
     }
-    int index = 0;
-    for (Turn.FrameSlot frame; (frame = incoming.waitForFrame(index)) != null; index++) {
-      receiveFrame(frame);
+    for (int index = 0; index < incoming.frameCount; index++) {
+      receiveFrame(incoming.getFrame(index));
     }
     airtimeMicros += incoming.airtimeMicros;
     advanceTo(incoming.endMicros);
     if (incoming.last) {
       return null;
     }
-
+    outgoing.frameCount = 0;
     outgoing.airtimeMicros = 0;
     boolean silent = !transmit();
     // While both sides are silent, time jumps to the earlier timeout.
     while (silent && incoming.silent && !isOver()) {
       if (isIdle() && incoming.idle) {
-        return finishTurn(incoming, true, true);
+        return finishTurn(true, true);
       }
       advanceTo(Math.max(nowMicros + 1000, Math.min(getDeadlineMicros(), incoming.deadlineMicros)));
       silent = !transmit();
@@ -88,7 +85,7 @@ final class LinkSide {
         break;
       }
     }
-    return finishTurn(incoming, silent, isOver());
+    return finishTurn(silent, isOver());
   }
 
   /** Returns the time for which either side has transmitted. */
@@ -152,21 +149,19 @@ final class LinkSide {
     frameBytes += frame.length;
     frame.arrivalMicros = nowMicros + packetMicros;
     if (frame.arrivalMicros <= durationMicros && lossRandom.nextDouble() >= model.loss()) {
-      outgoing.addFrame();
+      outgoing.frameCount++;
     }
     advanceTo(frame.arrivalMicros);
     return true;
   }
 
-  private Turn finishTurn(Turn incoming, boolean silent, boolean last) {
+  private Turn finishTurn(boolean silent, boolean last) {
     airtimeMicros += outgoing.airtimeMicros;
     outgoing.endMicros = nowMicros;
     outgoing.deadlineMicros = getDeadlineMicros();
     outgoing.silent = silent;
     outgoing.idle = isIdle();
     outgoing.last = last;
-    incoming.clear();
-    outgoing.markComplete();
     return outgoing;
   }
 

@@ -54,13 +54,11 @@ final class RemoteEncounters {
     @Override
     boolean run() {
       boolean initiator = slice.node() == device.getIndex();
-      Turn incoming = initiator && side == null ? Turn.createFirst() : pollTurn();
+      Turn incoming = initiator && side == null ? new Turn() : pollTurn();
       while (incoming != null) {
         if (side == null) {
           side = new EncounterSide(slice, device, settings, EncounterHook.NONE);
         }
-        // The peer has consumed a copy of the last turn.
-        side.getOutgoing().clear();
         Turn outgoing = side.takeTurn(incoming);
         if (outgoing != null) {
           host.sendTurn(peerWorker, slice, outgoing);

@@ -242,9 +242,10 @@ public final class Shard implements AutoCloseable {
     boolean run() {
       EncounterSide first = new EncounterSide(slice, initiator, settings, hook);
       EncounterSide second = new EncounterSide(slice, responder, settings, hook);
-      boolean withRelay = initiator.getRole() == Role.RELAY || responder.getRole() == Role.RELAY;
-      new LocalExchange(first, second, withRelay ? scheduler::tryRunOnIdleThread : helper -> false)
-          .run();
+      Turn turn = new Turn();
+      for (int index = 0; turn != null; index++) {
+        turn = (index % 2 == 0 ? first : second).takeTurn(turn);
+      }
       first.end();
       second.end();
       recordEvent(slice, false);

@@ -67,7 +67,6 @@ final class TaskScheduler {
   private int pendingCount;
   private int awaitedPendingCount;
   private boolean closed;
-  private volatile int idleThreadCount;
   private volatile @Nullable Throwable failure;
 
   TaskScheduler(int nodeCount) {
@@ -117,33 +116,6 @@ final class TaskScheduler {
         }
         enqueueIfReady(task);
       }
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** Queues {@code action} before the nodes' tasks, unless no thread would be left for it. */
-  boolean tryRunOnIdleThread(Runnable action) {
-    if (idleThreadCount == 0) {
-      return false;
-    }
-    acquireLock();
-    try {
-      if (idleThreadCount <= readyTasks.size()) {
-        return false;
-      }
-      Task task =
-          new Task(false) {
-            @Override
-            boolean run() {
-              action.run();
-              return true;
-            }
-          };
-      task.dependentOrder = Long.MIN_VALUE;
-      pendingCount++;
-      enqueueIfReady(task);
-      return true;
     } finally {
       lock.unlock();
     }
@@ -241,14 +213,11 @@ final class TaskScheduler {
   }
 
   /** Returns the next task, or null once closed. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // The lock is held.
   @Nullable Task waitForTask() {
     acquireLock();
     try {
       while (readyTasks.isEmpty() && !closed) {
-        idleThreadCount++;
         taskReady.awaitUninterruptibly();
-        idleThreadCount--;
       }
       return readyTasks.poll();
     } finally {

@@ -73,10 +73,9 @@ class LinkSideTest {
               millis,
               side.clock,
               new TransmitBudget(link),
-              Seeds.createRandom(1, Seeds.Purpose.LOSS, 0, index),
-              new Turn());
+              Seeds.createRandom(1, Seeds.Purpose.LOSS, 0, index));
     }
-    Turn turn = Turn.createFirst();
+    Turn turn = new Turn();
     for (int index = 0; turn != null; index++) {
       turn = sides[index % 2].takeTurn(turn);
     }
