@@ -6,8 +6,8 @@ import org.driftpost.replay.scenario.LinkType;
 
 /**
  * Estimates of the work for an event, in units of one side of a local radio encounter between
- * phones. An encounter's sides are its nodes; a restart's are the shutdown and the boot. The
- * estimates only guide the placement, and the measured speeds absorb their error.
+ * phones. An encounter's sides are its nodes. The estimates only guide the placement, and the
+ * measured speeds absorb their error.
  */
 enum EventCost {
   /** Between neighbours, its turns share packets with those of many other encounters. */
@@ -21,11 +21,14 @@ enum EventCost {
   /** The relay streams megabytes, in hundreds of turns. */
   RELAY_WIFI(12, 80),
 
-  /** Across workers it passes the node's snapshot. */
-  RESTART(5, 40),
-
   /** A send or a fault. */
   NEGLIGIBLE(0, 0);
+
+  /** The shutdown and the boot of a node at the start of a period. */
+  static final int RESTART_COST = 5;
+
+  /** Sending a megabyte of a snapshot takes about 10 ms, and a store is seldom full. */
+  private static final int MOVE_COST_PER_MEGABYTE = 6;
 
   final int sideCost;
 
@@ -46,6 +49,11 @@ enum EventCost {
       return radio ? RELAY_RADIO : RELAY_WIFI;
     }
     return radio ? PHONE_RADIO : PHONE_WIFI;
+  }
+
+  /** Returns what each of two workers pays to move a node with a store of {@code storageBytes}. */
+  static long computeMoveCost(long storageBytes) {
+    return RESTART_COST + 1 + MOVE_COST_PER_MEGABYTE * storageBytes / 1_000_000;
   }
 
   /** Returns the cost for a worker that has one side if {@code remote}, and otherwise both. */

@@ -44,10 +44,12 @@ final class Placement implements AutoCloseable {
 
       for (int node = 0; node < nodeCount; node++) {
         // The weight of the boot is below that of a move, so an idle node stays where it is.
-        builder.addVertexWeight(workerCount + node, EventCost.RESTART.sideCost);
+        builder.addVertexWeight(workerCount + node, EventCost.RESTART_COST);
         if (lastWorkerByNode != null) {
           builder.addEdge(
-              workerCount + node, lastWorkerByNode[node], EventCost.RESTART.networkCost);
+              workerCount + node,
+              lastWorkerByNode[node],
+              EventCost.computeMoveCost(scenario.getNode(node).storageBytes()));
         }
       }
       Event.EncounterSlice event = nextEvent != null ? nextEvent : events.read();

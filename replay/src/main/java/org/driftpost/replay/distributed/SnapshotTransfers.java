@@ -18,7 +18,8 @@ import org.driftpost.replay.engine.SnapshotHost;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the failure listener.
 final class SnapshotTransfers implements SnapshotHost {
-  private static final int MAX_TRANSFER_COUNT = 16;
+  /** A snapshot takes several times its store in buffers, and delays the turns behind it. */
+  private static final int MAX_TRANSFER_COUNT = 4;
 
   /** The attempt ID and the node. */
   private static final int MOVE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
