@@ -1,5 +1,6 @@
 package org.driftpost.core.extension;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
@@ -22,6 +23,8 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Updates, key rotation and a relay's own messages, between real nodes with the default settings.
@@ -125,9 +128,10 @@ class OperatedNetworkTest {
     assertThat(phone.node.getStatus().currentZone()).isEqualTo(-1);
   }
 
-  /** The courier meets the operator only, so no handshake reply is certain to reach the relay. */
-  @Test
-  void relayInstalledLongAfterItsInvitationReachesTheOperatorForWeeks() {
+  /** A relay receives nothing, so its handshake is never answered and no report has a receipt. */
+  @ParameterizedTest
+  @CsvSource({"45, false", "0, true"})
+  void relayReachesTheOperatorForMonths(int outageDayCount, boolean operatorRestores) {
     TestDevice operator = network.addPhone(0);
     TestDevice relay = network.addRelay(1);
     String invitation = operator.node.getMessenger().createInvitation("relay");
@@ -136,9 +140,18 @@ class OperatedNetworkTest {
 
     List<String> expected = new ArrayList<>();
     List<String> received = new ArrayList<>();
-    for (int day = 0; day < 40; day++) {
-      expected.add("report " + day);
+    for (int day = 0; day < 90; day++) {
       relay.send("operator", "report " + day);
+      if (day >= 20 && day < 20 + outageDayCount) {
+        network.clock.advanceSeconds(DAY_SECONDS);
+        operator.node.runDueTasks();
+        continue;
+      }
+      if (day == 20 && operatorRestores) {
+        operator.node.handleRestore();
+      } else {
+        expected.add("report " + day);
+      }
       TestDevice courier = network.addPhone(0);
       network.clock.advanceSeconds(DAY_SECONDS / 4);
       courier.node.setPosition(TestNetwork.getPosition(1));
