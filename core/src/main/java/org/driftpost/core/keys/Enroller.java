@@ -1,8 +1,6 @@
 package org.driftpost.core.keys;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -18,26 +16,19 @@ import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.store.SingleRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks and stages a node's enrollment, and issues and redeems one-time codes. It never commits. A
- * {@code reserveSpace} argument frees the given bytes of the store, or returns false.
+ * Checks and stages a node's enrollment, and redeems its one-time code. It never commits. A {@code
+ * reserveSpace} argument frees the given bytes of the store, or returns false.
  */
 public final class Enroller {
-  private static final int TICKET_LIFETIME_SECONDS = 3600;
-
-  /** Bounds the work per claim. A further ticket replaces the oldest. */
-  private static final int MAX_TICKET_COUNT = 64;
-
-  /** {@code claimantKey} is empty until the first claim, which binds the ticket to that key. */
-  private record IssuedTicket(Ticket ticket, byte[] claimantKey) {}
-
   private final RecordStore records;
   private final Keyring keyring;
   private final LongSupplier nowSeconds;
   private final RandomSource random;
-  private final List<IssuedTicket> issuedTickets = new ArrayList<>();
+  private final TicketIssuer issuer;
 
   /** The X25519 private key with which this phone claims its held ticket. */
   private byte[] claimKey = new byte[0];
@@ -48,19 +39,12 @@ public final class Enroller {
     this.keyring = keyring;
     this.nowSeconds = nowSeconds;
     this.random = random;
+    issuer = new TicketIssuer(records, keyring, nowSeconds, random);
     records.forEach(
         RecordType.HELD_TICKET,
         (id, buffer, offset, length) ->
             claimKey =
                 Arrays.copyOfRange(buffer, offset + length - X25519.KEY_BYTES, offset + length));
-    records.forEach(
-        RecordType.ISSUED_TICKETS,
-        (id, buffer, offset, length) -> {
-          FieldReader reader = new FieldReader("issued tickets", buffer, offset, length);
-          while (reader.getRemainingBytes() > 0) {
-            issuedTickets.add(new IssuedTicket(Ticket.decode(reader), reader.readLengthPrefixed()));
-          }
-        });
   }
 
   /**
@@ -90,9 +74,9 @@ public final class Enroller {
     if (newer) {
       StoredNetwork.stage(records, code.getNetwork());
     }
-    putRecord(RecordType.ENROLLMENT, body);
-    removeRecord(RecordType.HELD_TICKET);
-    removeRecord(RecordType.ISSUED_TICKETS);
+    SingleRecords.put(records, RecordType.ENROLLMENT, body);
+    SingleRecords.remove(records, RecordType.HELD_TICKET);
+    SingleRecords.remove(records, RecordType.ISSUED_TICKETS);
   }
 
   private void stageTicket(Ticket ticket, IntPredicate reserveSpace) {
@@ -101,8 +85,7 @@ public final class Enroller {
     if (now >= ticket.expirySeconds()) {
       throw refuseCode("has expired; ask for a new one, and check the clocks of both phones");
     }
-    if (issuedTickets.stream()
-        .anyMatch(own -> Arrays.equals(own.ticket.secret(), ticket.secret()))) {
+    if (issuer.hasIssued(ticket)) {
       throw refuseCode("was created by this phone");
     }
     Ticket pending = keyring.getPendingTicket(now);
@@ -116,7 +99,7 @@ public final class Enroller {
             .writeBytes(random.nextBytes(X25519.KEY_BYTES))
             .toByteArray();
     requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length));
-    putRecord(RecordType.HELD_TICKET, body);
+    SingleRecords.put(records, RecordType.HELD_TICKET, body);
   }
 
   private void checkSigner(byte[] signerKey) {
@@ -128,30 +111,11 @@ public final class Enroller {
 
   /** Stages a ticket for this phone's own enrollment, and returns its code. */
   public EnrollmentCode issueOneTimeCode(IntPredicate reserveSpace) {
-    long now = nowSeconds.getAsLong();
-    if (!keyring.getStatus(now).canEnrollOthers()) {
-      throw new RefusedException(
-          "not_enrolled",
-          "only a phone with a village's valid enrollment code can enroll another phone");
-    }
-    Ticket ticket =
-        new Ticket(
-            keyring.getNetwork().getSignerKey(),
-            keyring.getNetworkKeys(now).get(0),
-            random.nextBytes(Ticket.SECRET_BYTES),
-            now + TICKET_LIFETIME_SECONDS);
-    List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
-    tickets.removeIf(issued -> now >= issued.ticket.expirySeconds());
-    if (tickets.size() == MAX_TICKET_COUNT) {
-      tickets.remove(0);
-    }
-    tickets.add(new IssuedTicket(ticket, new byte[0]));
-    byte[] body = encodeTickets(tickets);
-    requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length));
-    putRecord(RecordType.ISSUED_TICKETS, body);
-    issuedTickets.clear();
-    issuedTickets.addAll(tickets);
-    return new EnrollmentCode(ticket);
+    return issuer.issueCode(reserveSpace);
+  }
+
+  TicketIssuer getIssuer() {
+    return issuer;
   }
 
   /** Returns the claim of the pending ticket for one link, or null without one. */
@@ -160,35 +124,6 @@ public final class Enroller {
     return ticket == null
         ? null
         : ticket.sealClaim(handshakeHash, X25519.generatePublicKey(claimKey));
-  }
-
-  /** Returns this phone's code, sealed to the claimant, or null unless the claim is valid. */
-  byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
-    for (int index = 0; index < issuedTickets.size(); index++) {
-      IssuedTicket issued = issuedTickets.get(index);
-      byte[] claimantKey =
-          nowSeconds.getAsLong() < issued.ticket.expirySeconds()
-              ? issued.ticket.openClaim(handshakeHash, claim)
-              : null;
-      if (claimantKey != null
-          && (issued.claimantKey.length == 0 || Arrays.equals(issued.claimantKey, claimantKey))) {
-        byte[] reply = sealReply(issued.ticket, claimantKey);
-        issuedTickets.set(index, new IssuedTicket(issued.ticket, claimantKey));
-        RecordType type = RecordType.ISSUED_TICKETS;
-        records.tryPut(findRecordId(type), type, encodeTickets(issuedTickets));
-        return reply;
-      }
-    }
-    return null;
-  }
-
-  private byte[] sealReply(Ticket ticket, byte[] claimantKey) {
-    byte[] ephemeralKey = random.nextBytes(X25519.KEY_BYTES);
-    byte[] replyKey = ticket.deriveReplyKey(X25519.agree(ephemeralKey, claimantKey));
-    return new FieldWriter()
-        .writeBytes(X25519.generatePublicKey(ephemeralKey))
-        .writeBytes(Siv.seal(replyKey, new byte[0], keyring.exportCode().encode()))
-        .toByteArray();
   }
 
   /** Returns the code in the issuer's reply, or null if the ticket has expired meanwhile. */
@@ -207,35 +142,7 @@ public final class Enroller {
     return code;
   }
 
-  private static byte[] encodeTickets(List<IssuedTicket> tickets) {
-    FieldWriter writer = new FieldWriter();
-    tickets.forEach(issued -> issued.ticket.encode(writer).writeLengthPrefixed(issued.claimantKey));
-    return writer.toByteArray();
-  }
-
-  private int findRecordId(RecordType type) {
-    int[] recordId = {-1};
-    records.forEach(type, (id, buffer, offset, length) -> recordId[0] = id);
-    return recordId[0];
-  }
-
-  private void putRecord(RecordType type, byte[] body) {
-    int id = findRecordId(type);
-    if (id < 0) {
-      records.insert(type, body, 0, body.length, 0);
-    } else {
-      records.replace(id, body);
-    }
-  }
-
-  private void removeRecord(RecordType type) {
-    int id = findRecordId(type);
-    if (id >= 0) {
-      records.remove(id);
-    }
-  }
-
-  private static void requireSpace(IntPredicate reserveSpace, int recordBytes) {
+  static void requireSpace(IntPredicate reserveSpace, int recordBytes) {
     if (!reserveSpace.test(recordBytes)) {
       throw new RefusedException(
           "store_full", "the store lacks " + recordBytes + " free bytes for enrollment");

@@ -76,7 +76,7 @@ public final class EnrollmentTransfer implements Extension.Factory {
       if (kind == CLAIM && !claimHandled) {
         claimHandled = true;
         byte[] claim = Arrays.copyOfRange(buffer, offset + 1, offset + length);
-        reply = enroller.answerClaim(handshakeHash, claim);
+        reply = enroller.getIssuer().answerClaim(handshakeHash, claim);
       } else if ((kind == CHUNK || kind == LAST_CHUNK) && receivedReply != null) {
         if (receivedReply.size() > EnrollmentCode.MAX_TEXT_LENGTH) {
           throw new MalformedDataException(

@@ -29,6 +29,7 @@ import org.driftpost.core.policy.UsageMeter;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.store.SingleRecords;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -189,7 +190,7 @@ public final class LoadedNode implements EncounterHost {
       throw new RefusedException(
           "the store has no free space for " + description + " of " + body.length + " bytes");
     }
-    NodeRecords.put(records, type, body);
+    SingleRecords.put(records, type, body);
   }
 
   public Preferences getPreferences() {

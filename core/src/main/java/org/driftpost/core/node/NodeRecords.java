@@ -14,6 +14,7 @@ import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.driftpost.core.store.SingleRecords;
 import org.jspecify.annotations.Nullable;
 
 /** The records of which a store has at most one, such as the node's role and network file. */
@@ -38,7 +39,7 @@ public final class NodeRecords {
 
   /** Returns the position in a relay's credential, or null if it has none. */
   static @Nullable Position readRelayPosition(RecordStore records) {
-    return findRecordId(records, RecordType.RELAY_CREDENTIAL) < 0
+    return SingleRecords.findId(records, RecordType.RELAY_CREDENTIAL) < 0
         ? null
         : decodeRecord(
                 records,
@@ -47,25 +48,9 @@ public final class NodeRecords {
             .getPosition();
   }
 
-  /** Stages the one record of {@code type}. */
-  public static void put(RecordStore records, RecordType type, byte[] body) {
-    int id = findRecordId(records, type);
-    if (id < 0) {
-      records.insert(type, body, 0, body.length, 0);
-    } else {
-      records.replace(id, body);
-    }
-  }
-
   private static Role decodeRole(byte[] body) {
     ByteBuffer input = RecordBody.open(body, 0, body.length, NODE_RECORD_VERSION);
     return input.get() == 1 ? Role.RELAY : Role.PHONE;
-  }
-
-  private static int findRecordId(RecordStore records, RecordType type) {
-    int[] recordId = {-1};
-    records.forEach(type, (id, buffer, offset, length) -> recordId[0] = id);
-    return recordId[0];
   }
 
   private static <T> T decodeRecord(

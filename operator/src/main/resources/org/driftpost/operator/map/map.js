@@ -95,8 +95,8 @@ function linkTableCells() {
 
 svg.addEventListener('wheel', event => {
   event.preventDefault();
-  const box = svg.getBoundingClientRect();
-  zoomView(event.deltaY < 0 ? 1.25 : 0.8, event.x - box.x - box.width / 2, event.y - box.y - box.height / 2);
+  const bounds = svg.getBoundingClientRect();
+  zoomView(event.deltaY < 0 ? 1.25 : 0.8, event.x - bounds.x - bounds.width / 2, event.y - bounds.y - bounds.height / 2);
 }, { passive: false });
 svg.addEventListener('pointermove', event => {
   if (event.buttons) {
