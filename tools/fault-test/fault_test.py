@@ -29,7 +29,7 @@ def create_plan(options):
     relays = options.out / "relays.csv"
     rows = [f"zone {zone},0,{get_longitude(zone)},150\n" for zone in range(plan.zone_count)]
     relays.write_text("name,latitude,longitude,workers\n" + "".join(rows))
-    settings = dict(pair.partition("=")[::2] for pair in ["privacy_delay_seconds=0", *options.set])
+    settings = dict(pair.partition("=")[::2] for pair in ["privacy_delay_seconds=2", *options.set])
     run_command(
         options.jar, "network", "create", relays, "--out", options.out / "network",
         "--design", options.design, *(f"--set={name}={value}" for name, value in settings.items()),

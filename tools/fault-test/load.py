@@ -13,8 +13,6 @@ MAX_SHORT_TTL_SECONDS = 40
 MAX_SEND_ATTEMPTS = 5
 BATCH_PROBABILITY = 0.1
 BATCH_MESSAGE_COUNT = 4
-TRAVEL_SLOT_SECONDS = 20
-TRAVEL_PROBABILITY = 0.25
 # Multi-byte characters, and characters that JSON escapes.
 ALPHABET = 'abcdefghijklmnopqrstuvwxyz 0123456789"\\\n<é水🙂'
 
@@ -81,7 +79,7 @@ class LoadClient:
             self._daemon.ready.wait()
             elapsed_seconds = self._get_elapsed_seconds()
             peers = self._plan.list_peers(self._index, elapsed_seconds)
-            longitude = get_longitude(self._get_zone(elapsed_seconds))
+            longitude = get_longitude(self._plan.get_zone(self._index, elapsed_seconds))
             for path, body in (
                 ("/v1/position", {"latitude": 0, "longitude": longitude}),
                 ("/v1/peers", {"peers": [forwarder.get_dial_address(peer) for peer in peers]}),
@@ -94,12 +92,3 @@ class LoadClient:
                 ):
                     applied[path] = state
             time.sleep(0.2)
-
-    def _get_zone(self, elapsed_seconds):
-        slot = int(elapsed_seconds / TRAVEL_SLOT_SECONDS)
-        generator = random.Random(f"{self._plan.seed} travel {self._index} {slot}")
-        can_travel = elapsed_seconds < self._plan.fault_seconds
-        if can_travel and not self._plan.is_relay(self._index):
-            if generator.random() < TRAVEL_PROBABILITY:
-                return generator.randrange(self._plan.zone_count)
-        return self._plan.get_home_zone(self._index)

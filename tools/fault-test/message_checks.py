@@ -229,8 +229,10 @@ class MessageChecker:
         latest_refusal = max((restore.ready_time for restore in recipient.restores), default=0)
         latest_refusal += lead_seconds + RESOLUTION_SECONDS
         is_refusable = bool(recipient.restores) and message.attempts[0].start <= latest_refusal
-        if message.final_state == "refused" and not is_refusable:
-            self._report.add_violation("false_refusal", f"{message} follows no restore")
+        if message.final_state == "refused" and not (
+            is_refusable or self._precedes_restore_notice(sender, recipient, message)
+        ):
+            self._report.add_violation("false_refusal", f"{message} was refused without a cause")
         if message.delivery_time < math.inf:
             figures["messages_delivered"] += 1
             figures["messages_delivered_by_carriers"] += (
@@ -252,6 +254,16 @@ class MessageChecker:
             figures["messages_erased_by_restore_of_sender"] += 1
         else:
             self._report.add_violation("undelivered", f"{message} sent at {acknowledgment.end}")
+
+    @staticmethod
+    def _precedes_restore_notice(sender, recipient, message):
+        """Only a message written after its sender learned of a restore is provably new."""
+        return bool(recipient.restores) and any(
+            message.attempts[0].start
+            <= sender.parse_node_time(contact["restored"]) + RESOLUTION_SECONDS
+            for contact in sender.list_successful_calls("/v1/contacts")[-1].response
+            if contact["name"] == recipient.name and contact["restored"]
+        )
 
     @staticmethod
     def _has_lost_handout(recipient, message):

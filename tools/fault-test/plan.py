@@ -12,6 +12,8 @@ RESTORE_INTERVAL = 5
 PEER_SLOT_SECONDS = 4
 PARTITION_SLOT_SECONDS = 7
 PARTITION_PROBABILITY = 0.3
+TRAVEL_SLOT_SECONDS = 20
+TRAVEL_PROBABILITY = 0.25
 ZONE_SPACING_DEGREES = 0.2
 
 
@@ -52,6 +54,18 @@ class Plan:
     def get_home_zone(self, index):
         return index % self.zone_count
 
+    def get_zone(self, index, elapsed_seconds):
+        """Enrolled phones link only within a zone, so all gather in one for the calm phase."""
+        if self.is_relay(index):
+            return self.get_home_zone(index)
+        if elapsed_seconds >= self.fault_seconds:
+            return 0
+        slot = int(elapsed_seconds / TRAVEL_SLOT_SECONDS)
+        generator = random.Random(f"{self.seed} travel {index} {slot}")
+        if generator.random() < TRAVEL_PROBABILITY:
+            return generator.randrange(self.zone_count)
+        return self.get_home_zone(index)
+
     def list_contacts(self, index):
         """Each phone has channels to the phones 1 and 3 positions away on a ring."""
         if self.is_relay(index):
@@ -67,9 +81,11 @@ class Plan:
             return [other for other in contacts if other > index]
         others = [other for other in range(self.node_count) if other not in (index, *contacts)]
         slot = int(elapsed_seconds / PEER_SLOT_SECONDS + index / self.node_count)
-        return random.Random(f"{self.seed} peers {index} {slot}").sample(
-            others, min(2, len(others))
-        )
+        generator = random.Random(f"{self.seed} peers {index} {slot}")
+        generator.shuffle(others)
+        zone = self.get_zone(index, elapsed_seconds)
+        nearby = [other for other in others if self.get_zone(other, elapsed_seconds) == zone][:1]
+        return (nearby + [other for other in others if other not in nearby])[:2]
 
     def get_partition_side(self, elapsed_seconds):
         """Returns the nodes on one side of the current partition, or an empty set."""

@@ -34,6 +34,7 @@ class FakeNode:
         self.daemon_log = ""
         self.final_listings = {"inbox": [], "outbox": [], "status": {"damaged_region_count": 0}}
         self.contact = {"name": contact_name, "state": "established", "safety_number": "1"}
+        self.contact["restored"] = None
         self.final_listings["contacts"] = [self.contact]
         self.add_event(
             0, "set_up", capacity_bytes=99, node_count=2, calm_time=9, end_time=END_TIME,
@@ -134,11 +135,18 @@ class MessageTest(CheckerTestCase):
         self.sent["state"] = "refused"
         self.assert_violations()
 
-    def test_refusal_beyond_lead_of_restored_recipient_fails(self):
-        self.bob.set_clock_offset(5)
+    def refuse_message_after_restore(self, notice_time):
         self.bob.add_restore(1, 2)
+        self.alice.contact["restored"] = format_time(notice_time)
         self.send_message()
         self.sent["state"] = "refused"
+
+    def test_refusal_of_send_before_notice_of_restore_passes(self):
+        self.refuse_message_after_restore(notice_time=12)
+        self.assert_violations()
+
+    def test_refusal_of_send_after_notice_of_restore_fails(self):
+        self.refuse_message_after_restore(notice_time=8)
         self.assert_violations("false_refusal")
 
     def test_unreported_loss_by_restore_of_recipient_fails(self):

@@ -62,6 +62,7 @@ class ApiAccessTest {
   @Test
   void pageTokenYieldsNoKeys() throws Exception {
     String token = startSession();
+    assertThat(getStatusCode(Route.LIST_CONTACTS, pageKey)).isEqualTo(401);
     assertThat(getStatusCode(Route.LIST_CONTACTS, token)).isEqualTo(200);
     for (Route route :
         List.of(

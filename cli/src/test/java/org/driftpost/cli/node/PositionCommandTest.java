@@ -12,7 +12,7 @@ class PositionCommandTest {
   @TempDir Path root;
 
   @Test
-  void firstPositionMustBeNearARelayAndSurvivesAKill() throws IOException {
+  void positionMustBeNearARelayAndSurvivesAKill() throws IOException {
     TestNode phone =
         TestNode.create(
             root,
@@ -27,6 +27,7 @@ class PositionCommandTest {
       daemon.kill();
     }
 
+    phone.checkFailure(1, "km from the nearest relay", "position", "set", "36.68,-3.37");
     assertThat(phone.runJson("status").get(0).path("home_zone").isInt()).isTrue();
   }
 }
