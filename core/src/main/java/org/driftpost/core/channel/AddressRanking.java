@@ -247,7 +247,7 @@ final class AddressRanking {
     window.getAddressPrf().apply(buffer, 0, cursor.count, buffer, 0);
     for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
       int previousRank = (int) list.addresses[rank];
-      list.addresses[rank] = AddressSpace.computeAddress(window.space, buffer[i]);
+      list.addresses[rank] = window.toAddress(buffer[i]);
       rank = previousRank;
     }
   }

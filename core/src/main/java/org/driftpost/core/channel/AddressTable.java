@@ -1,6 +1,8 @@
 package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.AddressingPolicy;
@@ -21,6 +23,8 @@ final class AddressTable {
   /** The most indexes on each side of a match that become part of every test. */
   private static final int MAX_FOLLOWING_COUNT = 16;
 
+  private static final int TESTS_PER_LIST = 128;
+
   private final NodeClock clock;
   private final RandomSource random;
   private final AddressingPolicy policy;
@@ -31,6 +35,9 @@ final class AddressTable {
 
   /** The followers before the last ranking. A reply to an open request may still name one. */
   private AddressList previousFollowing = new AddressList(0);
+
+  /** Kept apart, because a request for one would show that its holder is on the list. */
+  private AddressList listed = new AddressList(0);
 
   private AddressList direct = new AddressList(0);
   private long rankingPeriod = -1;
@@ -72,6 +79,11 @@ final class AddressTable {
     rareOffset = addRotating(frequentEnd, ranked.size, rareOffset, rareCount, addresses);
   }
 
+  void collectListed(LongArrayList addresses) {
+    rankIfOutdated();
+    addresses.add(listed.addresses, 0, listed.size);
+  }
+
   /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
   void checkRanking() {
     outdated |= rankingZones != zones.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
@@ -99,7 +111,7 @@ final class AddressTable {
 
   void collectFollowing(long address, LongArrayList addresses) {
     Match match = find(address);
-    if (match != null) {
+    if (match != null && match.window().chain.kind != ReceiveChain.Kind.LIST) {
       int start = following.size;
       extendTestedRange(match.window(), match.index());
       addresses.add(following.addresses, start, following.size - start);
@@ -113,6 +125,9 @@ final class AddressTable {
     if (match == null) {
       match = find(ranked, address);
     }
+    if (match == null && listed.size > 0) {
+      match = find(listed, address);
+    }
     return match != null ? match : find(previousFollowing, address);
   }
 
@@ -122,6 +137,7 @@ final class AddressTable {
     long address = window.computeAddress(index);
     ranked.remove(address);
     following.remove(address);
+    listed.remove(address);
     extendTestedRange(window, index);
   }
 
@@ -136,7 +152,8 @@ final class AddressTable {
     int end = Math.min(index + 1 + count, limit);
     for (int next = start; next < end; next++) {
       if ((next < window.testedStart || next >= window.testedEnd) && !window.isRetired(next)) {
-        following.add(window.computeAddress(next), window, next);
+        (window.chain.kind == ReceiveChain.Kind.LIST ? listed : following)
+            .add(window.computeAddress(next), window, next);
       }
     }
     boolean adjoins = start <= window.testedEnd && end >= window.testedStart;
@@ -152,7 +169,7 @@ final class AddressTable {
       directKeyVersion = channels.getKeyVersion();
       direct = new AddressList(2 * channels.getAll().size());
       channels.getAll().stream()
-          .filter(Channel::isOpen)
+          .filter(channel -> channel.isOpen() && channel.group == null)
           .forEach(channel -> addDirectAddresses(channel, direct));
     }
     return direct;
@@ -190,15 +207,29 @@ final class AddressTable {
     rankingZones = zones.getOwnZones();
     previousFollowing = following;
     following = new AddressList(0);
+    List<Channel> contacts = new ArrayList<>();
+    List<Channel> lists = new ArrayList<>();
+    for (Channel channel : channels.getAll()) {
+      if (!channel.session.receiveChains.isEmpty()) {
+        (channel.group == null ? contacts : lists).add(channel);
+      }
+    }
+    long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
     ranked =
         AddressRanking.rank(
             clock.getNowSeconds(),
             policy,
             zones,
-            channels.getAll(),
-            (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1,
+            contacts,
+            untilSeconds,
             getFixedCount(getBudget(Role.PHONE)),
             getBudget(Role.RELAY));
+    int listCount = TESTS_PER_LIST * lists.size();
+    listed =
+        lists.isEmpty()
+            ? new AddressList(0)
+            : AddressRanking.rank(
+                clock.getNowSeconds(), policy, zones, lists, untilSeconds, listCount, listCount);
     // A random start keeps a node that restarts often from testing the same part each time.
     frequentOffset = random.nextInt(ranked.size + 1);
     rareOffset = frequentOffset;

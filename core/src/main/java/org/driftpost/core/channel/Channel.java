@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What this node keeps about one contact, across the contact's devices. */
@@ -26,6 +27,9 @@ final class Channel {
 
   /** The hashes of the static keys of the contact's replaced devices, the latest first. */
   long[] replacedKeyHashes = NO_HASHES;
+
+  /** Set if this is no contact, but the name and the conversation of a group. */
+  @Nullable Group group;
 
   /** The keys shared with the contact's current device. */
   Session session = new Session(this);
@@ -86,6 +90,10 @@ final class Channel {
   Channel(long id, String name) {
     this.id = id;
     this.name = name;
+  }
+
+  Group getGroup() {
+    return Objects.requireNonNull(group, "the channel is not a group");
   }
 
   /** Returns whether packets may pass in either direction. */

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacementReportedBy the name of the contact behind a replacement problem, or null
  * @param restoredSeconds when this node last learned that the contact restored a backup, or 0
  * @param missingCount how many of the contact's messages are known to exist and have not arrived
+ * @param group null unless it is a group
  */
 public record Contact(
     long id,
@@ -23,7 +25,16 @@ public record Contact(
     @Nullable Problem problem,
     @Nullable String replacementReportedBy,
     long restoredSeconds,
-    long missingCount) {
+    long missingCount,
+    @Nullable Group group) {
+  /**
+   * Marks a contact as a team or an announcement list.
+   *
+   * @param owned whether this node created it
+   * @param memberIds the contacts that a message goes to; at a list's member, only the creator
+   */
+  public record Group(boolean announceOnly, boolean owned, List<Long> memberIds) {}
+
   /** The progress of the channel's handshake. */
   public enum State {
     /** Introduced by another contact, and neither accepted nor declined. Sends are refused. */

@@ -110,11 +110,20 @@ final class ContactManager {
     }
     channel.pendingMessages.clear();
     drafts.saveDraft(channel, new byte[0]);
+    Group group = channel.group;
+    if (group != null) {
+      store.records.remove(group.recordId);
+      channel.group = null;
+    }
     channels.remove(channel);
+    stopLists(channel);
     for (Channel other : new ArrayList<>(channels.getAll())) {
       if (other.referral != null
-          && other.referral.introducerId() == channel.id
-          && isIntroduced(other)) {
+          && isIntroduced(other)
+          && (other.referral.introducerId() == channel.id
+              || (group != null
+                  && other.referral.introducerId() == group.ownerId
+                  && group.findMember(other.id) >= 0))) {
         store.commitIfStagingIsFull();
         remove(other);
       }
@@ -122,6 +131,10 @@ final class ContactManager {
   }
 
   String replaceDevice(Channel channel) {
+    if (channel.group != null) {
+      throw new RefusedException(
+          "contact_blocked", "'" + channel.name + "' is a group, and has no device");
+    }
     prepareHandshake();
     forgetDevice(channel);
     return inviteDevice(channel);
@@ -247,13 +260,27 @@ final class ContactManager {
     outbox.withdrawEnvelopes(channel);
     for (OutboxEntry entry : channel.pendingMessages) {
       // An introduction works only for the device whose key the other contact was given.
-      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0) {
+      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0 && !entry.isTeamCopy()) {
         outbox.finish(entry, OutboxEntry.CANCELLED);
       }
     }
     channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
     channel.sendOrder.startDevice(channel.pendingMessages);
     channel.forgetDevice();
+    stopLists(channel);
+  }
+
+  /** A device that is cut off must not go on writing to its lists. */
+  private void stopLists(Channel owner) {
+    for (Channel channel : channels.getAll()) {
+      if (channel.group != null
+          && channel.group.ownerId == owner.id
+          && !channel.session.receiveChains.isEmpty()) {
+        channel.session.receiveChains.clear();
+        channels.save(channel);
+        channels.markRekeyed(channel);
+      }
+    }
   }
 
   private String inviteDevice(Channel channel) {
@@ -338,7 +365,7 @@ final class ContactManager {
     scheduler.runChannelNow(channel);
   }
 
-  private static RefusedException createNothingPending(Channel channel) {
+  static RefusedException createNothingPending(Channel channel) {
     return new RefusedException(
         "nothing_pending", "contact '" + channel.name + "' has nothing to confirm or decline");
   }

@@ -45,7 +45,14 @@ final class ContactViews {
         findProblem(channel),
         replacement == null ? null : findName(replacement.introducerId(), ""),
         channel.session.restores.peerRestoreNoticeSeconds,
-        channel.receiveOrder.countMissing(0, Long.MAX_VALUE));
+        channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
+        channel.group == null ? null : describeGroup(channel.group));
+  }
+
+  private Contact.Group describeGroup(Group group) {
+    List<Long> memberIds = new ArrayList<>();
+    group.listMembers(channels).forEach(member -> memberIds.add(member.id));
+    return new Contact.Group(group.announceOnly, group.isOwned(), memberIds);
   }
 
   /** Returns the contacts that {@code introducerId} introduced, directly or through others. */
@@ -70,7 +77,10 @@ final class ContactViews {
 
   private static Contact.State getState(Channel channel) {
     return switch (channel.session.getState()) {
-      case NONE -> channel.removed ? Contact.State.REMOVED : Contact.State.INTRODUCED;
+      case NONE ->
+          channel.removed
+              ? Contact.State.REMOVED
+              : channel.referral != null ? Contact.State.INTRODUCED : Contact.State.ESTABLISHED;
       case INVITED -> Contact.State.INVITED;
       case ANSWERED, ESTABLISHED -> Contact.State.ESTABLISHED;
       case INITIATED, STALE, SUPERSEDED, REJECTED -> Contact.State.CONNECTING;

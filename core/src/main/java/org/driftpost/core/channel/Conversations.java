@@ -154,7 +154,7 @@ final class Conversations {
 
   private List<Row> listRows(Channel channel) {
     List<InboxEntry> received =
-        inbox.entries.select(entry -> entry.channel.equals(channel) && entry.isListed());
+        inbox.entries.select(entry -> entry.getConversation().equals(channel) && entry.isListed());
     received.sort(Comparator.comparingLong(entry -> entry.orderKey));
     List<Row> rows = new ArrayList<>();
     long position = Long.MAX_VALUE;
@@ -175,7 +175,7 @@ final class Conversations {
     Collections.reverse(rows);
     outbox
         .entries
-        .select(entry -> entry.channel.equals(channel) && isShown(entry))
+        .select(entry -> entry.getConversation().equals(channel) && isShown(entry))
         .forEach(entry -> rows.add(Row.create(entry)));
     rows.sort(Row.ORDER);
     return rows;
@@ -188,7 +188,7 @@ final class Conversations {
       return summaries;
     }
     for (InboxEntry entry : inbox.entries.select(InboxEntry::isListed)) {
-      Summary summary = summaries.get(entry.channel);
+      Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
         summary.unreadCount += entry.hasAnyFlag(InboxEntry.UNREAD) ? 1 : 0;
         summary.activity = Math.max(summary.activity, getPosition(entry));
@@ -198,7 +198,7 @@ final class Conversations {
       }
     }
     for (OutboxEntry entry : outbox.entries.select(Conversations::isShown)) {
-      Summary summary = summaries.get(entry.channel);
+      Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
         summary.refusedCount += entry.isRefused() ? 1 : 0;
         summary.activity = Math.max(summary.activity, getPosition(entry));
@@ -220,14 +220,14 @@ final class Conversations {
                   entry.getExpirySeconds() > previousSeconds
                       && entry.getExpirySeconds() <= listedWallSeconds
                       && !entry.hasAnyFlag(OutboxEntry.FINISHED))
-          .forEach(entry -> channels.markChanged(entry.channel));
+          .forEach(entry -> channels.markChanged(entry.getConversation()));
     }
   }
 
   private Conversation.Item readItem(Row row) {
     return new Conversation.Item(
         row.formatCursor(),
-        row.entry() instanceof InboxEntry received ? received.readMessage(store) : null,
+        row.entry() instanceof InboxEntry received ? received.readMessage(store, channels) : null,
         row.entry() instanceof OutboxEntry sent ? outbox.readMessage(sent) : null,
         row.missingCount());
   }

@@ -26,6 +26,7 @@ public final class Endpoint {
   final Receiver receiver;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
+  private final GroupManager groups;
   private final Messenger messenger;
 
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
@@ -51,6 +52,7 @@ public final class Endpoint {
     Inbox inbox = new Inbox(store, clock, identity, channels);
     outbox = new Outbox(store, clock, carrier, identity, channels);
     Drafts drafts = new Drafts(store, identity, channels);
+    Group.loadAll(store, channels);
 
     Handshaker handshaker = new Handshaker(clock, random, identity, channels);
     KeyUpdater keyUpdater = new KeyUpdater(clock, random, identity, channels, handshaker);
@@ -69,12 +71,20 @@ public final class Endpoint {
             store, clock, carrier, channels, addresses, outbox, receipts, zoneUpdater, keyUpdater);
     MessageHandler messages =
         new MessageHandler(clock, listener, identity, channels, inbox, receipts, transmitter);
+    Referrals referrals = new Referrals(identity, channels, outbox);
+    receiver.setListHandler(new ListHandler(channels, messages));
     // A receipt has only options, which the receiver applies for every kind.
     receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
     receiver.setHandler(Packet.Kind.MESSAGE, messages);
     receiver.setHandler(
         Packet.Kind.NOTICE,
-        new NoticeHandler(store, counters, identity, channels, inbox, outbox, messages));
+        new NoticeHandler(
+            store,
+            counters,
+            inbox,
+            messages,
+            referrals,
+            new GroupNoticeHandler(store, clock, identity, channels, referrals)));
     receiver.setHandler(
         Packet.Kind.HANDSHAKE,
         new HandshakeHandler(
@@ -109,6 +119,10 @@ public final class Endpoint {
             scheduler,
             composer,
             network);
+    ListSender lists = new ListSender(store, clock, random, zones, channels, outbox, transmitter);
+    groups =
+        new GroupManager(
+            store, clock, random, channels, outbox, handshaker, transmitter, lists, contacts);
     messenger =
         new StoredMessenger(
             store,
@@ -120,7 +134,8 @@ public final class Endpoint {
             drafts,
             maintenance,
             contacts,
-            composer);
+            composer,
+            groups);
   }
 
   public Messenger getMessenger() {
@@ -133,6 +148,11 @@ public final class Endpoint {
     if (maintenance.isReady()) {
       addresses.collectExpected(announcer, expected);
     }
+  }
+
+  /** Appends the expected addresses of announcement lists, which must never be requested. */
+  public void collectListAddresses(LongArrayList expected) {
+    addresses.collectListed(expected);
   }
 
   /** Appends the further addresses that are worth a test because {@code address} matched. */
@@ -163,6 +183,7 @@ public final class Endpoint {
       channel.session.handshakes.forEach(handshake -> handshake.dueSeconds = 0);
     }
     channels.setNextDueSeconds(0);
+    groups.requestCheck();
     runDueTasks();
   }
 
@@ -199,6 +220,7 @@ public final class Endpoint {
     maintenance.catchUp();
     if (maintenance.isReady()) {
       maintenance.runDailyTasks();
+      groups.runDueTasks();
       scheduler.runDueTasks();
       addresses.checkRanking();
     }

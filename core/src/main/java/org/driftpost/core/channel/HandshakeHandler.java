@@ -61,7 +61,7 @@ final class HandshakeHandler implements PacketHandler {
           case INVITATION, RECOVERY -> handleInitiation(chain, packet);
           case REPLY -> handleReply(chain, packet);
           case REJECTION -> handleRejection(session, packet);
-          case EARLY, FINAL -> false;
+          case EARLY, FINAL, LIST -> false;
         };
     return applied ? Outcome.APPLIED : Outcome.REFUSED;
   }

@@ -99,9 +99,11 @@ final class Inbox {
    * Stages a message, or only its deduplication entry unless {@code visible}. Returns null if the
    * inbox or the contact's share of it is full.
    */
-  @Nullable InboxEntry add(Channel channel, Packet packet, long orderKey, boolean visible) {
+  @Nullable InboxEntry add(
+      Channel channel, @Nullable Channel team, Packet packet, long orderKey, boolean visible) {
     InboxEntry entry = new InboxEntry(channel, packet, clock.getNowSeconds());
     entry.orderKey = orderKey;
+    entry.team = team;
     byte[] body = entry.encode(visible ? packet.body : null);
     if (!reserveSpace(channel, body.length)) {
       return null;
@@ -110,7 +112,7 @@ final class Inbox {
         !visible
             ? InboxEntry.HANDED_OUT | InboxEntry.HIDDEN
             : InboxEntry.UNREAD
-                | (orderKey < channel.readOrderKey ? InboxEntry.LATE : 0)
+                | (orderKey < entry.getConversation().readOrderKey ? InboxEntry.LATE : 0)
                 | (isTooEarly(entry) ? InboxEntry.HELD : 0);
     entry.setListNumber(identity.takeListNumber());
     entry.recordId = store.put(-1, RecordType.INBOX, body, entry.state);
@@ -131,7 +133,7 @@ final class Inbox {
       if (!isTooEarly(entry)) {
         iterator.remove();
         release(entry);
-        channels.markChanged(entry.channel);
+        channels.markChanged(entry.getConversation());
       }
     }
     return held.size() < heldCount;
@@ -151,7 +153,7 @@ final class Inbox {
       receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
       List<InboxEntry> sorted =
           ReceiveOrder.sortWithinContacts(
-              receivable, entry -> entry.channel.id, entry -> entry.orderKey);
+              receivable, entry -> entry.getConversation().id, entry -> entry.orderKey);
       receivable.clear();
       receivable.addAll(sorted);
       receivableSorted = true;
@@ -162,10 +164,11 @@ final class Inbox {
       InboxEntry entry = iterator.next();
       if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)
           && entry.getDeadlineSeconds() > clock.getNowSeconds()) {
-        messages.add(entry.readMessage(store));
+        messages.add(entry.readMessage(store, channels));
         iterator.remove();
         markHandedOut(entry);
-        entry.channel.readOrderKey = Math.max(entry.channel.readOrderKey, entry.orderKey);
+        entry.getConversation().readOrderKey =
+            Math.max(entry.getConversation().readOrderKey, entry.orderKey);
       }
     }
     return messages;
@@ -181,7 +184,8 @@ final class Inbox {
   void markRead(InboxEntry entry) {
     if (entry.hasAnyFlag(InboxEntry.UNREAD)) {
       entry.changeFlags(store, 0, InboxEntry.UNREAD);
-      entry.channel.readOrderKey = Math.max(entry.channel.readOrderKey, entry.orderKey);
+      entry.getConversation().readOrderKey =
+          Math.max(entry.getConversation().readOrderKey, entry.orderKey);
     }
   }
 
@@ -210,7 +214,7 @@ final class Inbox {
                 candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
       store.commitIfStagingIsFull();
       delete(entry);
-      entry.channel.receiveOrder.forgetMissingBefore(entry.orderKey);
+      entry.getConversation().receiveOrder.forgetMissingBefore(entry.orderKey);
       identity.requestErasure();
     }
   }
@@ -258,7 +262,8 @@ final class Inbox {
     }
     if (entry.isListed()
         && (entry.hasAnyFlag(InboxEntry.HANDED_OUT) || !entry.hasAnyFlag(InboxEntry.UNREAD))) {
-      entry.channel.readOrderKey = Math.max(entry.channel.readOrderKey, entry.orderKey);
+      entry.getConversation().readOrderKey =
+          Math.max(entry.getConversation().readOrderKey, entry.orderKey);
     }
   }
 
@@ -306,7 +311,7 @@ final class Inbox {
       usedBytes -= oldBytes;
       countBytes(entry, 1);
     }
-    channels.markChanged(entry.channel);
+    channels.markChanged(entry.getConversation());
   }
 
   private void remove(InboxEntry entry) {

@@ -29,6 +29,9 @@ final class InboxEntry extends MessageEntry {
   /** See {@link ReceiveOrder}. */
   long orderKey;
 
+  /** The team that the contact wrote to, or null. */
+  @Nullable Channel team;
+
   private int deliveredSeconds;
 
   private InboxEntry(Channel channel) {
@@ -59,6 +62,11 @@ final class InboxEntry extends MessageEntry {
   }
 
   @Override
+  Channel getConversation() {
+    return team == null ? channel : team;
+  }
+
+  @Override
   long getStoredSeconds() {
     return Integer.toUnsignedLong(deliveredSeconds);
   }
@@ -71,7 +79,9 @@ final class InboxEntry extends MessageEntry {
                 + 2
                 + ContactNames.MAX_BYTES
                 + Messenger.MAX_MESSAGE_BYTES
-                + 2 * Fields.MAX_VARINT_BYTES);
+                + 2 * Fields.MAX_VARINT_BYTES
+                + 1
+                + 8);
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId);
     output
         .putInt((int) getExpirySeconds())
@@ -80,6 +90,8 @@ final class InboxEntry extends MessageEntry {
     Fields.putString(output, text == null ? "" : channel.name);
     Fields.putOptional(output, text);
     Fields.putVarints(output, (int) (orderKey >>> Integer.SIZE), (int) orderKey);
+    Fields.putLongList(
+        output, team == null || text == null ? Channel.NO_HASHES : new long[] {team.id});
     return Fields.toArray(output);
   }
 
@@ -101,6 +113,9 @@ final class InboxEntry extends MessageEntry {
             ? createdSeconds
             : (long) Fields.getVarint(input) << Integer.SIZE
                 | Integer.toUnsignedLong(Fields.getVarint(input));
+    for (long teamId : version == 1 ? Channel.NO_HASHES : Fields.getLongList(input)) {
+      entry.team = channels.resolve(teamId, "");
+    }
     return entry;
   }
 
@@ -111,19 +126,22 @@ final class InboxEntry extends MessageEntry {
     return Fields.getVariable(input);
   }
 
-  ReceivedMessage readMessage(ChannelStore store) {
+  ReceivedMessage readMessage(ChannelStore store, Channels channels) {
+    Channel conversation = getConversation();
+    Channel author = channel.group == null ? null : channels.find(channel.group.ownerId);
     return new ReceivedMessage(
         messageId,
-        channel.name,
+        conversation.name,
         readText(store),
         getCreatedSeconds(),
         getStoredSeconds(),
         getExpirySeconds(),
         getListNumber(),
-        channel.id,
+        conversation.id,
         orderKey,
-        channel.receiveOrder.countMissingBefore(orderKey),
+        conversation.receiveOrder.countMissingBefore(orderKey),
         hasAnyFlag(LATE),
-        hasAnyFlag(UNREAD));
+        hasAnyFlag(UNREAD),
+        author == null ? channel.name : author.name);
   }
 }

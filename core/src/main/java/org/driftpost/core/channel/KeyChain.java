@@ -42,6 +42,11 @@ final class KeyChain {
     return new KeyChain(Kdf.derive(secret, label), 0, false);
   }
 
+  /** Returns this ratcheted chain without the epochs before {@code epoch}. */
+  KeyChain copyFrom(int epoch) {
+    return new KeyChain(deriveEpochKey(epoch), epoch, true);
+  }
+
   int getFirstEpoch() {
     return firstEpoch;
   }

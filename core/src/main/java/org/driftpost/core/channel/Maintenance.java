@@ -91,6 +91,13 @@ final class Maintenance {
       Session session = channel.session;
       store.commitIfStagingIsFull();
       handshaker.startInstance(session);
+      if (channel.group != null && channel.group.sendChain != null) {
+        // The chain's next addresses may have been used.
+        channel.group.sendChain = null;
+        outbox.withdrawEnvelopes(channel);
+        channel.group.save(store, channel);
+        channels.markRekeyed(channel);
+      }
       if (session.rootKey != null && session.getState() != Session.State.REJECTED) {
         recoverSession(session);
       }
@@ -152,7 +159,12 @@ final class Maintenance {
       return;
     }
     Set<Channel> used = new HashSet<>();
-    inbox.selectMessages(entry -> entry.channel.removed).forEach(entry -> used.add(entry.channel));
+    for (InboxEntry entry :
+        inbox.selectMessages(
+            candidate -> candidate.channel.removed || candidate.getConversation().removed)) {
+      used.add(entry.channel);
+      used.add(entry.getConversation());
+    }
     outbox
         .entries
         .select(entry -> entry.channel.removed && entry.isListed())

@@ -65,7 +65,7 @@ final class MessageComposer {
     outbox.requireSpace(notices.length, notices.length * Messenger.MAX_MESSAGE_BYTES);
     for (int i = 0; i < notices.length; i++) {
       transmitter.submit(
-          createNoticeEntry(recipients[i]), notices[i].encode(), Envelope.MAX_TTL_SECONDS);
+          OutboxEntry.createNotice(recipients[i]), notices[i].encode(), Envelope.MAX_TTL_SECONDS);
     }
   }
 
@@ -124,10 +124,11 @@ final class MessageComposer {
     }
     outbox.finish(entry, OutboxEntry.CANCELLED);
     if (entry.sequence > 0
+        && entry.channel.group == null
         && !entry.channel.removed
         && clock.isTrusted()
         && store.reserveSpace(2 * Envelope.MAX_BYTES)) {
-      OutboxEntry notice = createNoticeEntry(entry.channel);
+      OutboxEntry notice = OutboxEntry.createNotice(entry.channel);
       notice.stream = entry.stream;
       notice.sequence = entry.sequence;
       transmitter.submit(
@@ -137,15 +138,12 @@ final class MessageComposer {
     }
   }
 
-  private static OutboxEntry createNoticeEntry(Channel channel) {
-    OutboxEntry entry = new OutboxEntry(channel);
-    entry.state = OutboxEntry.NOTICE;
-    return entry;
-  }
-
-  private static void checkWritable(Channel channel) {
+  static void checkWritable(Channel channel) {
     if (channel.removed) {
       throw new RefusedException("unknown_contact", "contact '" + channel.name + "' was removed");
+    }
+    if (channel.group != null) {
+      throw createBlocked(channel, "it is a group, to which a message can only be sent anew");
     }
     switch (channel.session.getState()) {
       case NONE -> throw createBlocked(channel, "accept its introduction first");
@@ -161,7 +159,7 @@ final class MessageComposer {
     }
   }
 
-  private static RefusedException createBlocked(Channel channel, String reason) {
+  static RefusedException createBlocked(Channel channel, String reason) {
     return new RefusedException(
         "contact_blocked", "nothing can be sent to '" + channel.name + "': " + reason);
   }

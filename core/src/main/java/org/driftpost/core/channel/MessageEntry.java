@@ -28,6 +28,11 @@ abstract class MessageEntry {
   /** Once false for an entry in a {@link MessageIndex}, it stays false. */
   abstract boolean isListed();
 
+  /** Returns the contact or the team under which the message is shown. */
+  Channel getConversation() {
+    return channel;
+  }
+
   /** Returns when this node sent or received the message. */
   abstract long getStoredSeconds();
 

@@ -49,28 +49,56 @@ final class MessageHandler implements PacketHandler {
       }
     }
     channel.receiveOrder.markArrived(packet.stream, packet.sequence);
-    receipts.requestAcknowledgment(entry);
+    if (channel.group == null) {
+      receipts.requestAcknowledgment(entry);
+    }
     return Outcome.APPLIED;
   }
 
   private @Nullable InboxEntry storeMessage(Channel channel, Packet packet) {
+    Channel team =
+        packet.teamTag == 0 || packet.kind != Packet.Kind.MESSAGE
+            ? null
+            : findTeam(channel, packet.teamTag);
     ReceiveOrder order = channel.receiveOrder;
     long orderKey =
-        packet.sequence == 0
-            ? packet.createdSeconds
-            : order.getOrderKey(packet.stream, packet.sequence);
+        team != null
+            ? (long) packet.teamSequence << Short.SIZE | (packet.messageId & 0xffff)
+            : packet.sequence == 0
+                ? packet.createdSeconds
+                : order.getOrderKey(packet.stream, packet.sequence);
     boolean visible =
         packet.kind == Packet.Kind.MESSAGE
             && !(order.hasArrived(packet.stream, packet.sequence)
                 && inbox.hasOriginal(channel, orderKey, packet.body));
-    InboxEntry entry = inbox.add(channel, packet, orderKey, visible);
+    InboxEntry entry = inbox.add(channel, team, packet, orderKey, visible);
     if (entry != null) {
       if (visible) {
         listener.onMessageDelivered(packet.messageId);
       }
-      channels.markChanged(channel);
+      if (team != null) {
+        team.sendOrder.advanceTo(packet.teamSequence);
+        channels.save(team);
+      }
+      channels.markChanged(entry.getConversation());
     }
     return entry;
+  }
+
+  /**
+   * Returns null if this node does not know the writer as a member; it then shows a plain message.
+   */
+  private @Nullable Channel findTeam(Channel writer, int tag) {
+    for (Channel channel : channels.getAll()) {
+      Group group = channel.group;
+      if (group != null
+          && !group.announceOnly
+          && group.tag == tag
+          && group.findMember(writer.id) >= 0) {
+        return channel;
+      }
+    }
+    return null;
   }
 
   private boolean isInTime(Packet packet) {
@@ -92,7 +120,9 @@ final class MessageHandler implements PacketHandler {
   private Outcome refuseMessage(Channel channel, Packet packet) {
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
-        packet.sealedSeconds != packet.createdSeconds || !channel.session.restores.isCatchingUp();
+        channel.group == null
+            && (packet.sealedSeconds != packet.createdSeconds
+                || !channel.session.restores.isCatchingUp());
     if (isFinal && Receipts.hasMaxRefusals(channel)) {
       transmitter.sendReceipt(channel);
     }

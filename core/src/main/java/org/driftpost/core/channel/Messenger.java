@@ -38,6 +38,22 @@ public interface Messenger {
   void importChannel(
       String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds);
 
+  /**
+   * Creates a group, which is then listed and written to like a contact, and returns its ID. Each
+   * member accepts it once with {@link #confirmContact}. In a team, that connects all members, and
+   * each can write. To an announcement list only this node writes, with one envelope for each zone.
+   */
+  long createGroup(String name, List<String> memberNames, boolean announceOnly);
+
+  /** Replaces the members of a group that this node created. */
+  void setGroupMembers(long groupId, List<String> memberNames);
+
+  /** As {@link #importChannel}, for a list in a simulation: its members can forge its messages. */
+  void importOwnedList(String name, byte[] secret, List<String> memberNames, long agreedSeconds);
+
+  /** The member's side of {@link #importOwnedList}. */
+  void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds);
+
   /** Returns the contacts by name, with pending introductions and without removed contacts. */
   List<Contact> listContacts();
 
@@ -167,6 +183,9 @@ public interface Messenger {
 
   /** Saves up to {@link #MAX_DRAFT_BYTES} opaque bytes. An empty array deletes the draft. */
   void setDraft(long contactId, byte[] draft);
+
+  /** Returns when this node last recovered from a restore or from damage, or 0. */
+  long getRestoreSeconds();
 
   int getRetentionDays();
 

@@ -87,6 +87,16 @@ final class Outbox {
     return !byAcknowledgment.containsKey((int) messageId);
   }
 
+  /** As {@link #requireSpace}, but returns false instead of refusing. */
+  boolean reserveSpace(int messageCount, int bodyLength) {
+    try {
+      requireSpace(messageCount, bodyLength);
+      return true;
+    } catch (RefusedException noSpace) {
+      return false;
+    }
+  }
+
   /** Frees space for messages with {@code bodyLength} bytes in all, or refuses. */
   void requireSpace(int messageCount, int bodyLength) {
     int bytes =
@@ -142,6 +152,16 @@ final class Outbox {
     pendingByAddress.put(AddressSpace.computeAddress(space, secret), entry);
   }
 
+  void addListEnvelope(OutboxEntry entry, long address) {
+    entry.getTransmission().addEnvelope(Transmission.LIST_SPACE, address);
+    pendingByAddress.put(address, entry);
+  }
+
+  void forgetEnvelopes(OutboxEntry entry) {
+    dropTransmission(entry);
+    entry.transmission = new Transmission();
+  }
+
   /** Stages that this node gives away no further copy of the entry's envelopes. */
   void withdrawEnvelopes(OutboxEntry entry) {
     for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
@@ -193,12 +213,14 @@ final class Outbox {
     OutboxEntry entry = byAcknowledgment.get(acknowledgment);
     if (entry != null && channel.equals(entry.channel)) {
       markDelivered(entry, 0);
+    } else if (entry != null && entry.channel.group != null && entry.channel.group.announceOnly) {
+      countGroupReceipt(entry, channel);
     }
   }
 
   void handleVaccine(long address) {
     OutboxEntry entry = pendingByAddress.get(address);
-    if (entry != null) {
+    if (entry != null && entry.channel.group == null) {
       entry.channel.unansweredSinceSeconds = 0;
       markDelivered(entry, address);
     }
@@ -213,6 +235,7 @@ final class Outbox {
 
   /** Stages the end of the entry's sending, with {@code flags} as the reason. */
   void finish(OutboxEntry entry, int flags) {
+    cancelTeamCopies(entry);
     withdrawEnvelopes(entry);
     dropTransmission(entry);
     setFlags(entry, flags);
@@ -222,6 +245,10 @@ final class Outbox {
     if ((entry.state & flags) != flags) {
       entry.changeFlags(store, flags, 0);
       channels.markChanged(entry.channel);
+      OutboxEntry parent = (flags & OutboxEntry.LEFT) == 0 ? null : findParent(entry);
+      if (parent != null) {
+        setFlags(parent, OutboxEntry.SENT);
+      }
     }
   }
 
@@ -239,6 +266,7 @@ final class Outbox {
   }
 
   void remove(OutboxEntry entry) {
+    cancelTeamCopies(entry);
     withdrawEnvelopes(entry);
     dropTransmission(entry);
     usedBytes -= store.getRecordBytes(entry.recordId);
@@ -277,7 +305,11 @@ final class Outbox {
         entry.getListNumber(),
         entry.channel.id,
         state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
-        entry.hasAnyFlag(OutboxEntry.RESENT));
+        entry.hasAnyFlag(OutboxEntry.RESENT),
+        entry.progress == null ? 1 : entry.progress.recipientCount(),
+        entry.progress != null
+            ? entry.progress.delivered().cardinality()
+            : state == SentMessage.State.DELIVERED ? 1 : 0);
   }
 
   private SentMessage.QueuedReason getQueuedReason(OutboxEntry entry) {
@@ -291,7 +323,8 @@ final class Outbox {
     if (session.getState() == Session.State.INVITED) {
       return SentMessage.QueuedReason.NOT_CONNECTED;
     }
-    return store.records.hasDiskSpace() && session.sendChain != null
+    return store.records.hasDiskSpace()
+            && (session.sendChain != null || entry.channel.group != null)
         ? SentMessage.QueuedReason.NO_PEER
         : SentMessage.QueuedReason.STORE_FULL;
   }
@@ -314,8 +347,47 @@ final class Outbox {
         carrier.removeOwnEnvelope(address);
       }
     }
+    Transmission.GroupLink link = entry.transmission == null ? null : entry.transmission.groupLink;
+    OutboxEntry parent = findParent(entry);
+    Channel list = link == null || entry.isTeamCopy() ? null : channels.find(link.parentId());
+    if (parent != null) {
+      countGroupReceipt(parent, entry.channel);
+    } else if (link != null && list != null && list.group != null) {
+      list.group.confirmKey(entry.channel.id, link.number());
+    }
     dropTransmission(entry);
     setFlags(entry, OutboxEntry.DELIVERED);
+  }
+
+  /** Returns the listed message of which {@code entry} is a team member's copy, or null. */
+  private @Nullable OutboxEntry findParent(OutboxEntry entry) {
+    Transmission.GroupLink link = entry.isTeamCopy() ? entry.getTransmission().groupLink : null;
+    return link == null ? null : findById(link.parentId());
+  }
+
+  private void cancelTeamCopies(OutboxEntry parent) {
+    if (parent.progress != null && isPending(parent)) {
+      entries
+          .select(entry -> parent.equals(findParent(entry)))
+          .forEach(copy -> finish(copy, OutboxEntry.CANCELLED));
+    }
+  }
+
+  private void countGroupReceipt(OutboxEntry entry, Channel member) {
+    OutboxEntry.GroupProgress progress = entry.progress;
+    int index = entry.channel.group == null ? -1 : entry.channel.group.findMember(member.id);
+    if (progress == null || index < 0 || progress.delivered().get(index)) {
+      return;
+    }
+    progress.delivered().set(index);
+    // Without space, the count is saved with the next receipt.
+    if (store.records.canStage(store.getRecordBytes(entry.recordId) + index)) {
+      save(entry, entry.readText(store));
+    }
+    channels.markChanged(entry.channel);
+    if (progress.delivered().cardinality() >= progress.recipientCount()) {
+      finish(entry, OutboxEntry.DELIVERED);
+    }
   }
 
   private void dropTransmission(OutboxEntry entry) {

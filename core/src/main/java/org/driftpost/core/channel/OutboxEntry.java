@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,10 @@ final class OutboxEntry extends MessageEntry {
   static final int SENT = 1;
 
   static final int DELIVERED = 2;
+
+  /** It is not listed: a notice, or one member's copy of a team's message. */
   static final int NOTICE = 4;
+
   static final int REFUSED = 8;
   static final int CANCELLED = 16;
   static final int RESENT = 32;
@@ -32,6 +36,13 @@ final class OutboxEntry extends MessageEntry {
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
   private static final int VERSION_1_ENVELOPE_BYTES = 8 + 8 + 4 * 4 + 1;
 
+  /**
+   * The members that a message to a group was for, and the indexes of those that acknowledged it.
+   */
+  record GroupProgress(int recipientCount, BitSet delivered) {}
+
+  @Nullable GroupProgress progress;
+
   long idempotencyHash;
 
   /** The position in the order of writing; see {@link SendOrder}. */
@@ -44,6 +55,18 @@ final class OutboxEntry extends MessageEntry {
 
   OutboxEntry(Channel channel) {
     super(channel);
+  }
+
+  static OutboxEntry createNotice(Channel channel) {
+    OutboxEntry entry = new OutboxEntry(channel);
+    entry.state = NOTICE;
+    return entry;
+  }
+
+  boolean isTeamCopy() {
+    return transmission != null
+        && transmission.groupLink != null
+        && transmission.groupLink.teamTag() != 0;
   }
 
   boolean isPending(long nowSeconds) {
@@ -84,20 +107,27 @@ final class OutboxEntry extends MessageEntry {
 
   /** The name serves only if the channel's record is lost. */
   byte[] encode(byte[] text) {
+    Transmission envelopes = transmission == null ? new Transmission() : transmission;
+    byte[] delivered = progress == null ? new byte[0] : progress.delivered().toByteArray();
     ByteBuffer output =
         ByteBuffer.allocate(
             FIXED_BYTES
                 + 2
                 + ContactNames.MAX_BYTES
                 + text.length
-                + 2 * Fields.MAX_VARINT_BYTES
-                + Transmission.MAX_ENCODED_BYTES);
+                + 4 * Fields.MAX_VARINT_BYTES
+                + delivered.length
+                + envelopes.getMaxEncodedBytes());
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
     output.putInt((int) getExpirySeconds()).putInt((int) getCreatedSeconds());
     Fields.putString(output, channel.name);
     Fields.putVariable(output, text);
-    Fields.putVarints(output, stream, sequence);
-    getTransmission().encode(output);
+    Fields.putVarints(output, stream, sequence, progress == null ? 0 : progress.recipientCount());
+    if (progress != null) {
+      Fields.putVarint(output, delivered.length);
+      output.put(delivered);
+    }
+    envelopes.encode(output);
     return Fields.toArray(output);
   }
 
@@ -121,6 +151,12 @@ final class OutboxEntry extends MessageEntry {
     if (version > 1) {
       entry.stream = Fields.getVarint(input);
       entry.sequence = Fields.getVarint(input);
+      int recipientCount = Fields.getVarint(input);
+      if (recipientCount > 0) {
+        entry.progress =
+            new GroupProgress(
+                recipientCount, BitSet.valueOf(Fields.getBytes(input, Fields.getVarint(input))));
+      }
       entry.getTransmission().decode(input);
     }
     entry.getTransmission().loaded = true;

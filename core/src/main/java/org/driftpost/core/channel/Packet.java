@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,8 @@ final class Packet {
   /** The largest {@link #sequence}, which takes 3 bytes. */
   static final int MAX_SEQUENCE = (1 << 21) - 1;
 
-  /** What the largest envelope holds. */
-  static final int MAX_BYTES = Envelope.MAX_BYTES - Transmitter.ENVELOPE_OVERHEAD_BYTES;
+  /** The longest text with every option that it cannot do without, unless it is signed. */
+  static final int MAX_BYTES = 2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + 8;
 
   static final int[] NO_IDS = new int[0];
 
@@ -47,6 +48,8 @@ final class Packet {
   private static final int TAG_STREAM = 7;
   private static final int TAG_KEY_SHARE = 8;
   private static final int TAG_RECIPIENT_INSTANCE = 9;
+  private static final int TAG_TEAM = 10;
+  private static final int TAG_SIGNATURE = 11;
 
   // The low 6 bits of these tags count the IDs that follow.
   private static final int TAG_ACKNOWLEDGMENTS = 0x80;
@@ -88,6 +91,19 @@ final class Packet {
   byte[] body = new byte[0];
   @Nullable KeyShare keyShare;
 
+  /** The team that the message is for, or 0, and the writer's Lamport clock in it. */
+  int teamTag;
+
+  int teamSequence;
+
+  /** By the owner of an announcement list. */
+  byte @Nullable [] signature;
+
+  /** Not transmitted: the epoch and index of the address of the packet's envelope. */
+  int envelopeEpoch;
+
+  int envelopeIndex;
+
   /** The low 32 bits of the IDs of delivered messages. */
   int[] acknowledgments = NO_IDS;
 
@@ -125,6 +141,8 @@ final class Packet {
       bytes += hasExplicitId ? 1 + 8 : 0;
       bytes += stream != 0 ? 1 + 2 : 0;
       bytes += recipientInstance != 0 ? 1 + 4 : 0;
+      bytes += teamTag != 0 ? 1 + 4 + Fields.getVarintBytes(teamSequence) : 0;
+      bytes += signature != null ? 1 + signature.length : 0;
     }
     return bytes
         + (hasStatus ? getStatusBytes() : 0)
@@ -207,6 +225,12 @@ final class Packet {
     if (recipientInstance != 0) {
       output.put((byte) TAG_RECIPIENT_INSTANCE).putInt(recipientInstance);
     }
+    if (teamTag != 0) {
+      Fields.putVarint(output.put((byte) TAG_TEAM).putInt(teamTag), teamSequence);
+    }
+    if (signature != null) {
+      output.put((byte) TAG_SIGNATURE).put(signature);
+    }
   }
 
   /** Stops at the padding's first zero, or at a tag of a later release. */
@@ -242,6 +266,11 @@ final class Packet {
       }
       case TAG_STREAM -> stream = Fields.getUnsignedShort(input);
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
+      case TAG_TEAM -> {
+        teamTag = input.getInt();
+        teamSequence = Fields.getVarint(input) & MAX_SEQUENCE;
+      }
+      case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);
       case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
       case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);
       case TAG_REFUSALS -> refusals = Fields.getInts(input, tag & MAX_ID_COUNT);

@@ -40,7 +40,9 @@ final class PacketBuilder {
     Packet packet =
         createPacket(
             entry.channel,
-            entry.hasAnyFlag(OutboxEntry.NOTICE) ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
+            entry.hasAnyFlag(OutboxEntry.NOTICE) && !entry.isTeamCopy()
+                ? Packet.Kind.NOTICE
+                : Packet.Kind.MESSAGE);
     packet.body = text;
     packet.messageId = entry.messageId;
     packet.createdSeconds = entry.getCreatedSeconds();
@@ -56,10 +58,16 @@ final class PacketBuilder {
     if (packet.createdSeconds <= session.restores.peerRestoreSeconds + Inbox.MAX_LEAD_SECONDS) {
       packet.recipientInstance = entry.getTransmission().recipientInstance;
     }
-    if (packet.getEncodedBytes() > Packet.MAX_BYTES) {
-      packet.recipientInstance = 0;
+    Transmission.GroupLink link = entry.getTransmission().groupLink;
+    if (entry.isTeamCopy() && link != null) {
+      packet.teamTag = link.teamTag();
+      packet.teamSequence = link.number();
     }
     return packet;
+  }
+
+  boolean isShareDue(Channel channel) {
+    return keyUpdater.isShareDue(channel.session);
   }
 
   /** Returns the size at which {@code packet} saves the envelopes that would otherwise follow. */

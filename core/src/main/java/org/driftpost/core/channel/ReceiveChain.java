@@ -22,10 +22,13 @@ final class ReceiveChain {
     /** Packets under the keys of a completed handshake. */
     FINAL,
     /** The inviter's report that its invitation is used, under the invitation's secret. */
-    REJECTION;
+    REJECTION,
+    /** The signed messages of an announcement list, under a key that all its members have. */
+    LIST;
 
-    boolean carriesInitiations() {
-      return this == INVITATION || this == RECOVERY;
+    /** Returns false if a second device may listen too, and needs its own copy. */
+    boolean hasVaccines() {
+      return this != INVITATION && this != RECOVERY && this != LIST;
     }
 
     boolean carriesMessages() {

@@ -42,10 +42,17 @@ final class ReceiveWindow {
 
   long computeAddress(int index) {
     if (index != cachedIndex) {
-      cachedAddress = AddressSpace.computeAddress(space, computeSecret(index));
+      cachedAddress = toAddress(computeSecret(index));
       cachedIndex = index;
     }
     return cachedAddress;
+  }
+
+  /** A list's addresses have no known preimage, so that no member can vaccinate a message. */
+  long toAddress(long secret) {
+    return chain.kind == ReceiveChain.Kind.LIST
+        ? secret
+        : AddressSpace.computeAddress(space, secret);
   }
 
   byte[] createVaccine(int index) {

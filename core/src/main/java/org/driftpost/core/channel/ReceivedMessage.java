@@ -11,6 +11,8 @@ import java.util.List;
  * @param missingBeforeCount how many messages written just before this one have not arrived
  * @param late whether it arrived after a later message had been read or handed out
  * @param unread whether it lacks a read mark
+ * @param author the contact who wrote it, if {@code from} names a group; otherwise equal to {@code
+ *     from}
  */
 public record ReceivedMessage(
     long id,
@@ -24,7 +26,8 @@ public record ReceivedMessage(
     long orderKey,
     long missingBeforeCount,
     boolean late,
-    boolean unread) {
+    boolean unread,
+    String author) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
     return ReceiveOrder.sortWithinContacts(

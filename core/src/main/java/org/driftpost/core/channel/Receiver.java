@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 final class Receiver {
@@ -24,6 +25,7 @@ final class Receiver {
   private final ZoneUpdater zoneUpdater;
   private final KeyUpdater keyUpdater;
   private final Map<Packet.Kind, PacketHandler> handlers = new EnumMap<>(Packet.Kind.class);
+  private @Nullable PacketHandler listHandler;
 
   Receiver(
       ChannelStore store,
@@ -44,6 +46,10 @@ final class Receiver {
     this.receipts = receipts;
     this.zoneUpdater = zoneUpdater;
     this.keyUpdater = keyUpdater;
+  }
+
+  void setListHandler(PacketHandler handler) {
+    listHandler = handler;
   }
 
   void setHandler(Packet.Kind kind, PacketHandler handler) {
@@ -72,6 +78,8 @@ final class Receiver {
     if (packet == null) {
       return false;
     }
+    packet.envelopeEpoch = window.getEpoch();
+    packet.envelopeIndex = match.index();
     PacketHandler.Outcome outcome = applyPacket(window.chain, packet);
     if (outcome == PacketHandler.Outcome.DEFERRED) {
       return false;
@@ -82,8 +90,8 @@ final class Receiver {
     if (window.chain.kind.carriesMessages()) {
       zoneUpdater.handleEnvelope(channel, AddressSpace.getZone(window.space), packet);
     }
-    // A second device may listen for message 1 too, and must learn that it is not the addressee.
-    if (outcome == PacketHandler.Outcome.APPLIED && !window.chain.kind.carriesInitiations()) {
+
+    if (outcome == PacketHandler.Outcome.APPLIED && window.chain.kind.hasVaccines()) {
       carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
     }
     int delaySeconds =
@@ -104,6 +112,9 @@ final class Receiver {
     Channel channel = chain.channel;
     if (!channel.isOpen() || !store.reserveSpace(0)) {
       return PacketHandler.Outcome.DEFERRED;
+    }
+    if (chain.kind == ReceiveChain.Kind.LIST) {
+      return Objects.requireNonNull(listHandler).handlePacket(chain, packet);
     }
     if (packet.sealedSeconds > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
         || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {

@@ -10,6 +10,7 @@ import org.driftpost.core.platform.RandomSource;
  */
 final class SendOrder {
   private static final int MAX_STREAM = 0xffff;
+  private static final int MAX_ADVANCE = 10_000;
 
   int stream;
   int lastSequence;
@@ -34,6 +35,11 @@ final class SendOrder {
     }
     entry.stream = stream;
     entry.sequence = ++lastSequence;
+  }
+
+  /** Keeps a team's numbers a Lamport clock, which a member cannot exhaust with one message. */
+  void advanceTo(int sequence) {
+    lastSequence = Math.max(lastSequence, Math.min(sequence, lastSequence + MAX_ADVANCE));
   }
 
   /** Renumbers for a new device, which must not take earlier messages for missing ones. */

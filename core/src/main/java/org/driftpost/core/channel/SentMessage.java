@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * @param sequenceNumber grows in the order of sending, and is the cursor of a {@link MessageQuery}
  * @param queuedReason null unless the state is {@code QUEUED}
  * @param resent whether a later message repeats this one
+ * @param recipientCount 1, or the members of a group; the state is {@code DELIVERED} once all have
+ *     sent a receipt
+ * @param deliveredCount how many of them have
  */
 public record SentMessage(
     long id,
@@ -19,7 +22,9 @@ public record SentMessage(
     long sequenceNumber,
     long contactId,
     @Nullable QueuedReason queuedReason,
-    boolean resent) {
+    boolean resent,
+    int recipientCount,
+    int deliveredCount) {
   /** What the sender knows about a message. */
   public enum State {
     /** No other device has taken a copy yet. */

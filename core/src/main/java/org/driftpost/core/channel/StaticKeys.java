@@ -57,7 +57,7 @@ final class StaticKeys {
     return groups.toString();
   }
 
-  private static boolean isLower(byte[] first, byte[] second) {
+  static boolean isLower(byte[] first, byte[] second) {
     return org.bouncycastle.util.Arrays.compareUnsigned(first, second) < 0;
   }
 

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -24,6 +25,7 @@ final class StoredMessenger implements Messenger {
   private final Maintenance maintenance;
   private final ContactManager contacts;
   private final MessageComposer composer;
+  private final GroupManager groups;
   private final ContactViews views;
   private final Conversations conversations;
 
@@ -37,7 +39,9 @@ final class StoredMessenger implements Messenger {
       Drafts drafts,
       Maintenance maintenance,
       ContactManager contacts,
-      MessageComposer composer) {
+      MessageComposer composer,
+      GroupManager groups) {
+    this.groups = groups;
     this.store = store;
     this.clock = clock;
     this.identity = identity;
@@ -78,6 +82,35 @@ final class StoredMessenger implements Messenger {
   public void importChannel(
       String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds) {
     commitChange(() -> contacts.importChannel(name, secret, initiator, peerZone, agreedSeconds));
+  }
+
+  @Override
+  public long createGroup(String name, List<String> memberNames, boolean announceOnly) {
+    return commitResult(() -> groups.create(name, memberNames, announceOnly));
+  }
+
+  @Override
+  public void setGroupMembers(long groupId, List<String> memberNames) {
+    commitChange(() -> groups.setMembers(channels.get(groupId), memberNames));
+  }
+
+  @Override
+  public void importOwnedList(
+      String name, byte[] secret, List<String> memberNames, long agreedSeconds) {
+    commitChange(() -> groups.importList(name, null, memberNames, secret, agreedSeconds));
+  }
+
+  @Override
+  public void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds) {
+    commitChange(
+        () ->
+            groups.importList(
+                name, channels.get(ownerName), Collections.emptyList(), secret, agreedSeconds));
+  }
+
+  @Override
+  public long getRestoreSeconds() {
+    return identity.getRestoreSeconds();
   }
 
   @Override
@@ -141,7 +174,11 @@ final class StoredMessenger implements Messenger {
     Channel channel = channels.get(contactId);
     Session previous = channel.session;
     requireReady();
-    contacts.confirm(channel);
+    if (channel.group != null) {
+      groups.accept(channel);
+    } else {
+      contacts.confirm(channel);
+    }
     if (previous.equals(channel.session)) {
       store.commit();
     } else {
@@ -164,7 +201,13 @@ final class StoredMessenger implements Messenger {
       return existing.messageId;
     }
     MessageComposer.checkMessage(text, ttlSeconds);
-    return commitResult(() -> composer.send(channels.get(name), text, ttlSeconds, idempotencyKey));
+    return commitResult(
+        () -> {
+          Channel channel = channels.get(name);
+          return channel.group != null
+              ? groups.send(channel, text, ttlSeconds, idempotencyKey)
+              : composer.send(channel, text, ttlSeconds, idempotencyKey);
+        });
   }
 
   @Override
@@ -215,9 +258,9 @@ final class StoredMessenger implements Messenger {
     Channel channel = channels.getIncludingRemoved(contactId);
     outbox
         .entries
-        .select(entry -> entry.channel.equals(channel) && entry.isListed())
+        .select(entry -> entry.getConversation().equals(channel) && entry.isListed())
         .forEach(this::deleteSent);
-    inbox.deleteMessages(entry -> entry.channel.equals(channel));
+    inbox.deleteMessages(entry -> entry.getConversation().equals(channel));
     drafts.saveDraft(channel, new byte[0]);
     channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
     if (!channel.removed && store.reserveSpace(0)) {
@@ -244,7 +287,9 @@ final class StoredMessenger implements Messenger {
     refreshInbox();
     Predicate<Channel> filter = channels.createNameFilter(query.contactName());
     return inbox.entries.listMessages(
-        query, entry -> filter.test(entry.channel), entry -> entry.readMessage(store));
+        query,
+        entry -> filter.test(entry.getConversation()),
+        entry -> entry.readMessage(store, channels));
   }
 
   @Override
@@ -254,7 +299,8 @@ final class StoredMessenger implements Messenger {
     return outbox.entries.listMessages(
         query,
         entry ->
-            filter.test(entry.channel) && states.contains(entry.getState(clock.getWallSeconds())),
+            filter.test(entry.getConversation())
+                && states.contains(entry.getState(clock.getWallSeconds())),
         outbox::readMessage);
   }
 
@@ -289,7 +335,7 @@ final class StoredMessenger implements Messenger {
     List<InboxEntry> selected =
         inbox.entries.select(
             entry ->
-                entry.channel.equals(channel)
+                entry.getConversation().equals(channel)
                     && isUnread(entry)
                     && (selectedIds == null || selectedIds.contains(entry.messageId)));
     if (!selected.isEmpty()) {
@@ -312,7 +358,7 @@ final class StoredMessenger implements Messenger {
         inbox.entries.listMessages(
             MessageQuery.selectNewest(null, 1),
             StoredMessenger::isUnread,
-            entry -> entry.readMessage(store));
+            entry -> entry.readMessage(store, channels));
     return newest.isEmpty() ? null : newest.get(0);
   }
 

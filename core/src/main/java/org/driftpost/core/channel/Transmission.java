@@ -2,14 +2,26 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The envelopes of a message that may still be delivered. */
 final class Transmission {
   /** More than re-sends to two zones need. An older envelope is withdrawn and forgotten. */
   static final int MAX_ENVELOPE_COUNT = 8;
 
-  static final int MAX_ENCODED_BYTES =
-      8 + 4 + 4 + 5 * Fields.MAX_VARINT_BYTES + MAX_ENVELOPE_COUNT * (4 + 8);
+  static final int ENVELOPE_BYTES = 4 + 8;
+
+  /** In place of an address space: the envelope is a list's, and its secret is its address. */
+  static final int LIST_SPACE = -1;
+
+  /**
+   * What an unlisted entry does for a group. With a {@code teamTag} it is one member's copy of the
+   * message {@code parentId}, whose Lamport clock is {@code number}. Otherwise it carries the key
+   * {@code number} of the list {@code parentId}.
+   */
+  record GroupLink(long parentId, int teamTag, int number) {}
+
+  @Nullable GroupLink groupLink;
 
   /** For each envelope, oldest first, its address space and its secret. */
   private long[] envelopes = Channel.NO_HASHES;
@@ -38,7 +50,10 @@ final class Transmission {
   }
 
   long computeAddress(int envelope) {
-    return AddressSpace.computeAddress(getSpace(envelope), envelopes[2 * envelope + 1]);
+    long secret = envelopes[2 * envelope + 1];
+    return getSpace(envelope) == LIST_SPACE
+        ? secret
+        : AddressSpace.computeAddress(getSpace(envelope), secret);
   }
 
   byte[] createVaccine(int envelope) {
@@ -55,7 +70,15 @@ final class Transmission {
     envelopes = Arrays.copyOfRange(envelopes, 2, envelopes.length);
   }
 
+  int getMaxEncodedBytes() {
+    return 1 + 16 + 16 + 5 * Fields.MAX_VARINT_BYTES + getEnvelopeCount() * ENVELOPE_BYTES;
+  }
+
   void encode(ByteBuffer output) {
+    output.put((byte) (groupLink == null ? 0 : 1));
+    if (groupLink != null) {
+      output.putLong(groupLink.parentId()).putInt(groupLink.teamTag()).putInt(groupLink.number());
+    }
     output.putLong(sessionId).putInt((int) sealedSeconds).putInt(zones);
     Fields.putVarints(
         output, generation, index, timeoutCount, recipientInstance, getEnvelopeCount());
@@ -65,6 +88,8 @@ final class Transmission {
   }
 
   void decode(ByteBuffer input) {
+    groupLink =
+        input.get() == 0 ? null : new GroupLink(input.getLong(), input.getInt(), input.getInt());
     sessionId = input.getLong();
     sealedSeconds = Fields.getSeconds(input);
     zones = input.getInt();

@@ -15,7 +15,7 @@ import org.driftpost.core.time.NodeClock;
 
 /** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
 final class Transmitter {
-  static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
+  private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
 
   /** An envelope, with the address space, index and secret of its address. */
   private record Sealed(byte[] envelope, int space, int index, long secret) {}
@@ -152,6 +152,27 @@ final class Transmitter {
         channel, handshake.chain, zones.getDestinations(channel), handshake.message);
   }
 
+  /** Sends a list's signed packet to one zone, and returns its address. */
+  long sendListPacket(
+      long messageId, Packet packet, KeyChain keys, int epoch, int zone, int index) {
+    byte[] epochKey = keys.deriveEpochKey(epoch);
+    long address =
+        KeyChain.createAddressPrf(epochKey)
+            .apply(
+                AddressSpace.getPrfInput(
+                    AddressSpace.pack(epoch, zones.getSpaceZone(zone)), index));
+    listener.onEnvelopeCreated(messageId, address, zone);
+    carrier.addOwnEnvelope(
+        encrypt(
+            packet,
+            Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()),
+            epochKey,
+            address,
+            zone),
+        false);
+    return address;
+  }
+
   /** Tells the initiator of {@code sessionId} that its invitation is used. */
   void sendRejection(Channel channel, SendChain chain, int zone, long sessionId) {
     sendHandshakePackets(channel, chain, new int[] {zone}, Pack.longToBigEndian(sessionId));
@@ -212,21 +233,39 @@ final class Transmitter {
             ? packets.getPreferredBytes(channel, packet, policy.sendsReceipts())
             : packet.getEncodedBytes();
     int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packetBytes);
-    ByteBuffer plaintext =
-        ByteBuffer.allocate(Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES);
+    if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
+        && packet.kind == Packet.Kind.MESSAGE
+        && !packets.isShareDue(channel)) {
+      // The step to the largest class costs more than a receipt of its own.
+      sizeClass =
+          Math.max(
+              sizeClass - 1,
+              Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()));
+    }
     if (withOptions) {
-      packets.fillPacket(channel, packet, plaintext.capacity(), policy.sendsReceipts());
+      packets.fillPacket(
+          channel,
+          packet,
+          Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES,
+          policy.sendsReceipts());
     }
     byte[] epochKey = chain.keys.deriveEpochKey(epoch);
     long secret = KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
-    byte[] envelope =
-        Envelope.create(
-            sizeClass, AddressSpace.computeAddress(space, secret), drawHeaderExpiry(packet), zone);
+    return new Sealed(
+        encrypt(packet, sizeClass, epochKey, AddressSpace.computeAddress(space, secret), zone),
+        space,
+        index,
+        secret);
+  }
+
+  private byte[] encrypt(Packet packet, int sizeClass, byte[] epochKey, long address, int zone) {
+    byte[] envelope = Envelope.create(sizeClass, address, drawHeaderExpiry(packet), zone);
+    ByteBuffer plaintext = ByteBuffer.allocate(envelope.length - ENVELOPE_OVERHEAD_BYTES);
     packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0));
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
     System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
-    return new Sealed(envelope, space, index, secret);
+    return envelope;
   }
 
   /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */

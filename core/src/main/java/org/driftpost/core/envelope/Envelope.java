@@ -15,7 +15,7 @@ import org.driftpost.core.model.MalformedDataException;
 public final class Envelope {
   public static final int HEADER_BYTES = 1 + 8 + 2 + 2;
   public static final int SIZE_CLASS_COUNT = 8;
-  public static final int MAX_BYTES = 288;
+  public static final int MAX_BYTES = 340;
   public static final int MAX_TTL_SECONDS = 72 * 3600;
 
   /** The most by which the header's randomized expiry may follow the exact one. */
@@ -25,10 +25,10 @@ public final class Envelope {
   public static final int MAX_REMAINING_SECONDS =
       MAX_TTL_SECONDS + MAX_EXPIRY_SLACK_SECONDS + 24 * 3600;
 
-  /** A receipt, six classes fitted to text lengths, and the longest text with every option. */
+  /** A receipt, six classes fitted to text lengths, and the longest text with a signature. */
   private static final int[] SIZE_CLASS_BYTES = {45, 82, 108, 135, 167, 207, 265, MAX_BYTES};
 
-  private static final int[] VERSION_1_SIZE_CLASS_BYTES = {112, 184, MAX_BYTES};
+  private static final int[] VERSION_1_SIZE_CLASS_BYTES = {112, 184, 288};
   private static final int VERSION_1_FIRST_BYTE = 0x10;
   private static final int VERSION_2_FIRST_BYTE = 0x18;
 

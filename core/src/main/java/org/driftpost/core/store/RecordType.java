@@ -19,7 +19,8 @@ public enum RecordType {
   CHANNEL(18),
   INBOX(19),
   OUTBOX(20),
-  DRAFT(21);
+  DRAFT(21),
+  GROUP(22);
 
   final int code;
 

@@ -191,6 +191,7 @@ final class TestEndpoint implements Carrier, NodeListener {
       keyVersion = endpoint.getKeyVersion();
       LongArrayList addresses = new LongArrayList();
       endpoint.collectExpectedAddresses(Role.RELAY, addresses);
+      endpoint.collectListAddresses(addresses);
       for (int i = 0; i < addresses.size(); i++) {
         byte[] envelope = byAddress.remove(addresses.get(i));
         if (envelope != null) {
