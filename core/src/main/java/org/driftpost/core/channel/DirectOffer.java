@@ -16,7 +16,7 @@ final class DirectOffer {
   final int entry;
 
   private final long sessionId;
-  private final int generation;
+  private final int chainNumber;
 
   /** The messages still to send; null until the peer has answered. */
   @Nullable ArrayDeque<OutboxEntry> unsent;
@@ -33,7 +33,7 @@ final class DirectOffer {
     this.handshake = handshake;
     this.entry = entry;
     sessionId = session.id;
-    generation = session.generation;
+    chainNumber = session.getSendChainNumber();
   }
 
   /** Returns false once the contact is removed, replaced, blocked or rekeyed in the encounter. */
@@ -51,10 +51,10 @@ final class DirectOffer {
     return chain.equals(session.sendChain);
   }
 
-  /** Returns whether the message's latest envelope is on a chain of this session and generation. */
+  /** Returns whether the message's latest envelope is on the offered chain. */
   boolean hasEnvelopeOf(Transmission transmission) {
     return transmission.sessionId == sessionId
-        && transmission.generation == generation
+        && transmission.chainNumber == chainNumber
         && transmission.getEnvelopeCount() > 0;
   }
 }

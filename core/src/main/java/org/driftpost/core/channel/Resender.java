@@ -7,8 +7,6 @@ import org.driftpost.core.time.NodeClock;
 
 /** Seals again the messages that the contact cannot get, or has not acknowledged. */
 final class Resender {
-  /** The most re-sends of one message for an overdue receipt. */
-  private static final int MAX_TIMEOUT_COUNT = 2;
 
   private final ChannelStore store;
   private final NodeClock clock;
@@ -78,7 +76,7 @@ final class Resender {
   /** Returns when to re-send for a missing receipt: never, if the copy would arrive too late. */
   private long getOverdueSeconds(OutboxEntry entry) {
     Transmission transmission = entry.getTransmission();
-    if (!policy.sendsReceipts() || transmission.timeoutCount >= MAX_TIMEOUT_COUNT) {
+    if (!policy.sendsReceipts() || transmission.timeoutCount >= policy.getMaxResendCount()) {
       return Epochs.NEVER;
     }
     long dueSeconds =

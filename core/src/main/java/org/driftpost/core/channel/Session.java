@@ -205,6 +205,11 @@ final class Session {
     return null;
   }
 
+  /** Tells apart the send chains of one handshake: the early one, and each final one. */
+  int getSendChainNumber() {
+    return state == State.INITIATED ? 0 : 1 + generation;
+  }
+
   /** Returns whether the send chain descends from the handshake {@code sessionId}. */
   boolean sendsOn(long sessionId) {
     return sendChain != null && sessionId == id;

@@ -28,7 +28,7 @@ final class Transmission {
 
   // The latest envelope. The session ID is 0 while there is none that the contact can open.
   long sessionId;
-  int generation;
+  int chainNumber;
   long sealedSeconds;
   int zones;
   int index;
@@ -81,7 +81,7 @@ final class Transmission {
     }
     output.putLong(sessionId).putInt((int) sealedSeconds).putInt(zones);
     Fields.putVarints(
-        output, generation, index, timeoutCount, recipientInstance, getEnvelopeCount());
+        output, chainNumber, index, timeoutCount, recipientInstance, getEnvelopeCount());
     for (int envelope = 0; envelope < getEnvelopeCount(); envelope++) {
       output.putInt(getSpace(envelope)).putLong(envelopes[2 * envelope + 1]);
     }
@@ -93,7 +93,7 @@ final class Transmission {
     sessionId = input.getLong();
     sealedSeconds = Fields.getSeconds(input);
     zones = input.getInt();
-    generation = Fields.getVarint(input);
+    chainNumber = Fields.getVarint(input);
     index = Fields.getVarint(input);
     timeoutCount = Fields.getVarint(input);
     recipientInstance = Fields.getVarint(input);

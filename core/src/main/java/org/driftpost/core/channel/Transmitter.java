@@ -110,7 +110,7 @@ final class Transmitter {
       if (!Zones.covers(coveredZones, zone)) {
         Packet packet = packets.createMessage(entry, text);
         Sealed sealed = seal(channel, chain, packet, zone, true);
-        transmission.generation = channel.session.generation;
+        transmission.chainNumber = channel.session.getSendChainNumber();
         transmission.index = sealed.index();
         outbox.addEnvelope(entry, sealed.space(), sealed.secret());
         if (packet.kind == Packet.Kind.MESSAGE) {

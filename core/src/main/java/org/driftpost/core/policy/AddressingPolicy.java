@@ -9,9 +9,11 @@ import org.driftpost.core.network.Setting;
 public abstract class AddressingPolicy {
   private final boolean sendsReceipts;
   private final double privacyDelaySeconds;
+  private final int maxResendCount;
 
   private AddressingPolicy(NetworkFile network) {
     sendsReceipts = network.getInt(Setting.RECEIPTS) == 1;
+    maxResendCount = network.getInt(Setting.MAX_RESENDS);
     privacyDelaySeconds = network.get(Setting.PRIVACY_DELAY_SECONDS);
   }
 
@@ -22,6 +24,11 @@ public abstract class AddressingPolicy {
   /** Returns whether receipts, re-sends and zone updates travel in envelopes. */
   public final boolean sendsReceipts() {
     return sendsReceipts;
+  }
+
+  /** Returns the most re-sends of one message for an overdue receipt. */
+  public final int getMaxResendCount() {
+    return maxResendCount;
   }
 
   /** Returns the unit of the random delays that hide what caused a packet. */

@@ -68,4 +68,27 @@ class VaccineTest extends EndpointPairFixture {
         .containsExactly(address);
     assertThat(alice.envelopes).isEmpty();
   }
+
+  @Test
+  void directDeliveryOfAnEarlyMessageVaccinatesNoAddressOfTheFinalChain() {
+    alice = new TestEndpoint(clock, NETWORK, 3);
+    bob = new TestEndpoint(clock, NETWORK, 4);
+    acceptInvitation();
+    bob.fetch(alice.takeEnvelopes());
+    alice.send("bob", "early");
+    alice.send("bob", "early");
+    alice.takeEnvelopes();
+    alice.fetch(bob.takeEnvelopes());
+    TestEndpoint.exchangeDirectly(alice, bob);
+    assertThat(bob.receiveTexts()).containsExactly("early", "early");
+    alice.takeEnvelopes();
+    alice.send("bob", "later");
+    alice.send("bob", "later");
+    for (byte[] envelope : alice.takeEnvelopes()) {
+      assertThat(bob.vaccines)
+          .noneMatch(
+              vaccine -> Vaccine.computeAddress(vaccine, 0) == Envelope.getAddress(envelope, 0));
+      assertThat(bob.fetch(List.of(envelope))).isEqualTo(1);
+    }
+  }
 }
