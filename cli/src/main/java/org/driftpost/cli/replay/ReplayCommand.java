@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.Setting;
+import org.driftpost.replay.adversary.AdversaryReplay;
 import org.driftpost.replay.distributed.Coordinator;
 import org.driftpost.replay.distributed.LocalWorkers;
 import org.driftpost.replay.engine.EncounterHook;
@@ -23,6 +24,7 @@ import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.report.ReportWriter;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -47,6 +49,7 @@ public final class ReplayCommand implements Callable<Integer> {
   @Mixin private ResourceOptions resources;
   @Mixin private ConditionOptions conditions;
   @Mixin private WorkerOptions workers;
+  @Mixin private AdversaryOptions adversary;
 
   @Parameters(paramLabel = "SCENARIO_DIR", description = "The scenario directory.")
   private Path scenarioDirectory;
@@ -116,6 +119,23 @@ public final class ReplayCommand implements Callable<Integer> {
         .withDevices(conditions.createDeviceOptions());
   }
 
+  private AdversaryReplay.@Nullable Input loadFittingInput() throws IOException {
+    if (adversary.fittingDirectory == null) {
+      return null;
+    }
+    Scenario scenario = Scenario.load(adversary.fittingDirectory);
+    if (Files.isSameFile(scenario.getDirectory(), scenarioDirectory)) {
+      throw new ParameterException(
+          spec.commandLine(), "--adversary-fit must name another scenario than the scored one");
+    }
+    if (load != 1) {
+      scenario = LoadScaler.scale(scenario, load, seed, outputDirectory.resolve("fit-scenario"));
+    }
+    scenario = conditions.applyLinks(scenario);
+    // Another seed, so that the two runs share no keys or addresses.
+    return new AdversaryReplay.Input(scenario, createSettings(scenario, seed + 1));
+  }
+
   private ReplayResult runReplay(
       Scenario scenario, RunSettings settings, Map<String, Object> reportFields)
       throws IOException, InterruptedException {
@@ -127,7 +147,18 @@ public final class ReplayCommand implements Callable<Integer> {
         LocalReplay replay =
             new LocalReplay(
                 resources.threadCount, resources.memoryBytes, outputDirectory, progress);
-        return replay.run(scenario, settings, EncounterHook.NONE);
+        if (!adversary.isEnabled()) {
+          return replay.run(scenario, settings, EncounterHook.NONE);
+        }
+        AdversaryReplay.Outcome measured =
+            AdversaryReplay.run(
+                replay,
+                new AdversaryReplay.Input(scenario, settings),
+                loadFittingInput(),
+                adversary.createOptions());
+        reportFields.put("adversary", adversary.describeOptions());
+        reportFields.put("privacy", measured.privacy());
+        return measured.result();
       }
       Coordinator.Options options =
           workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
@@ -139,6 +170,11 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
+    if (adversary.isEnabled() && workers.isDistributed()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--adversary runs in one process, without --workers or --local-workers");
+    }
     if (!(load > 0 && load <= MAX_LOAD)) {
       throw new ParameterException(
           spec.commandLine(), "--load must be above 0 and at most " + MAX_LOAD + ", not " + load);

@@ -1,0 +1,90 @@
+package org.driftpost.replay.adversary;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.network.Design;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.replay.engine.NodeSpec;
+import org.driftpost.replay.engine.VirtualClock;
+import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioNetwork;
+
+/**
+ * Where the nodes are, and which phones the trials ask about. Trials use the zones of the default
+ * settings, whatever the network's own, so that all designs and zone sizes answer the same
+ * questions.
+ */
+final class Geography {
+  final Scenario scenario;
+  final ZoneMap trialMap;
+
+  private final int[] trialZones;
+  private final int[] networkZones;
+  private final BitSet couriers = new BitSet();
+  private final BitSet keyedNodes = new BitSet();
+  private final BitSet privateTravellers = new BitSet();
+
+  Geography(AdversaryReplay.Input input, Keyring keyring, double privateTravelShare) {
+    scenario = input.scenario();
+    trialMap = ScenarioNetwork.create(scenario, Design.ZONED, Map.of()).getZoneMap();
+    trialZones = new int[scenario.getNodeCount()];
+    networkZones = new int[trialZones.length];
+    SplittableRandom random = new SplittableRandom(input.settings().seed());
+    for (NodeSpec spec : NodeSpec.listAll(scenario, input.settings())) {
+      int node = spec.index();
+      trialZones[node] = trialMap.findZone(scenario.getHome(node));
+      networkZones[node] = keyring.getNetwork().getZoneMap().findZone(scenario.getHome(node));
+      couriers.set(node, spec.courierZones().length > 0);
+      keyedNodes.set(
+          node, !keyring.getZoneKeys(networkZones[node], VirtualClock.START_SECONDS).isEmpty());
+      privateTravellers.set(node, random.nextDouble() < privateTravelShare && isProtected(node));
+    }
+  }
+
+  /** Returns the zone of a relay, or of a worker's home. */
+  int getTrialZone(int node) {
+    return trialZones[node];
+  }
+
+  /** Returns the zone by which claims name the position of a relay or a home. */
+  int getNetworkZone(int node) {
+    return networkZones[node];
+  }
+
+  /** Returns whether the promises cover {@code node}: a courier has agreed to be followed. */
+  boolean isProtected(int node) {
+    return scenario.isPhone(node) && !couriers.get(node);
+  }
+
+  boolean usesPrivateTravel(int node) {
+    return privateTravellers.get(node);
+  }
+
+  /** Returns the groups of a trial about {@code phone} that ends in the zone of {@code node}. */
+  Set<Trial.Group> listGroups(int phone, int node) {
+    Set<Trial.Group> groups = EnumSet.noneOf(Trial.Group.class);
+    if (usesPrivateTravel(phone)) {
+      groups.add(Trial.Group.PRIVATE_TRAVEL);
+    }
+    if (!keyedNodes.isEmpty() && !keyedNodes.get(node)) {
+      groups.add(Trial.Group.WITHOUT_ZONE_KEY);
+    }
+    return groups;
+  }
+
+  float getDistanceMetres(int nodeA, int nodeB) {
+    return (float) scenario.getHome(nodeA).getDistanceMetres(scenario.getHome(nodeB));
+  }
+
+  /** Returns the planned trips a day between two zones, or -1 if they do not adjoin. */
+  int getDailyTrips(int zone, int otherZone) {
+    return Arrays.stream(trialMap.getNeighbors(zone)).anyMatch(neighbor -> neighbor == otherZone)
+        ? trialMap.getDailyTrips(zone, otherZone)
+        : -1;
+  }
+}

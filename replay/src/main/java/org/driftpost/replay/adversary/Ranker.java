@@ -1,0 +1,161 @@
+package org.driftpost.replay.adversary;
+
+import com.carrotsearch.hppc.FloatArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Gradient-boosted trees that pick one candidate of a trial, fitted to the softmax likelihood of
+ * the correct ones. The attacks supply evidence, and this finds out how much each piece is worth.
+ */
+final class Ranker {
+  private static final int MAX_TREE_COUNT = 200;
+
+  /**
+   * Fitting stops when this many trees have not improved the likelihood of the validation trials.
+   */
+  private static final int STALL_TREE_COUNT = 15;
+
+  private static final int VALIDATION_DIVISOR = 6;
+
+  private final float[][] thresholds;
+  private final List<RegressionTree> trees = new ArrayList<>();
+
+  /** {@code trials} must not be empty. */
+  Ranker(List<Trial> trials) {
+    thresholds =
+        IntStream.range(0, trials.get(0).features()[0].length)
+            .parallel()
+            .mapToObj(feature -> findThresholds(trials, feature))
+            .toArray(float[][]::new);
+    int validationCount = trials.size() / VALIDATION_DIVISOR;
+    Rows validation = new Rows(trials.subList(0, validationCount));
+    Rows training = new Rows(trials.subList(validationCount, trials.size()));
+    double bestLikelihood = validation.updateGradients();
+    int bestCount = 0;
+    while (trees.size() < MAX_TREE_COUNT && trees.size() < bestCount + STALL_TREE_COUNT) {
+      training.updateGradients();
+      RegressionTree tree =
+          new RegressionTree(training.bins, training.gradients, training.hessians);
+      trees.add(tree);
+      training.addTree(tree);
+      validation.addTree(tree);
+      double likelihood = validation.updateGradients();
+      if (likelihood > bestLikelihood) {
+        bestLikelihood = likelihood;
+        bestCount = trees.size();
+      }
+    }
+    trees.subList(bestCount, trees.size()).clear();
+  }
+
+  /**
+   * The top candidate of one trial.
+   *
+   * @param success the chance that it is correct, with ties broken at random
+   * @param confidence the probability that the trees give it
+   */
+  record Guess(double success, double confidence) {}
+
+  Guess guessAnswer(Trial trial) {
+    Rows rows = new Rows(List.of(trial));
+    trees.forEach(rows::addTree);
+    double top = Arrays.stream(rows.scores).max().orElseThrow();
+    double success =
+        IntStream.range(0, rows.scores.length)
+            .filter(row -> rows.scores[row] == top)
+            .map(row -> trial.correct()[row] ? 1 : 0)
+            .average()
+            .orElseThrow();
+    return new Guess(
+        success, 1 / Arrays.stream(rows.scores).map(score -> Math.exp(score - top)).sum());
+  }
+
+  /**
+   * Half of the thresholds are quantiles of the correct candidates, whose values are often rare
+   * among all.
+   */
+  private static float[] findThresholds(List<Trial> trials, int feature) {
+    TreeSet<Float> values = new TreeSet<>();
+    for (boolean onlyCorrect : new boolean[] {true, false}) {
+      FloatArrayList sample = new FloatArrayList();
+      for (Trial trial : trials) {
+        for (int row = 0; row < trial.correct().length; row++) {
+          if (trial.correct()[row] || !onlyCorrect) {
+            sample.add(trial.features()[row][feature]);
+          }
+        }
+      }
+      Arrays.sort(sample.buffer, 0, sample.size());
+      int quantileCount = RegressionTree.BIN_COUNT / 2 - 1;
+      for (int quantile = 0; quantile < quantileCount; quantile++) {
+        values.add(sample.get((int) ((long) sample.size() * quantile / quantileCount)));
+      }
+    }
+    FloatArrayList sorted = new FloatArrayList();
+    values.forEach(sorted::add);
+    return sorted.toArray();
+  }
+
+  /** The candidates of some trials, binned, with their scores so far. */
+  private final class Rows {
+    final List<Trial> trials;
+    final byte[][] bins;
+    final double[] scores;
+    final double[] gradients;
+    final double[] hessians;
+
+    Rows(List<Trial> trials) {
+      this.trials = trials;
+      List<float[]> rows =
+          trials.stream().flatMap(trial -> Arrays.stream(trial.features())).toList();
+      bins = new byte[thresholds.length][rows.size()];
+      for (int row = 0; row < rows.size(); row++) {
+        for (int feature = 0; feature < bins.length; feature++) {
+          int found = Arrays.binarySearch(thresholds[feature], rows.get(row)[feature]);
+          bins[feature][row] = (byte) (found < 0 ? -found - 1 : found);
+        }
+      }
+      scores = new double[rows.size()];
+      gradients = new double[rows.size()];
+      hessians = new double[rows.size()];
+    }
+
+    void addTree(RegressionTree tree) {
+      for (int row = 0; row < scores.length; row++) {
+        scores[row] += tree.predict(bins, row);
+      }
+    }
+
+    /** Returns the log-likelihood. */
+    double updateGradients() {
+      double likelihood = 0;
+      int first = 0;
+      for (Trial trial : trials) {
+        boolean[] correct = trial.correct();
+        double top = Arrays.stream(scores, first, first + correct.length).max().orElseThrow();
+        double[] weights =
+            Arrays.stream(scores, first, first + correct.length)
+                .map(score -> Math.exp(score - top))
+                .toArray();
+        double sum = Arrays.stream(weights).sum();
+        double correctSum =
+            Double.MIN_NORMAL
+                + IntStream.range(0, correct.length)
+                    .mapToDouble(i -> correct[i] ? weights[i] : 0)
+                    .sum();
+        for (int i = 0; i < correct.length; i++) {
+          double probability = weights[i] / sum;
+          gradients[first + i] = (correct[i] ? weights[i] / correctSum : 0) - probability;
+          hessians[first + i] = probability * (1 - probability);
+        }
+        likelihood += Math.log(correctSum / sum);
+        first += correct.length;
+      }
+      return likelihood;
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.driftpost.replay.adversary;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Given one visit, picks the same phone from the block of 50 that holds its next visit in another
+ * zone within 24 hours.
+ */
+final class TrackingTrials {
+  private static final int BLOCK_SIZE = 50;
+
+  private final Geography geography;
+  private final List<Question> questions = new ArrayList<>();
+
+  private static final class Block {
+    final List<Visit> visits = new ArrayList<>(BLOCK_SIZE);
+  }
+
+  private record Question(Visit query, Block block) {}
+
+  /** Trials start at {@code fromSeconds}, when the stores have filled. */
+  TrackingTrials(List<Visit> visits, Geography geography, int fromSeconds) {
+    this.geography = geography;
+    Map<Integer, Block> openBlocks = new HashMap<>();
+    Map<Integer, List<Visit>> unansweredByPhone = new HashMap<>();
+    for (Visit visit : visits) {
+      Block block =
+          openBlocks.compute(
+              visit.relay,
+              (relay, open) ->
+                  open == null || open.visits.size() == BLOCK_SIZE ? new Block() : open);
+      block.visits.add(visit);
+      List<Visit> unanswered =
+          unansweredByPhone.computeIfAbsent(visit.phone, phone -> new ArrayList<>());
+      if (!unanswered.isEmpty()
+          && geography.getTrialZone(unanswered.get(0).relay)
+              != geography.getTrialZone(visit.relay)) {
+        int earliestSeconds = Math.max(fromSeconds, visit.timeSeconds - Itinerary.DAY_SECONDS);
+        unanswered.stream()
+            .filter(query -> query.timeSeconds >= earliestSeconds)
+            .forEach(query -> questions.add(new Question(query, block)));
+        unanswered.clear();
+      }
+      unanswered.add(visit);
+    }
+    questions.removeIf(
+        question ->
+            question.block.visits.size() < BLOCK_SIZE
+                || !geography.isProtected(question.query.phone));
+  }
+
+  /** Creates the trials whose given visit passes {@code filter}. */
+  TrialSet createTrials(Predicate<Visit> filter) {
+    List<Question> asked =
+        TrialSet.sampleQuestions(
+            questions.stream().filter(question -> filter.test(question.query)).toList());
+    Trial[] trials = new Trial[asked.size()];
+    // The questions of one block share its decoded announcements.
+    IntStream.range(0, trials.length)
+        .boxed()
+        .collect(Collectors.groupingBy(index -> asked.get(index).block))
+        .entrySet()
+        .parallelStream()
+        .forEach(
+            entry -> {
+              TrackingFeatures features = new TrackingFeatures(geography, entry.getKey().visits);
+              entry
+                  .getValue()
+                  .forEach(index -> trials[index] = createTrial(asked.get(index), features));
+            });
+    return new TrialSet(
+        List.of(trials), TrackingFeatures.TIME_FEATURE_COUNT, TrackingFeatures.PRIOR_FEATURE_COUNT);
+  }
+
+  private Trial createTrial(Question question, TrackingFeatures features) {
+    List<Visit> block = question.block.visits;
+    boolean[] correct = new boolean[BLOCK_SIZE];
+    for (int i = 0; i < BLOCK_SIZE; i++) {
+      correct[i] = block.get(i).phone == question.query.phone;
+    }
+    return new Trial(
+        question.query.phone,
+        geography.listGroups(question.query.phone, block.get(0).relay),
+        features.computeRows(question.query),
+        correct);
+  }
+}

@@ -1,0 +1,31 @@
+package org.driftpost.replay.adversary;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+
+/**
+ * The trials of one metric from one run, in a random order.
+ *
+ * @param timeFeatureCount how many leading features are times and positions alone
+ * @param priorFeatureCount how many leading features the design cannot hide; these also include
+ *     visit counts, link types, stays, and whether a phone is enrolled in the relay's zone
+ */
+record TrialSet(List<Trial> trials, int timeFeatureCount, int priorFeatureCount) {
+  /** Bounds the time and memory of fitting. */
+  private static final int MAX_TRIAL_COUNT = 6_000;
+
+  /** Returns a sample of {@code questions}, in a random order that is the same in every run. */
+  static <T> List<T> sampleQuestions(List<T> questions) {
+    List<T> shuffled = new ArrayList<>(questions);
+    Collections.shuffle(shuffled, new Random(0));
+    return shuffled.subList(0, Math.min(MAX_TRIAL_COUNT, shuffled.size()));
+  }
+
+  TrialSet filterTrials(Predicate<Trial> filter) {
+    return new TrialSet(
+        trials.stream().filter(filter).toList(), timeFeatureCount, priorFeatureCount);
+  }
+}
