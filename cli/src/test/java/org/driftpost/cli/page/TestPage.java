@@ -25,7 +25,8 @@ import org.openqa.selenium.logging.LogEntry;
 
 /** What a user can do and see on the chat page. Each action waits for its visible target. */
 final class TestPage {
-  private static final long TIMEOUT_MILLIS = 60_000;
+  private static final long TIMEOUT_MILLIS = Long.getLong("page.timeoutMillis", 60_000);
+private static final long POLL_INTERVAL_MILLIS = 10;
   // Translations put isolation marks around names.
   private static final String FIND_SCRIPT =
       """
@@ -37,8 +38,20 @@ final class TestPage {
       FIND_SCRIPT
           + """
           const scope = document.querySelector('dialog') || document;
-          return matches.find((element) => scope.contains(element) && !element.disabled && !element.readOnly);
+          const target = matches.find((element) => scope.contains(element) && !element.disabled && !element.readOnly);
           """;
+
+  private static final String POINT_SCRIPT =
+      """
+      if (!target) return null;
+      target.scrollIntoView({ block: 'nearest' });
+      const { left, top, width, height } = target.getBoundingClientRect();
+      const point = [left + width / 2, top + height / 2];
+      if (!target.contains(document.elementFromPoint(...point))) return null;
+      window.isTapPending = true;
+      target.addEventListener('click', () => (window.isTapPending = false), { once: true });
+      return point;
+      """;
 
   private final ChromeDriver browser = TestBrowser.getBrowser();
   private PollAction pollAction = () -> {};
@@ -92,23 +105,27 @@ final class TestPage {
 
   /** Taps the first element that matches {@code selector} and contains {@code text}. */
   void tap(String selector, String text) throws Exception {
-    waitUntil(
-        "a tap on " + selector + " with '" + text + "'",
-        () -> {
-          WebElement element = (WebElement) runScript(TARGET_SCRIPT, selector, text);
-          if (element != null) {
-            element.click();
-          }
-          return element != null;
-        });
+    waitUntil("a tap on " + selector + " with '" + text + "'", () -> tryTap(selector, text));
+  }
+
+  /** Raw input events take a third of the time of WebDriver's click. */
+  private boolean tryTap(String selector, String text) {
+    List<?> point = (List<?>) runScript(TARGET_SCRIPT + POINT_SCRIPT, selector, text);
+    if (point == null) {
+      return false;
+    }
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      browser.executeCdpCommand("Input.dispatchMouseEvent", Map.of("type", type, "x", point.get(0), "y", point.get(1), "button", "left", "clickCount", 1));
+    }
+    // The layout can change between the two steps, and then the tap misses.
+    return !Boolean.TRUE.equals(runScript("return window.isTapPending"));
   }
 
   /** Replaces the text of the field named {@code fieldName}. */
   void type(String fieldName, String text) throws Exception {
     String selector = "[name='" + fieldName + "']";
     String script =
-        TARGET_SCRIPT.replace("return", "const field =")
-            + "field?.focus(); field?.select(); return !!field;";
+        TARGET_SCRIPT + "target?.focus(); target?.select(); return Boolean(target);";
     waitUntil("an editable " + selector, () -> (Boolean) runScript(script, selector, ""));
     browser.executeCdpCommand("Input.insertText", Map.of("text", text));
   }
@@ -146,7 +163,7 @@ final class TestPage {
   }
 
   void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    RetryTimer timer = new RetryTimer(Long.getLong("page.timeoutMillis", TIMEOUT_MILLIS));
+    long deadlineNanos = System.nanoTime() + TIMEOUT_MILLIS * 1_000_000;
     Exception lastFailure = null;
     do {
       try {
@@ -154,12 +171,11 @@ final class TestPage {
         if (condition.call()) {
           return;
         }
-      } catch (StaleElementReferenceException
-          | ElementNotInteractableException
-          | JavascriptException e) {
+      } catch ( JavascriptException e) {
         lastFailure = e;
       }
-    } while (timer.awaitRetry());
+    Thread.sleep(POLL_INTERVAL_MILLIS);
+} while (System.nanoTime() - deadlineNanos < 0);
     fail(
         "expected "
             + description
@@ -171,7 +187,7 @@ final class TestPage {
   /** Returns the text that a camera reads from the QR code on the screen. */
   String scanQrCode() throws Exception {
     waitForText(".qr-code", "");
-    WebElement canvas = (WebElement) runScript(TARGET_SCRIPT, ".qr-code", "");
+    WebElement canvas = (WebElement) runScript(TARGET_SCRIPT + "return target;", ".qr-code", "");
     BufferedImage image =
         ImageIO.read(new ByteArrayInputStream(canvas.getScreenshotAs(OutputType.BYTES)));
     int width = image.getWidth();

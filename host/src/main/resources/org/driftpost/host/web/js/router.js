@@ -59,12 +59,6 @@ export function openScreen(...segments) {
   renderRoute();
 }
 
-/** Opens a screen in place of the current one, which Back then skips. */
-export function replaceScreen(...segments) {
-  history.replaceState({ depth }, '', toHash(segments));
-  renderRoute();
-}
-
 /** Opens a screen directly above the conversation list. */
 export async function openTopScreen(...segments) {
   await goHome();

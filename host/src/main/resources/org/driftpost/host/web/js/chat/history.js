@@ -144,6 +144,10 @@ export class History {
 
   updatePosition() {
     this.isAtEnd = !this.page.has_later && this.getDistanceToEnd() < END_TOLERANCE_PIXELS;
+    this.checkVisibleMessages();
+  }
+
+  checkVisibleMessages() {
     this.readMarker.scheduleMarking();
     this.onChange();
   }

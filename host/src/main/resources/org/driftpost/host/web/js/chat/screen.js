@@ -56,7 +56,7 @@ export function createChatScreen(contactId) {
       renderNotice(selectNoticeFields(conversation));
       composer.element.hidden = !canWriteTo(conversation);
       composer.update();
-      updateJumpButtons();
+      history.checkVisibleMessages();
     },
     close() {
       history.close();
