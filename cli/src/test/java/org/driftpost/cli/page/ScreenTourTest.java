@@ -26,6 +26,8 @@ class ScreenTourTest extends PageFixture {
       return [...clipped, ...small].map((element) => element.outerHTML).concat(placeholders);
       """;
 
+  private static final String SITA = "सीता गुरुङ";
+
   private String language;
 
   @ParameterizedTest
@@ -49,8 +51,35 @@ class ScreenTourTest extends PageFixture {
 
     visitDeviceScreens();
     visitAddScreens();
-    createConversations(nurse);
+    TestPhone clinic = startEnrolledPhone("District clinic");
+    TestPhone sita = startEnrolledPhone(SITA);
+    createConversations(nurse, clinic, sita);
     visitChatScreens();
+    visitFaultScreens(nurse, clinic);
+  }
+
+  private void visitFaultScreens(TestPhone nurse, TestPhone clinic) throws Exception {
+    page.openChat("Juma");
+    page.tap(".chat-title", "");
+    visitScreens("report.title");
+    leaveScreens(2);
+    clinic.execute(Route.REPLACE_CONTACT, "name", SITA);
+    clinic.execute(Route.REPORT_REPLACEMENT, "replaced", SITA, "recipient", "Nurse");
+    clinic.meet(nurse);
+    page.openChat(SITA);
+    page.waitForText("#screen .notice", "");
+    checkScreen("chat-replaced");
+    visitScreens("keep_phone.submit");
+    leaveScreens(1);
+
+    nurse.close();
+    page.waitForText("#connection", "");
+    checkScreen("outage");
+    nurse.getCommands().resetClockToEpoch();
+    nurse.start();
+    page.tap(".summary .warnings button", "");
+    checkScreen("warnings");
+    visitScreens("clock.title");
   }
 
   private void visitDeviceScreens() throws Exception {
@@ -88,15 +117,14 @@ class ScreenTourTest extends PageFixture {
     leaveScreens(1);
   }
 
-  private void createConversations(TestPhone nurse) throws Exception {
-    TestPhone clinic = startEnrolledPhone("District clinic");
-    TestPhone sita = startEnrolledPhone("सीता गुरुङ");
+  private void createConversations(TestPhone nurse, TestPhone clinic, TestPhone sita)
+      throws Exception {
+    clinic.connectTo(sita);
     nurse.connectTo(clinic);
     nurse.connectTo(sita);
     clinic.connectTo(startEnrolledPhone("José García"));
     clinic.execute(Route.INTRODUCE_CONTACTS, "first", "Nurse", "second", "José García");
-    nurse.execute(
-        Route.SEND_MESSAGE, "to", "सीता गुरुङ", "text", "भोलि आउनुहोस्।", "ttl_seconds", 1);
+    nurse.execute(Route.SEND_MESSAGE, "to", SITA, "text", "भोलि आउनुहोस्।", "ttl_seconds", 1);
     clinic.deliver(nurse, "The road to the east villages is open again.");
     nurse.deliver(clinic, "Good. Please send 20 doses of measles vaccine with the next driver.");
     nurse.execute(Route.MARK_READ, "contact", "District clinic", "all", true);
@@ -117,7 +145,7 @@ class ScreenTourTest extends PageFixture {
     checkScreen("chat-introduced");
     visitScreens("introduction.submit");
     leaveScreens(1);
-    page.openChat("सीता गुरुङ");
+    page.openChat(SITA);
     page.waitForText(".failed", "");
     checkScreen("chat-expired");
     leaveScreens(1);
@@ -134,6 +162,7 @@ class ScreenTourTest extends PageFixture {
     checkScreen("contact");
     visitScreens(
         "rename.title", "introduce.title", "contact.replace", "contact.clear", "contact.remove");
+    leaveScreens(2);
   }
 
   private void enterScreen(String key) throws Exception {

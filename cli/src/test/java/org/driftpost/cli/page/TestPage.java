@@ -14,11 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import javax.imageio.ImageIO;
-import org.driftpost.daemon.host.RetryTimer;
-import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.OutputType;
-import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.logging.LogEntry;
@@ -26,7 +23,7 @@ import org.openqa.selenium.logging.LogEntry;
 /** What a user can do and see on the chat page. Each action waits for its visible target. */
 final class TestPage {
   private static final long TIMEOUT_MILLIS = Long.getLong("page.timeoutMillis", 60_000);
-private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final long POLL_INTERVAL_MILLIS = 10;
   // Translations put isolation marks around names.
   private static final String FIND_SCRIPT =
       """
@@ -115,7 +112,19 @@ private static final long POLL_INTERVAL_MILLIS = 10;
       return false;
     }
     for (String type : List.of("mousePressed", "mouseReleased")) {
-      browser.executeCdpCommand("Input.dispatchMouseEvent", Map.of("type", type, "x", point.get(0), "y", point.get(1), "button", "left", "clickCount", 1));
+      browser.executeCdpCommand(
+          "Input.dispatchMouseEvent",
+          Map.of(
+              "type",
+              type,
+              "x",
+              point.get(0),
+              "y",
+              point.get(1),
+              "button",
+              "left",
+              "clickCount",
+              1));
     }
     // The layout can change between the two steps, and then the tap misses.
     return !Boolean.TRUE.equals(runScript("return window.isTapPending"));
@@ -124,8 +133,7 @@ private static final long POLL_INTERVAL_MILLIS = 10;
   /** Replaces the text of the field named {@code fieldName}. */
   void type(String fieldName, String text) throws Exception {
     String selector = "[name='" + fieldName + "']";
-    String script =
-        TARGET_SCRIPT + "target?.focus(); target?.select(); return Boolean(target);";
+    String script = TARGET_SCRIPT + "target?.focus(); target?.select(); return Boolean(target);";
     waitUntil("an editable " + selector, () -> (Boolean) runScript(script, selector, ""));
     browser.executeCdpCommand("Input.insertText", Map.of("text", text));
   }
@@ -171,11 +179,11 @@ private static final long POLL_INTERVAL_MILLIS = 10;
         if (condition.call()) {
           return;
         }
-      } catch ( JavascriptException e) {
+      } catch (JavascriptException e) {
         lastFailure = e;
       }
-    Thread.sleep(POLL_INTERVAL_MILLIS);
-} while (System.nanoTime() - deadlineNanos < 0);
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    } while (System.nanoTime() - deadlineNanos < 0);
     fail(
         "expected "
             + description
@@ -200,7 +208,7 @@ private static final long POLL_INTERVAL_MILLIS = 10;
 
   /** Leaves the page, and returns its script errors. A refusal or an outage is not one. */
   List<String> close() {
-    runScript("localStorage.clear()");
+    runScript("location.protocol === 'http:' && localStorage.clear()");
     browser.get("about:blank");
     return browser.manage().logs().get("browser").getAll().stream()
         .map(LogEntry::getMessage)

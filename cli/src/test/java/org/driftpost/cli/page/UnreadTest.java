@@ -63,6 +63,23 @@ class UnreadTest extends PageFixture {
   }
 
   @Test
+  void hiddenPageMarksNothingAsRead() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    page.runScript(
+        "Object.defineProperty(document, 'hidden', { value: true, configurable: true })");
+    clinic.deliver(nurse, "while away");
+    page.waitForTexts(".divider + .message .text", "while away");
+    // Timers run in order, so this one follows the page's read timer.
+    page.getBrowser().executeAsyncScript("setTimeout(arguments[0], 400)");
+    assertThat(nurse.getUnreadCount()).isOne();
+
+    page.runScript("delete document.hidden; document.dispatchEvent(new Event('visibilitychange'))");
+    page.waitUntil("the read mark", () -> nurse.getUnreadCount() == 0);
+  }
+
+  @Test
   void missingMessageIsAGapAndThenALateUnreadArrival() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     TestPhone clinic = startContact(nurse, "Clinic");

@@ -44,6 +44,7 @@ function createDecisionButton(key, decide, contact, options) {
     openFormDialog(key, {
       values: contact,
       children: createParagraph(`${key}.text`, contact),
+      isDanger: true,
       action: () => decide(contact),
     });
   return createButton(`${key}.submit`, openDialog, options);

@@ -55,6 +55,7 @@ export function createChatScreen(contactId) {
       renderTitle(conversation.name);
       renderNotice(selectNoticeFields(conversation));
       composer.element.hidden = !canWriteTo(conversation);
+      history.element.classList.toggle('read-only', composer.element.hidden);
       composer.update();
       history.checkVisibleMessages();
     },
