@@ -25,10 +25,26 @@ final class VoronoiCell {
             new Vertex(bounds.east(), bounds.south(), NO_SITE),
             new Vertex(bounds.east(), bounds.north(), NO_SITE),
             new Vertex(bounds.west(), bounds.north(), NO_SITE));
+    Position center = sites.get(site);
+    double squaredRadius = Double.POSITIVE_INFINITY;
     for (int other = 0; other < sites.size(); other++) {
-      cell = clipCell(cell, sites.get(site), sites.get(other), other);
+      Position position = sites.get(other);
+      // The bisector lies at half the distance, so a farther site cannot cut the cell.
+      if (getSquaredDistance(center, position.xMetres(), position.yMetres()) < 4 * squaredRadius) {
+        cell = clipCell(cell, center, position, other);
+        squaredRadius = 0;
+        for (Vertex vertex : cell) {
+          squaredRadius =
+              Math.max(squaredRadius, getSquaredDistance(center, vertex.x(), vertex.y()));
+        }
+      }
     }
     return cell;
+  }
+
+  private static double getSquaredDistance(Position site, double x, double y) {
+    return (x - site.xMetres()) * (x - site.xMetres())
+        + (y - site.yMetres()) * (y - site.yMetres());
   }
 
   private static List<Vertex> clipCell(

@@ -45,7 +45,8 @@ final class SiteGraph {
     for (int site = 0; site < positions.length; site++) {
       int candidateCount = 0;
       for (int other = 0; other < positions.length; other++) {
-        if (!positions[other].equals(positions[site])) {
+        if (positions[other].xMetres() != positions[site].xMetres()
+            || positions[other].yMetres() != positions[site].yMetres()) {
           candidates[candidateCount++] = other;
         } else if (other < site) {
           // The first site at a position stands for all the others there.
