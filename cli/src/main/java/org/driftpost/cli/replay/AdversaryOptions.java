@@ -40,7 +40,7 @@ final class AdversaryOptions {
       names = "--adversary-fit",
       paramLabel = "SCENARIO_DIR",
       description =
-          "Fit the attacks on replays of this other scenario (default: on half of the phones).")
+          "Fit the attacks on replays of this other scenario (default: cross-validate over phones).")
   @Nullable Path fittingDirectory;
 
   @Option(

@@ -1,6 +1,5 @@
 package org.driftpost.replay.adversary;
 
-import com.carrotsearch.hppc.BitMixer;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.network.NetworkFile;
@@ -71,8 +69,8 @@ public final class AdversaryReplay {
   /**
    * Scores the attacks on {@code scored}.
    *
-   * @param fitting the input on which the attacks are fitted; null to fit them on the trials of
-   *     half of the phones of {@code scored}, and score them on the others
+   * @param fitting the input on which the attacks are fitted; null to score each half of the phones
+   *     of {@code scored} with attacks fitted on the other half
    */
   public static Outcome run(
       LocalReplay replay, Input scored, @Nullable Input fitting, Options options)
@@ -101,21 +99,12 @@ public final class AdversaryReplay {
     run.trials.forEach(
         (name, trials) -> {
           ObjectNode metric =
-              computeInPool(() -> measureMetric(fittingTrials.get(name), trials))
+              computeInPool(() -> Metric.measure(fittingTrials.get(name), trials))
                   .put("fitted_on", fittedOn);
           (name.equals(SAME_ZONE) ? privacy.withObjectProperty(SENDER_RECIPIENT) : privacy)
               .set(name, metric);
         });
     return run.result;
-  }
-
-  private static ObjectNode measureMetric(@Nullable TrialSet fitting, TrialSet scored) {
-    if (fitting != null) {
-      return Metric.measure(fitting, scored);
-    }
-    Predicate<Trial> inFirstHalf = trial -> BitMixer.mix32(trial.phone()) < 0;
-    return Metric.measure(
-        scored.filterTrials(inFirstHalf), scored.filterTrials(inFirstHalf.negate()));
   }
 
   private Run runOnce(Input input, Behavior behavior) throws IOException, InterruptedException {

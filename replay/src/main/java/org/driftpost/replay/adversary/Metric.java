@@ -1,7 +1,9 @@
 package org.driftpost.replay.adversary;
 
+import com.carrotsearch.hppc.BitMixer;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -11,8 +13,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.driftpost.replay.adversary.Ranker.Guess;
+import org.jspecify.annotations.Nullable;
 
 /** Fits an attack on one set of trials, and scores it on another. */
 final class Metric {
@@ -21,52 +25,67 @@ final class Metric {
 
   private Metric() {}
 
-  /** Returns the metric's entry of report.json, whose figures are null without trials. */
-  static ObjectNode measure(TrialSet fitting, TrialSet scored) {
-    List<Trial> training = fitting.trials();
-    List<Trial> test = scored.trials();
+  /** An attack is fitted on {@code training}, and scored on {@code test}. */
+  private record Fold(List<Trial> training, List<Trial> test) {}
+
+  /**
+   * Returns the metric's entry of report.json, whose figures are null without trials.
+   *
+   * @param fitting null to score each half of the phones with an attack fitted on the other half
+   */
+  static ObjectNode measure(@Nullable TrialSet fitting, TrialSet scored) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
-    if (training.isEmpty() || test.isEmpty()) {
+    List<Fold> folds = createFolds(fitting, scored, trial -> true);
+    if (folds.isEmpty()) {
       return json.putNull("success")
           .putNull("chance")
           .putNull("without_records_success")
           .put("trials", 0);
     }
-    List<Guess> guesses = fitAndGuess(training, test, trial -> trial);
-    List<Guess> priorGuesses =
-        fitAndGuess(training, test, trial -> trial.keepFirstFeatures(scored.priorFeatureCount()));
-    addFigures(json, test, guesses, priorGuesses);
-    json.put("training_trials", training.size());
+    addFigures(json, folds, scored.priorFeatureCount());
+    json.put("training_trials", folds.get(0).training.size());
     json.put(
         "times_only_success",
         computeSuccess(
-            fitAndGuess(
-                training, test, trial -> trial.keepFirstFeatures(scored.timeFeatureCount()))));
+            fitAndGuess(folds, trial -> trial.keepFirstFeatures(scored.timeFeatureCount()))));
     SplittableRandom random = new SplittableRandom(0);
     json.put(
         "shuffled_success",
-        computeSuccess(fitAndGuess(training, test, trial -> trial.shuffleLabels(random))));
+        computeSuccess(fitAndGuess(folds, trial -> trial.shuffleLabels(random))));
     for (Trial.Group group : Trial.Group.values()) {
       // The adversary knows the group, so it fits an attack to that group alone.
-      List<Trial> groupTraining =
-          fitting.filterTrials(trial -> trial.groups().contains(group)).trials();
-      List<Trial> groupTest = scored.filterTrials(trial -> trial.groups().contains(group)).trials();
-      if (!groupTraining.isEmpty() && !groupTest.isEmpty()) {
+      List<Fold> groupFolds = createFolds(fitting, scored, trial -> trial.groups().contains(group));
+      if (!groupFolds.isEmpty()) {
         addFigures(
             json.putObject(group.name().toLowerCase(Locale.ROOT)),
-            groupTest,
-            fitAndGuess(groupTraining, groupTest, trial -> trial),
-            fitAndGuess(
-                groupTraining,
-                groupTest,
-                trial -> trial.keepFirstFeatures(scored.priorFeatureCount())));
+            groupFolds,
+            scored.priorFeatureCount());
       }
     }
     return json;
   }
 
-  private static void addFigures(
-      ObjectNode json, List<Trial> test, List<Guess> guesses, List<Guess> priorGuesses) {
+  private static List<Fold> createFolds(
+      @Nullable TrialSet fitting, TrialSet scored, Predicate<Trial> filter) {
+    List<Fold> folds = new ArrayList<>();
+    if (fitting == null) {
+      Predicate<Trial> inFirstHalf = trial -> BitMixer.mix32(trial.phone()) < 0;
+      List<Trial> first = scored.listTrials(filter.and(inFirstHalf));
+      List<Trial> second = scored.listTrials(filter.and(inFirstHalf.negate()));
+      folds.add(new Fold(first, second));
+      folds.add(new Fold(second, first));
+    } else {
+      folds.add(new Fold(fitting.listTrials(filter), scored.listTrials(filter)));
+    }
+    folds.removeIf(fold -> fold.training.isEmpty() || fold.test.isEmpty());
+    return folds;
+  }
+
+  private static void addFigures(ObjectNode json, List<Fold> folds, int priorFeatureCount) {
+    List<Trial> test = folds.stream().flatMap(fold -> fold.test.stream()).toList();
+    List<Guess> guesses = fitAndGuess(folds, trial -> trial);
+    List<Guess> priorGuesses =
+        fitAndGuess(folds, trial -> trial.keepFirstFeatures(priorFeatureCount));
     json.put("success", computeSuccess(guesses))
         .put("chance", test.stream().mapToDouble(Trial::getChance).average().orElseThrow())
         .put("without_records_success", computeSuccess(priorGuesses))
@@ -83,10 +102,14 @@ final class Metric {
     json.put("without_records_top_5_percent_precision", computeConfidentSuccess(priorGuesses));
   }
 
-  private static List<Guess> fitAndGuess(
-      List<Trial> training, List<Trial> test, UnaryOperator<Trial> transform) {
-    Ranker ranker = new Ranker(training.stream().map(transform).toList());
-    return test.stream().map(transform).toList().parallelStream().map(ranker::guessAnswer).toList();
+  private static List<Guess> fitAndGuess(List<Fold> folds, UnaryOperator<Trial> transform) {
+    List<Guess> guesses = new ArrayList<>();
+    for (Fold fold : folds) {
+      Ranker ranker = new Ranker(fold.training.stream().map(transform).toList());
+      List<Trial> test = fold.test.stream().map(transform).toList();
+      guesses.addAll(test.parallelStream().map(ranker::guessAnswer).toList());
+    }
+    return guesses;
   }
 
   private static double computeSuccess(List<Guess> guesses) {

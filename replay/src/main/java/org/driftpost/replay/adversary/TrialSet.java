@@ -24,8 +24,7 @@ record TrialSet(List<Trial> trials, int timeFeatureCount, int priorFeatureCount)
     return shuffled.subList(0, Math.min(MAX_TRIAL_COUNT, shuffled.size()));
   }
 
-  TrialSet filterTrials(Predicate<Trial> filter) {
-    return new TrialSet(
-        trials.stream().filter(filter).toList(), timeFeatureCount, priorFeatureCount);
+  List<Trial> listTrials(Predicate<Trial> filter) {
+    return trials.stream().filter(filter).toList();
   }
 }

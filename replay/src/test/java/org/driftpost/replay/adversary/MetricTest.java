@@ -63,6 +63,15 @@ class MetricTest {
   }
 
   @Test
+  void crossValidationScoresEveryTrial() {
+    JsonNode metric = Metric.measure(null, createTrials(1_000, 1));
+
+    assertThat(metric.get("trials").asInt()).isEqualTo(1_000);
+    assertThat(metric.get("training_trials").asInt()).isBetween(400, 600);
+    assertThat(metric.get("success").asDouble()).isCloseTo(0.525, within(0.05));
+  }
+
+  @Test
   void metricWithoutTrialsHasNoFigures() {
     assertThat(Metric.measure(createTrials(0, 1), createTrials(0, 1)).get("success").isNull())
         .isTrue();
