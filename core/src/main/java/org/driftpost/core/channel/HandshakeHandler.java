@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.platform.RandomSource;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class HandshakeHandler implements PacketHandler {
   /** How long an inviter tells further holders of a used invitation so. */
   private static final int REUSE_REPORT_EPOCHS = 30;
+
+  private static final int FIRST_REPEAT_SECONDS = 6 * Epochs.HOUR_SECONDS;
 
   /** An authentic message 1, with the Noise state that has read it. */
   private record Opened(long sessionId, NoiseHandshake noise, Initiation initiation) {}
@@ -206,10 +209,22 @@ final class HandshakeHandler implements PacketHandler {
             && Initiation.decode(HandshakeKeys.getPayload(pending)).supersededSessionId()
                 != opened.sessionId())) {
       handshaker.startRecovery(session, opened.sessionId(), instance);
+      sendResponseNow(session);
     } else {
       handshaker.queueHandshake(session, pending);
     }
     return true;
+  }
+
+  /**
+   * A direct exchange may end the handshake at once, and the earlier device must hear of it too.
+   */
+  private void sendResponseNow(Session session) {
+    PendingHandshake response =
+        Objects.requireNonNull(session.findHandshake(ReceiveChain.Kind.RECOVERY));
+    if (transmitter.sendHandshake(session.channel, response)) {
+      response.dueSeconds = clock.getNowSeconds() + FIRST_REPEAT_SECONDS;
+    }
   }
 
   private boolean handleReply(ReceiveChain chain, Packet packet) {
@@ -287,6 +302,11 @@ final class HandshakeHandler implements PacketHandler {
   }
 
   private void applyStatus(Session session, DeviceStatus status) {
+    if (status.instance() != session.restores.peerInstance) {
+      // The earlier device can open these, and they are sealed again for the new one.
+      outbox.withdrawEnvelopes(session.channel);
+      channels.requestResendScan(session.channel);
+    }
     session.restores.addPeerStatus(status, clock.getNowSeconds());
     session.channel.receiveOrder.markWritten(status.stream(), status.lastSequence());
   }

@@ -102,6 +102,18 @@ class CatchUpTest extends EndpointPairFixture {
   }
 
   @Test
+  void originalIsStoppedAlsoIfTheCopyRecoveredInOneEncounter() {
+    TestEndpoint original = bob;
+    bob = startCopy(original);
+    alice.send("bob", "sealed for both");
+    TestEndpoint.exchangeDirectly(alice, bob);
+    original.fetch(alice.takeEnvelopes());
+    assertThat(bob.deliveredIds).hasSize(1);
+    assertThat(original.deliveredIds).isEmpty();
+    assertThat(original.getContact("alice").problem()).isEqualTo(Contact.Problem.SUPERSEDED);
+  }
+
+  @Test
   void ofTwoRunningRestoresOnlyOneKeepsTheChannel() {
     TestEndpoint second = startCopy(bob);
     bob.restore(bob.storage);
