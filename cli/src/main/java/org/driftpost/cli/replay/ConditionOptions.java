@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.Design;
 import org.driftpost.replay.engine.DeviceOptions;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
@@ -86,6 +87,12 @@ final class ConditionOptions {
   private boolean noReenrollment;
 
   @Option(
+      names = "--no-lists",
+      description =
+          "Send each row of a broadcast by itself, as baseline does, and not one list message.")
+  private boolean noLists;
+
+  @Option(
       names = "--gateways",
       description = "Add a gateway beside the relay of each area's largest village.")
   private boolean gateways;
@@ -128,7 +135,7 @@ final class ConditionOptions {
     return changed.withGateways(towns, Scenario.GATEWAY_STORAGE_BYTES, gatewayDailyBytes);
   }
 
-  DeviceOptions createDeviceOptions() {
+  DeviceOptions createDeviceOptions(Design design) {
 
     checkRange("--fix-error", fixErrorMetres, 0, MAX_FIX_ERROR_METRES);
     checkRange("--clock-skew", clockSkewSeconds, 0, MAX_CLOCK_SKEW_SECONDS);
@@ -140,15 +147,16 @@ final class ConditionOptions {
         invitedShare,
         courierShare,
         privateTravelShare,
-        !noReenrollment);
+        !noReenrollment,
+        !noLists && design != Design.BASELINE);
   }
 
   /** Returns the options for report.json. */
-  Map<String, Object> describe() {
+  Map<String, Object> describe(Design design) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("links", radio == null ? "scenario" : radio.toString());
     fields.put("gateways", gateways);
-    fields.put("devices", createDeviceOptions());
+    fields.put("devices", createDeviceOptions(design));
     return fields;
   }
 

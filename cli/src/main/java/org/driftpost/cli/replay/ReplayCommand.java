@@ -116,7 +116,7 @@ public final class ReplayCommand implements Callable<Integer> {
     return RunSettings.create(
             scenario, ScenarioNetwork.create(scenario, design, parseOverrides()), runSeed)
         .withPeriodHours(periodHours)
-        .withDevices(conditions.createDeviceOptions());
+        .withDevices(conditions.createDeviceOptions(design));
   }
 
   private AdversaryReplay.@Nullable Input loadFittingInput() throws IOException {
@@ -199,7 +199,7 @@ public final class ReplayCommand implements Callable<Integer> {
   private Map<String, Object> createReportFields(Map<Setting, Double> overrides) {
     Map<String, Double> settingsByName = new TreeMap<>();
     overrides.forEach((setting, value) -> settingsByName.put(setting.getName(), value));
-    Map<String, Object> fields = new HashMap<>(conditions.describe());
+    Map<String, Object> fields = new HashMap<>(conditions.describe(design));
     fields.put("design", design.name().toLowerCase(Locale.ROOT));
     fields.put("seed", seed);
     fields.put("load", load);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.driftpost.cli.Main;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +43,24 @@ class ReplayCommandTest {
   void threadsAndSpillingDoNotChangeTheResult() {
     assertThat(runReplay(output, notices::add, "--threads=4", "--memory=0")).isZero();
     assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+  }
+
+  @Test
+  void broadcastRowsArriveAsListMessagesAndWithoutLists() throws IOException {
+    assertThat(runReplay(output, notices::add, "--no-lists")).isZero();
+    String withoutLists = Files.readString(output.resolve("deliveries.csv"));
+    assertThat(withoutLists).isNotEqualTo(expectedDeliveries);
+    List<String> messages = Files.readAllLines(scenario.resolve("messages.csv"));
+    for (List<String> rows :
+        List.of(withoutLists.lines().toList(), expectedDeliveries.lines().toList())) {
+      assertThat(
+              IntStream.range(0, rows.size())
+                  .filter(
+                      row ->
+                          messages.get(row).contains(",200,")
+                              && rows.get(row).contains(",delivered,")))
+          .hasSizeGreaterThan(5);
+    }
   }
 
   @Test
@@ -171,7 +190,8 @@ class ReplayCommandTest {
       }
     }
     List<String> encounters = new ArrayList<>(List.of("start_s,end_s,node_a,node_b,link,x_m,y_m"));
-    List<String> messages = new ArrayList<>(List.of("time_s,sender,recipient,size_bytes"));
+    List<String> messages =
+        new ArrayList<>(List.of("time_s,sender,recipient,size_bytes,broadcast"));
     List<String> faults = new ArrayList<>(List.of("time_s,node,fault"));
     Random random = new Random(1);
     for (int time = 0; time < DURATION_SECONDS; time += 80) {
@@ -183,6 +203,10 @@ class ReplayCommandTest {
               .formatted(time, time + 5 + random.nextInt(150), phone, peer, link, peer % 2 * 5000));
       if (time % 160 == 0) {
         messages.add(time + "," + phone + "," + (phone + 5) % PHONE_COUNT + "," + (1 + time % 229));
+      }
+      if (time % 2400 == 0) {
+        messages.add(time + ",0,5,200," + time);
+        messages.add((time + 1) + ",0," + (PHONE_COUNT - 5) + ",200," + time);
       }
       if (time % 4000 == 0) {
         faults.add((time + 2) + "," + phone + (time == 20_000 ? ",destroy" : ",crash"));

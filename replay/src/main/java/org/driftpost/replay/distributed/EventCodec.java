@@ -35,7 +35,11 @@ final class EventCodec {
         target.putInt(position.xMetres()).putInt(position.yMetres());
       }
     } else if (event instanceof Event.Send send) {
-      target.putInt(send.message()).putInt(send.recipient()).putInt(send.sizeBytes());
+      target
+          .putInt(send.message())
+          .putInt(send.recipient())
+          .putInt(send.sizeBytes())
+          .putInt(send.listRow());
     }
   }
 
@@ -45,7 +49,13 @@ final class EventCodec {
     int node = source.getInt();
     if (tag == SEND) {
       return new RoutedEvent(
-          new Event.Send(source.getInt(), timeSeconds, node, source.getInt(), source.getInt()),
+          new Event.Send(
+              source.getInt(),
+              timeSeconds,
+              node,
+              source.getInt(),
+              source.getInt(),
+              source.getInt()),
           ownWorker);
     }
     if ((tag & KIND_MASK) != ENCOUNTER) {

@@ -3,17 +3,30 @@ package org.driftpost.replay.engine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.replay.disk.ChunkPool;
 
-/** Gives a new node the channels of channels.csv. A contact's name is its node number. */
+/** Gives a new node its channels and lists. A contact's name is its node number. */
 final class ChannelSetup {
   private static final int SECRET_BYTES = 32;
 
+  private static final String LIST_PREFIX = "list ";
+
   private ChannelSetup() {}
+
+  static String getListName(int owner) {
+    return LIST_PREFIX + owner;
+  }
+
+  /** Returns the node that writes as the contact or the list {@code name}. */
+  static int parseSender(String name) {
+    return Integer.parseInt(
+        name.startsWith(LIST_PREFIX) ? name.substring(LIST_PREFIX.length()) : name);
+  }
 
   /**
    * Fills in each node's invitations. An inviter may run in another process, but its creation is
@@ -49,6 +62,25 @@ final class ChannelSetup {
             Integer.toString(peer), secret, lower == spec.index(), spec.contactZones()[index]);
       }
     }
+    if (spec.listMembers().length > 0) {
+      messenger.importOwnedList(
+          getListName(spec.index()),
+          createListSecret(spec.index(), settings),
+          Arrays.stream(spec.listMembers()).mapToObj(Integer::toString).toList(),
+          VirtualClock.START_SECONDS);
+    }
+    for (int owner : spec.listOwners()) {
+      messenger.importJoinedList(
+          getListName(owner),
+          Integer.toString(owner),
+          createListSecret(owner, settings),
+          VirtualClock.START_SECONDS);
+    }
+  }
+
+  private static byte[] createListSecret(int owner, RunSettings settings) {
+    return Seeds.createRandom(settings.seed(), Seeds.Purpose.CHANNEL, owner, owner)
+        .nextBytes(SECRET_BYTES);
   }
 
   /** Returns the invitations by contact. The node with the lower number invites. */

@@ -12,6 +12,7 @@ package org.driftpost.replay.engine;
  * @param courierShare the share of phones that are couriers
  * @param privateTravelShare the share of phones, couriers aside, that use private travel
  * @param reenrollment whether a worker enrolls again after two nights in another zone
+ * @param lists whether a broadcast is one list message, and not a message for each row
  */
 public record DeviceOptions(
     long phoneStorageBytes,
@@ -21,8 +22,9 @@ public record DeviceOptions(
     double invitedShare,
     double courierShare,
     double privateTravelShare,
-    boolean reenrollment) {
-  public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0, 0, 0, true);
+    boolean reenrollment,
+    boolean lists) {
+  public static final DeviceOptions DEFAULT = new DeviceOptions(0, 0, 0, 0, 0, 0, 0, true, true);
 
   public DeviceOptions withCourierShare(double share) {
     return new DeviceOptions(
@@ -33,6 +35,7 @@ public record DeviceOptions(
         invitedShare,
         share,
         privateTravelShare,
-        reenrollment);
+        reenrollment,
+        lists);
   }
 }

@@ -32,9 +32,16 @@ public sealed interface Event {
       boolean peerCrashes)
       implements Event {}
 
-  /** Row {@code message} of messages.csv. */
-  record Send(int message, int timeSeconds, int node, int recipient, int sizeBytes)
-      implements Event {}
+  /**
+   * Row {@code message} of messages.csv.
+   *
+   * @param listRow the row that sends this row's text to the sender's whole list, or {@link
+   *     #NO_LIST}
+   */
+  record Send(int message, int timeSeconds, int node, int recipient, int sizeBytes, int listRow)
+      implements Event {
+    public static final int NO_LIST = -1;
+  }
 
   /** A power loss. The node restarts at once unless it is {@code destroyed}. */
   record Fault(int timeSeconds, int node, boolean destroyed) implements Event {}

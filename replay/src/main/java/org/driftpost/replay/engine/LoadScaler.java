@@ -43,7 +43,7 @@ public final class LoadScaler {
     MessageRow[] recentRows = new MessageRow[RECENT_ROW_COUNT];
     try (RowReader<MessageRow> rows = scenario.openMessages();
         Writer output = Files.newBufferedWriter(directory.resolve("messages.csv"))) {
-      output.write("time_s,sender,recipient,size_bytes\n");
+      output.write("time_s,sender,recipient,size_bytes,broadcast\n");
       for (MessageRow row; (row = rows.read()) != null; ) {
         recentRows[row.index() % RECENT_ROW_COUNT] = row;
         int copyCount = (int) (factor + random.nextDouble());
@@ -53,7 +53,8 @@ public final class LoadScaler {
                   ? row
                   : recentRows[random.nextInt(Math.min(row.index() + 1, RECENT_ROW_COUNT))];
           output.write(row.timeSeconds() + "," + model.sender() + "," + model.recipient());
-          output.write("," + model.sizeBytes() + "\n");
+          boolean broadcast = copy == 0 && row.broadcast() != MessageRow.NO_BROADCAST;
+          output.write("," + model.sizeBytes() + "," + (broadcast ? row.broadcast() : "") + "\n");
         }
       }
     }

@@ -15,6 +15,9 @@ import org.driftpost.replay.report.Usage;
  * its own and loses none. Not thread-safe.
  */
 public final class NodeLog {
+  /** The recipient of a list message in {@link Table#SENT}. */
+  static final int WHOLE_LIST = -1;
+
   private static final int MAX_VIOLATION_TEXTS = 3;
 
   /**
@@ -30,6 +33,8 @@ public final class NodeLog {
     SENT,
     /** Row. */
     REFUSED,
+    /** Row:recipient, list row:offered time. The list row is in one of the two tables above. */
+    LIST_ROWS,
     /** Message ID, sender:text hash, time. */
     RECEIVED,
     /** Address, row:time. Like the next two, only for the traced sample of envelopes. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param contactZones the home zones of {@code contacts}
  * @param invitations by contact, the invitations that this node accepts
  * @param courierZones the zones whose keys a courier gets, its home first; empty for other nodes
+ * @param listMembers the members of this node's announcement list, if it has one
+ * @param listOwners the nodes whose lists this node is a member of
  */
 public record NodeSpec(
     int index,
@@ -27,7 +29,9 @@ public record NodeSpec(
     int[] contacts,
     int[] contactZones,
     Map<Integer, String> invitations,
-    int[] courierZones) {
+    int[] courierZones,
+    int[] listMembers,
+    int[] listOwners) {
   /** Returns the specification of every node of {@code scenario}, by index. */
   public static List<NodeSpec> listAll(Scenario scenario, RunSettings settings) {
     ZoneMap zoneMap = NetworkFile.decode(settings.network()).getZoneMap();
@@ -35,6 +39,9 @@ public record NodeSpec(
     Arrays.setAll(zones, node -> findZone(zoneMap, scenario.getNode(node).position()));
     Map<Integer, BitSet> routes =
         CourierSelection.selectRoutes(scenario, zoneMap, settings.devices().courierShare());
+    Map<Integer, BitSet> lists =
+        settings.devices().lists() ? Broadcasts.readMembers(scenario) : Map.of();
+    BitSet empty = new BitSet();
     List<NodeSpec> nodes =
         IntStream.range(0, zones.length)
             .mapToObj(
@@ -47,7 +54,11 @@ public record NodeSpec(
                       contacts,
                       contactZones,
                       new TreeMap<>(),
-                      listCourierZones(zoneMap, zones[node], routes.get(node)));
+                      listCourierZones(zoneMap, zones[node], routes.get(node)),
+                      lists.getOrDefault(node, empty).stream().toArray(),
+                      Arrays.stream(contacts)
+                          .filter(peer -> lists.getOrDefault(peer, empty).get(node))
+                          .toArray());
                 })
             .toList();
     if (settings.devices().invitedShare() > 0) {
@@ -58,7 +69,8 @@ public record NodeSpec(
 
   /** Returns the specification of a node that starts from a snapshot, which has its channels. */
   public static NodeSpec createForSnapshot(int index, NodeRow row) {
-    return new NodeSpec(index, row, new int[0], new int[0], Map.of(), new int[0]);
+    return new NodeSpec(
+        index, row, new int[0], new int[0], Map.of(), new int[0], new int[0], new int[0]);
   }
 
   /** A courier keeps the keys that it would have as a worker. */

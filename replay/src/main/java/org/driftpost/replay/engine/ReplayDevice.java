@@ -149,6 +149,15 @@ final class ReplayDevice {
 
   void send(Event.Send send) {
     clock.advanceTo(send.timeSeconds() * 1000L);
+    if (send.listRow() != Event.Send.NO_LIST) {
+      log.get(Table.LIST_ROWS)
+          .add(
+              NodeLog.pack(send.message(), send.recipient()),
+              NodeLog.pack(send.listRow(), send.timeSeconds()));
+      if (send.listRow() != send.message()) {
+        return;
+      }
+    }
     int sentCount = log.get(Table.SENT).size();
     callNode(running -> offerMessage(running, send));
     if (log.get(Table.SENT).size() == sentCount) {
@@ -163,17 +172,22 @@ final class ReplayDevice {
     // A send during an encounter runs after it, but expires when the scenario says.
     int ttlSeconds =
         settings.scenario().messageTtlSeconds() - (clock.getElapsedSeconds() - send.timeSeconds());
+    boolean toList = send.listRow() != Event.Send.NO_LIST;
+    String name =
+        toList ? ChannelSetup.getListName(getIndex()) : Integer.toString(send.recipient());
     long id;
     try {
-      id = running.getMessenger().send(Integer.toString(send.recipient()), text, ttlSeconds, null);
+      id = running.getMessenger().send(name, text, ttlSeconds, null);
     } catch (RefusedException expected) {
       return;
     }
-    observer.logFirstEnvelope(send, id);
+    if (!toList) {
+      observer.logFirstEnvelope(send, id);
+    }
     log.get(Table.SENT)
         .add(
             id,
-            NodeLog.pack(send.message(), send.recipient()),
+            NodeLog.pack(send.message(), toList ? NodeLog.WHOLE_LIST : send.recipient()),
             NodeLog.pack(Arrays.hashCode(text), send.timeSeconds()));
   }
 
@@ -193,7 +207,8 @@ final class ReplayDevice {
             log.get(Table.RECEIVED)
                 .add(
                     message.id(),
-                    NodeLog.pack(Integer.parseInt(message.from()), Arrays.hashCode(message.text())),
+                    NodeLog.pack(
+                        ChannelSetup.parseSender(message.from()), Arrays.hashCode(message.text())),
                     clock.getElapsedSeconds());
           }
         });

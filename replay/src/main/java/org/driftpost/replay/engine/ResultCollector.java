@@ -4,6 +4,7 @@ import static org.driftpost.replay.engine.NodeLog.getHigh;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -33,6 +34,9 @@ public final class ResultCollector {
   private final ReplayResult result;
   private final BitSet deliveredRows = new BitSet();
 
+  /** From a list message's row and a member to the time of its delivery. */
+  private final LongIntHashMap listDeliverySeconds = new LongIntHashMap();
+
   /** From a message's key to its offset in the sender's {@link Table#SENT}. */
   private final LongIntHashMap sendOffsets;
 
@@ -59,6 +63,7 @@ public final class ResultCollector {
       collector.addEnvelopeEvents(log);
       collector.addTotals(log);
     }
+    collector.logs.forEach(collector::scoreListRows);
     return collector.result;
   }
 
@@ -89,6 +94,10 @@ public final class ResultCollector {
 
   private void checkDelivery(long id, int sender, int recipient, int textHash, int timeSeconds) {
     int offset = sendOffsets.getOrDefault(getMessageKey(id, sender, recipient), -1);
+    boolean toList = offset < 0;
+    if (toList) {
+      offset = sendOffsets.getOrDefault(getMessageKey(id, sender, NodeLog.WHOLE_LIST), -1);
+    }
     if (offset < 0) {
       result.recordViolation(
           "node " + recipient + " received a message that node " + sender + " did not send to it");
@@ -99,14 +108,37 @@ public final class ResultCollector {
     int expirySeconds = (int) sent.get(offset + 2) + ttlSeconds;
     if (getHigh(sent.get(offset + 2)) != textHash) {
       result.recordViolation("message " + row + " arrived with other bytes");
-    } else if (deliveredRows.get(row)) {
+    } else if (toList
+        ? listDeliverySeconds.containsKey(NodeLog.pack(row, recipient))
+        : deliveredRows.get(row)) {
       result.recordViolation("message " + row + " arrived again at " + timeSeconds + " s");
     } else if (timeSeconds > expirySeconds + toleranceSeconds) {
       result.recordViolation(
           "message " + row + " arrived " + (timeSeconds - expirySeconds) + " s after its expiry");
+    } else if (toList) {
+      listDeliverySeconds.put(NodeLog.pack(row, recipient), timeSeconds);
     } else {
       deliveredRows.set(row);
       result.recordDelivered(row, timeSeconds);
+    }
+  }
+
+  /** Gives each row of a broadcast the outcome of its list message at the row's recipient. */
+  private void scoreListRows(NodeLog log) {
+    LongArrayList rows = log.get(Table.LIST_ROWS);
+    LongHashSet refusedRows =
+        rows.isEmpty() ? new LongHashSet(0) : new LongHashSet(log.get(Table.REFUSED));
+    for (int offset = 0; offset < rows.size(); offset += 2) {
+      int row = getHigh(rows.get(offset));
+      int listRow = getHigh(rows.get(offset + 1));
+      int timeSeconds =
+          listDeliverySeconds.getOrDefault(NodeLog.pack(listRow, (int) rows.get(offset)), -1);
+      if (timeSeconds >= 0) {
+        // The list message leaves with the first row, and may arrive before a later row's time.
+        result.recordDelivered(row, Math.max(timeSeconds, (int) rows.get(offset + 1)));
+      } else if (refusedRows.contains(listRow)) {
+        result.recordRefused(row);
+      }
     }
   }
 

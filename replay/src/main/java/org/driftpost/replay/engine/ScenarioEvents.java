@@ -18,6 +18,7 @@ public final class ScenarioEvents implements RowReader<Event> {
   private final ArrayDeque<FaultRow> faults;
   private final RowReader<MessageRow> messages;
   private final EncounterSlicer encounters;
+  private final @Nullable Broadcasts broadcasts;
   private @Nullable MessageRow nextMessage;
   private Event.@Nullable EncounterSlice nextEncounter;
 
@@ -25,6 +26,7 @@ public final class ScenarioEvents implements RowReader<Event> {
     durationSeconds = scenario.getSettings().durationSeconds();
     List<FaultRow> faultRows = readFaults(scenario);
     faults = new ArrayDeque<>(faultRows);
+    broadcasts = settings.devices().lists() ? new Broadcasts() : null;
     messages = scenario.openMessages();
     encounters = createEncounterSlicer(scenario, settings, faultRows);
     nextMessage = messages.read();
@@ -56,7 +58,8 @@ public final class ScenarioEvents implements RowReader<Event> {
           messageSeconds,
           message.sender(),
           message.recipient(),
-          message.sizeBytes());
+          message.sizeBytes(),
+          broadcasts == null ? Event.Send.NO_LIST : broadcasts.assignListRow(message));
     }
     nextEncounter = encounters.read();
     return slice;

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,25 @@ class ResultCollectorTest {
   }
 
   @Test
+  void listMessageScoresOnlyItsListedRowsAndArrivesOncePerMember() {
+    // Row 8 goes to the list. Rows 8 and 9 name nodes 1 and 2.
+    logs.get(0)
+        .get(Table.SENT)
+        .add(5, NodeLog.pack(8, NodeLog.WHOLE_LIST), NodeLog.pack(TEXT_HASH, 100));
+    logs.get(0)
+        .get(Table.LIST_ROWS)
+        .add(NodeLog.pack(8, 1), NodeLog.pack(8, 100), NodeLog.pack(9, 2), NodeLog.pack(8, 130));
+    logs.get(2)
+        .get(Table.RECEIVED)
+        .add(5, NodeLog.pack(0, TEXT_HASH), 120, 5, NodeLog.pack(0, TEXT_HASH), 200);
+
+    ReplayResult result = collectResult();
+
+    assertThat(result.getOutcomes()).endsWith(-1, 130).hasSize(10);
+    assertThat(result.getViolationTexts()).containsExactly("message 8 arrived again at 200 s");
+  }
+
+  @Test
   void violationOfANodeIsReported() {
     logs.get(2).addViolation("above its cap");
     assertThat(collectViolations()).containsExactly("node 2: above its cap");
@@ -59,11 +79,14 @@ class ResultCollectorTest {
   }
 
   private List<String> collectViolations() {
+    return collectResult().getViolationTexts();
+  }
+
+  private ReplayResult collectResult() {
     logs.get(0).get(Table.SENT).add(MESSAGE_ID, NodeLog.pack(7, 1), NodeLog.pack(TEXT_HASH, 100));
     ScenarioSettings scenario = new ScenarioSettings("test", 2_000, 1_000, 0, 2_000, Map.of());
     return ResultCollector.collect(
-            new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, DeviceOptions.DEFAULT),
-            logs.stream().map(log -> NodeLog.read(ByteBuffer.wrap(log.encode()))).toList())
-        .getViolationTexts();
+        new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, DeviceOptions.DEFAULT),
+        logs.stream().map(log -> NodeLog.read(ByteBuffer.wrap(log.encode()))).toList());
   }
 }
