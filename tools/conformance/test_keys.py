@@ -5,15 +5,13 @@ import struct
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from encounter import TRANSFER, Encounter
+from extension import ENROLLMENT, TRANSFER, ExtensionPeer
 from fixtures import FORD, DaemonTestCase
 from keys import (
     EnrollmentCode, decode_code, derive_zone_signing_key, encode_public_key, read_ticket
 )  # fmt: skip
 from network_file import count_blocks, encode_symbol
 from primitives import decrypt_siv, derive_key, encode_integer, encrypt_siv
-
-ENROLLMENT = TRANSFER + 1
 
 
 def derive_transfer_key(worker_key, encounter, is_from_initiator):
@@ -51,7 +49,7 @@ class EnrolledPhoneTest(DaemonTestCase):
 
     def test_one_time_code_is_redeemed_over_a_link(self):
         ticket = read_ticket(decode_code(self.call_api("POST", "enrollment-codes")["uri"]))
-        encounter = Encounter(self.open_link(ticket.network_key))
+        encounter = ExtensionPeer(self.open_link(ticket.network_key))
         private_key = X25519PrivateKey.generate()
         claim_key = derive_key(ticket.secret, "enrollment claim")
         public_key = encode_public_key(private_key)
@@ -77,7 +75,7 @@ class EnrolledPhoneTest(DaemonTestCase):
         self.assertEqual(relay.derive_network_key(1), self.code.derive_network_key(1))
         self.assertNotIn(1, stolen_relay.key_sets)
 
-        encounter = self.start_encounter()
+        encounter = ExtensionPeer(self.open_link())
         worker_key = self.code.derive_worker_key()
         offer = struct.pack(">4i", *self.code.home, 2, len(update.data))
         sending_key = derive_transfer_key(worker_key, encounter, True)
@@ -89,7 +87,7 @@ class EnrolledPhoneTest(DaemonTestCase):
             encounter.send_record(TRANSFER, b"\3", encode_symbol(update.data, seed))
         encounter.run_until(lambda: self.call_api("GET", "status")["network_serial_number"] == 2)
 
-        encounter = Encounter(self.open_link(self.code.derive_network_key(1)))
+        encounter = ExtensionPeer(self.open_link(self.code.derive_network_key(1)))
         receiving_key = derive_transfer_key(worker_key, encounter, False)
         sealed_offer = encounter.receive_record(TRANSFER)[1:]
         self.assertEqual(decrypt_siv(receiving_key, b"\4", sealed_offer), offer)

@@ -4,7 +4,7 @@ import random
 
 from cryptography.exceptions import InvalidSignature
 
-from encounter import TRANSFER, Encounter
+from extension import TRANSFER, ExtensionPeer
 from fixtures import FORD, MARKET, DaemonTestCase, create_envelopes
 from network_file import NetworkFile, count_blocks, encode_symbol
 from primitives import encode_integer
@@ -48,7 +48,7 @@ class NetworkFileTest(DaemonTestCase):
         symbol_count = count_blocks(len(update.data)) + 8
         self.assertGreater(symbol_count, 9)
 
-        encounter = self.start_encounter()
+        encounter = ExtensionPeer(self.open_link())
         encounter.send_record(TRANSFER, offer)
         self.assertEqual(encounter.receive_record(TRANSFER), b"\2")
         for index in range(symbol_count):
@@ -56,7 +56,7 @@ class NetworkFileTest(DaemonTestCase):
             encounter.send_record(TRANSFER, b"\3", encode_symbol(update.data, seed))
         encounter.run_until(lambda: self.call_api("GET", "status")["network_serial_number"] == 2)
 
-        encounter = Encounter(self.open_link(update.key))
+        encounter = ExtensionPeer(self.open_link(update.key))
         self.assertEqual(encounter.receive_record(TRANSFER), offer)
         encounter.send_record(TRANSFER, b"\2")
         for _ in range(symbol_count):
