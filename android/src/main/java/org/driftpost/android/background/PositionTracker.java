@@ -21,6 +21,10 @@ public final class PositionTracker implements Transport {
   static final long FIX_TIMEOUT_MILLIS = 90_000;
 
   static final long MAX_RETRY_MILLIS = 32 * 60_000;
+
+  /** A phone that moves after a night indoors may be setting out, so its backoff is shorter. */
+  static final long MAX_MOVING_RETRY_MILLIS = 8 * 60_000;
+
   static final long REPEAT_INTERVAL_MILLIS = 60_000;
 
   private final PositionSensors sensors;
@@ -37,6 +41,7 @@ public final class PositionTracker implements Transport {
   private boolean receiverUnavailable;
   private long receiverEndMillis;
   private long nextFixMillis = Long.MIN_VALUE;
+  private long motionRetryMillis = Long.MAX_VALUE;
   private long retryMillis = FIX_INTERVAL_MILLIS;
   private long nextRepeatMillis;
 
@@ -65,6 +70,7 @@ public final class PositionTracker implements Transport {
     if (sensors.pollMotion()) {
       moved = true;
       currentFix = null;
+      motionRetryMillis = receiverEndMillis + MAX_MOVING_RETRY_MILLIS;
     }
     if (!receiving && (!requests.isEmpty() || getNextFixMillis(node) <= nowMillis)) {
       startFix(nowMillis);
@@ -93,10 +99,11 @@ public final class PositionTracker implements Transport {
 
   private long getNextFixMillis(Node node) {
     boolean needed = currentFix == null && node.getNetwork().getZoneMap().getZoneCount() > 1;
-    return needed ? nextFixMillis : Long.MAX_VALUE;
+    return needed ? Math.min(nextFixMillis, motionRetryMillis) : Long.MAX_VALUE;
   }
 
   private void startFix(long nowMillis) {
+    motionRetryMillis = Long.MAX_VALUE;
     receiving = sensors.startReceiver();
     receiverUnavailable = !receiving;
     if (receiving) {

@@ -46,6 +46,7 @@ class PositionTrackerTest implements PositionSensors, Clock {
     runMinutes(12 * 60);
 
     assertThat(receiverStartCount).isOne();
+    assertThat(node.getStatus().positionNeeded()).isFalse();
     assertThat(receiving).isFalse();
     assertThat(node.getStatus().currentZone()).isEqualTo(findZone(longitude));
   }
@@ -82,6 +83,24 @@ class PositionTrackerTest implements PositionSensors, Clock {
     var request = tracker.requestFix();
     runMinutes(1);
     assertThat(request).isCompletedWithValue(true);
+  }
+
+  @Test
+  void movementEndsLongBackoff() {
+    skyVisible = false;
+    runMinutes(8 * 60);
+    int startCount = receiverStartCount;
+    while (receiverStartCount == startCount) {
+      runMinutes(1);
+    }
+    runMinutes(2);
+
+    moving = true;
+    skyVisible = true;
+    longitude = TestValley.OTHER_LONGITUDE;
+    runMinutes(9);
+
+    assertThat(node.getStatus().currentZone()).isEqualTo(findZone(longitude));
   }
 
   private void runMinutes(int minutes) {
