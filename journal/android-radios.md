@@ -13,11 +13,11 @@ the simulated radio (`BleMeasurement`) or from virtual controllers.
 | Token lifetime | 3-6 minutes, enforced by the advertisement's duration | A timer in the app stops while the CPU sleeps. Android then changes the address under the same token. |
 | PSM | Reopen the listener until it is `0x85` | The PSM that Android assigns is a counter, and so 7 stable bits. That it cycles is general knowledge; the checklist tests it. |
 | Reconnecting after a send | No: a fixed schedule | It would tell a relay when the owner writes. The price is up to a minute between two phones on one table. |
-| Battery in a crowd | A token bucket of dials | Each rotation makes 49 neighbours look new. With the bucket, a phone is awake for 13%, 12% and 12% of the time among 2, 10 and 50. |
+| Battery in a crowd | A token bucket of dials | Each rotation makes 49 neighbours look new. With the bucket, a phone is awake for 15%, 12% and 12% of the time among 2, 10 and 50. |
 | Relays' Wi-Fi | Off by default | The MAC address is stable for each SSID. One SSID for each relay does not help, since a relay can broadcast any name. |
 | Recognizing a relay's Wi-Fi | Its DHCP domain | Reading the SSID needs the location permission in the background. |
 
-A relay scans continuously, so it dials: the median to an encounter is 2.0 s, against 7.0 s between phones.
+A relay scans continuously, so it dials: the median to an encounter is 2.0 s, against 6.6 s between phones.
 
 ## What failed
 

@@ -11,10 +11,10 @@
   <string name="screen_missing">Este teléfono no puede abrir esa pantalla.</string>
 
   <string name="welcome_text">Envíe mensajes cortos donde no hay señal. Otros teléfonos los llevan y solo su contacto puede leerlos.</string>
-  <string name="join_title">Únase a su comunidad</string>
-  <string name="join_text">Pida a un colega que muestre un código de inscripción desde el menú de su Driftpost. Escanéelo y quédense juntos hasta que su teléfono diga que está inscrito.</string>
+  <string name="join_title">Únase a su pueblo</string>
+  <string name="join_text">Pida a un colega que abra Menú, Inscripción, Inscribir a un colega. Escanee su código y quédense juntos hasta que su teléfono diga que está inscrito.</string>
   <string name="scan_code">Escanear el código de un colega</string>
-  <string name="open_code_file">Abrir el archivo de código del operador</string>
+  <string name="open_code_file">Abrir el archivo de código de su organización</string>
   <string name="code_invalid">Ese no es un código de inscripción válido para este teléfono. Pida uno nuevo.</string>
   <string name="setup_failed">El teléfono no pudo leer o guardar los datos. Libere espacio y vuelva a intentarlo.</string>
   <string name="enrolled">Este teléfono está inscrito. Ahora borre el archivo de código.</string>
@@ -57,7 +57,7 @@
   <string name="no_bluetooth_title">Este teléfono necesita el wifi de un repetidor</string>
   <string name="no_bluetooth_text">No puede pasar mensajes por Bluetooth, que requiere Android 10. Solo se inscribe, envía y recibe en el wifi de un repetidor.</string>
 
-  <string name="settings_title">Este teléfono</string>
+  <string name="settings_title">Ajustes del teléfono</string>
   <string name="lock_title">Bloquear Driftpost</string>
   <string name="lock_text">Pide el PIN, patrón o contraseña del teléfono cuando vuelve tras 30 segundos. Los mensajes siguen llegando.</string>
   <string name="lock_unavailable">Primero configure un bloqueo de pantalla en los ajustes de Android.</string>

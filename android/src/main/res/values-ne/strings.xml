@@ -12,17 +12,17 @@
 
   <string name="welcome_text">सिग्नल नभएको ठाउँमा छोटा सन्देश पठाउनुहोस्। अरू फोनले ती बोकेर लैजान्छन्, तर तपाईंको सम्पर्कले मात्र पढ्न सक्नुहुन्छ।</string>
   <string name="join_title">आफ्नो गाउँमा जोडिनुहोस्</string>
-  <string name="join_text">सहकर्मीलाई उहाँको Driftpost को मेनुबाट दर्ता कोड देखाउन भन्नुहोस्। त्यो स्क्यान गर्नुहोस् र फोनमा दर्ता भयो भन्ने नदेखिएसम्म सँगै बस्नुहोस्।</string>
+  <string name="join_text">सहकर्मीलाई मेनु, दर्ता, “सहकर्मीलाई दर्ता गर्नुहोस्” खोल्न भन्नुहोस्। उहाँको कोड स्क्यान गर्नुहोस् र फोनमा दर्ता भयो भन्ने नदेखिएसम्म सँगै बस्नुहोस्।</string>
   <string name="scan_code">सहकर्मीको कोड स्क्यान गर्नुहोस्</string>
-  <string name="open_code_file">सञ्चालकको कोड फाइल खोल्नुहोस्</string>
+  <string name="open_code_file">संस्थाको कोड फाइल खोल्नुहोस्</string>
   <string name="code_invalid">यो कोड यस फोनका लागि मान्य दर्ता कोड होइन। नयाँ कोड माग्नुहोस्।</string>
   <string name="setup_failed">फोनले डाटा पढ्न वा सुरक्षित गर्न सकेन। केही ठाउँ खाली गरेर फेरि प्रयास गर्नुहोस्।</string>
   <string name="enrolled">यो फोन दर्ता भयो। अब कोड फाइल मेटाउनुहोस्।</string>
   <string name="restore_title">ब्याकअपबाट फर्काउनुहोस्</string>
-  <string name="restore_text">ब्याकअपको पासफ्रेज लेख्नुहोस्। पुरानो फोनमा Driftpost फेरि कहिल्यै नचलाउनुहोस्।</string>
-  <string name="passphrase">पासफ्रेज</string>
+  <string name="restore_text">ब्याकअपको पासवर्ड लेख्नुहोस्। पुरानो फोनमा Driftpost फेरि कहिल्यै नचलाउनुहोस्।</string>
+  <string name="passphrase">पासवर्ड</string>
   <string name="restore">फर्काउनुहोस्</string>
-  <string name="passphrase_wrong">पासफ्रेज मिलेन, वा फाइल बिग्रिएको छ।</string>
+  <string name="passphrase_wrong">पासवर्ड मिलेन, वा फाइल बिग्रिएको छ।</string>
   <string name="backup_invalid">त्यो फाइल Driftpost को ब्याकअप होइन।</string>
 
   <string name="scan_title">कोड स्क्यान गर्नुहोस्</string>
@@ -38,11 +38,11 @@
   <string name="nearby_reason">नजिकका फोन र रिलेसँग सन्देश साटासाट गर्न।</string>
   <string name="bluetooth_title">ब्लुटुथ खुला</string>
   <string name="bluetooth_reason">सन्देश ब्लुटुथबाट जान्छन्। यसलाई खुला राख्नुहोस् र नचिनेको पेयरिङ अनुरोध अस्वीकार गर्नुहोस्।</string>
-  <string name="location_title">सटीक स्थान</string>
+  <string name="location_title">सटीक लोकेसन</string>
   <string name="location_reason">तपाईं कुन क्षेत्रमा हुनुहुन्छ र कुन सन्देश बोक्ने भनेर थाहा पाउन। तपाईंको स्थान यही फोनमा रहन्छ।</string>
-  <string name="background_title">स्थान सधैँ</string>
+  <string name="background_title">लोकेसन सधैँ</string>
   <string name="background_reason">फोन पुनः सुरु भएपछि पनि काम गरिरहन। “सधैँ अनुमति दिनुहोस्” रोज्नुहोस्।</string>
-  <string name="gps_title">स्थान सेवा खुला</string>
+  <string name="gps_title">लोकेसन खुला</string>
   <string name="gps_reason">तपाईं हिँडेपछि मात्र Driftpost ले उपग्रह प्रयोग गर्छ।</string>
   <string name="notifications_title">सूचना</string>
   <string name="notifications_reason">सन्देश आएको जानकारी दिन। तपाईंले नरोजेसम्म नाम वा पाठ देखिँदैन।</string>
@@ -54,18 +54,18 @@
   <string name="device_name_title">तपाईंको फोनको नाम</string>
   <string name="device_name_text">Android को यो संस्करणमा नजिकको जोसुकैले तपाईंको फोनको ब्लुटुथ नाम पढेर तपाईंलाई पछ्याउन सक्छ। नाम बदलेर “Android” राख्नुहोस्।</string>
   <string name="open_bluetooth_settings">ब्लुटुथ सेटिङ खोल्नुहोस्</string>
-  <string name="no_bluetooth_title">यो फोनलाई रिलेको Wi-Fi चाहिन्छ</string>
-  <string name="no_bluetooth_text">यसले ब्लुटुथबाट सन्देश पठाउन सक्दैन, त्यसका लागि Android 10 चाहिन्छ। दर्ता हुन, पठाउन र पाउन रिलेको Wi-Fi मा मात्र सकिन्छ।</string>
+  <string name="no_bluetooth_title">यो फोनलाई रिलेको वाइफाइ चाहिन्छ</string>
+  <string name="no_bluetooth_text">यसले ब्लुटुथबाट सन्देश पठाउन सक्दैन, त्यसका लागि Android 10 चाहिन्छ। दर्ता हुन, पठाउन र पाउन रिलेको वाइफाइ मा मात्र सकिन्छ।</string>
 
-  <string name="settings_title">यो फोन</string>
+  <string name="settings_title">फोनको सेटिङ</string>
   <string name="lock_title">Driftpost लक गर्नुहोस्</string>
   <string name="lock_text">३० सेकेन्डपछि फर्कंदा फोनको पिन, प्याटर्न वा पासवर्ड माग्छ। सन्देश आइरहन्छन्।</string>
   <string name="lock_unavailable">पहिले Android को सेटिङमा स्क्रिन लक राख्नुहोस्।</string>
   <string name="preview_title">सूचनामा पाठ</string>
   <string name="preview_text">तपाईंको स्क्रिन हेर्ने जोसुकैले पठाउनेको नाम र सन्देश देख्छ। Driftpost मा लक राखेको बेला यो लागू हुँदैन।</string>
-  <string name="wifi_title">रिलेको Wi-Fi प्रयोग गर्नुहोस्</string>
+  <string name="wifi_title">रिलेको वाइफाइ प्रयोग गर्नुहोस्</string>
   <string name="wifi_text">ब्लुटुथभन्दा छिटो, तर रिलेले यो फोन चिन्न र गाउँगाउँमा पछ्याउन सक्छन्।</string>
-  <string name="wifi_failed">Android ले “Driftpost” नेटवर्क बदलेन। Wi-Fi सेटिङमा गएर यसमा जोडिनुहोस् वा यसलाई हटाउनुहोस्।</string>
+  <string name="wifi_failed">Android ले “Driftpost” नेटवर्क बदलेन। वाइफाइ सेटिङमा गएर यसमा जोडिनुहोस् वा यसलाई हटाउनुहोस्।</string>
   <string name="share_app">यो एप नजिकको फोनमा पठाउनुहोस्</string>
 
   <string name="locked_title">Driftpost लक छ</string>

@@ -12,17 +12,17 @@
 
   <string name="welcome_text">Send short messages where there is no signal. Other phones carry them, and only your contact can read them.</string>
   <string name="join_title">Join your village</string>
-  <string name="join_text">Ask a colleague to show an enrollment code from the menu of their Driftpost. Scan it, and stay together until your phone says that it is enrolled.</string>
+  <string name="join_text">Ask a colleague to open Menu, Enrollment, Enroll a colleague. Scan their code, and stay together until your phone says that it is enrolled.</string>
   <string name="scan_code">Scan a colleague\'s code</string>
-  <string name="open_code_file">Open the operator\'s code file</string>
+  <string name="open_code_file">Open your organization\'s code file</string>
   <string name="code_invalid">That is not a valid enrollment code for this phone. Ask for a new one.</string>
   <string name="setup_failed">The phone could not read or save the data. Free some storage space, and try again.</string>
   <string name="enrolled">This phone is enrolled. Now delete the code file.</string>
   <string name="restore_title">Restore a backup</string>
-  <string name="restore_text">Enter the passphrase of the backup. Never use Driftpost on the old phone again.</string>
-  <string name="passphrase">Passphrase</string>
+  <string name="restore_text">Enter the password of the backup. Never use Driftpost on the old phone again.</string>
+  <string name="passphrase">Password</string>
   <string name="restore">Restore</string>
-  <string name="passphrase_wrong">The passphrase is wrong, or the file is damaged.</string>
+  <string name="passphrase_wrong">The password is wrong, or the file is damaged.</string>
   <string name="backup_invalid">That file is not a Driftpost backup.</string>
 
   <string name="scan_title">Scan a code</string>
@@ -57,7 +57,7 @@
   <string name="no_bluetooth_title">This phone needs a relay\'s Wi-Fi</string>
   <string name="no_bluetooth_text">It cannot pass messages by Bluetooth, which needs Android 10. It enrolls, sends and receives only on a relay\'s Wi-Fi.</string>
 
-  <string name="settings_title">This phone</string>
+  <string name="settings_title">Phone settings</string>
   <string name="lock_title">Lock Driftpost</string>
   <string name="lock_text">Asks for the phone\'s PIN, pattern or password when you come back after 30 seconds. Messages still arrive.</string>
   <string name="lock_unavailable">First set a screen lock in Android\'s settings.</string>

@@ -14,7 +14,7 @@ import org.driftpost.android.background.RelayWifi;
 import org.driftpost.host.api.Json;
 import org.jspecify.annotations.Nullable;
 
-/** "This phone": the settings that belong to Android rather than to the node. */
+/** "Phone settings": the settings that belong to Android rather than to the node. */
 public final class SettingsActivity extends LockableActivity {
   private static final int CODE_FILE_REQUEST = 1;
 

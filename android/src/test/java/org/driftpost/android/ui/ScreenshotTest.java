@@ -9,6 +9,7 @@ import android.graphics.Bitmap;
 import android.graphics.Canvas;
 import android.os.Build;
 import android.view.View;
+import android.webkit.WebView;
 import android.widget.TextView;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +26,7 @@ import org.junit.Test;
 import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.annotation.Config;
+import org.robolectric.shadows.ShadowCamera;
 
 /** Draws every native screen into target/screenshots, and checks that no text is cut off. */
 @RunWith(RobolectricTestRunner.class)
@@ -61,7 +63,14 @@ public class ScreenshotTest {
     captureScreen("restore", setup);
     captureScreen("camera-permission", newPhone.openScreen(ScanActivity.class).get());
     shadowOf(PhoneRule.getApplication()).grantPermissions(Manifest.permission.CAMERA);
-    captureScreen("scan", newPhone.openScreen(ScanActivity.class).get());
+    Activity scanner = newPhone.openScreen(ScanActivity.class).get();
+    captureScreen("scan", scanner);
+    // This phone has no camera.
+    ShadowCamera.clearCameraInfo();
+    CameraPreview preview = Screens.listViews(scanner, CameraPreview.class).get(0);
+    preview.surfaceCreated(preview.getHolder());
+    captureScreen("camera-failure", scanner);
+    assertThat(Screens.isTextShown(scanner, R.string.camera_failed)).isTrue();
 
     TestPhone phone = phones.addEnrolledPhone("enrolled");
     phone.getApp().getSettings().setLanguage(language);
@@ -69,6 +78,10 @@ public class ScreenshotTest {
     captureScreen("settings", phone.openScreen(SettingsActivity.class).get());
     captureScreen("lock", phone.openScreen(LockActivity.class).get());
     captureScreen("wipe", phone.openScreen(WipeActivity.class).get());
+    WebView webView = phone.getPage().getWebView();
+    assertThat(webView.getWebViewClient().onRenderProcessGone(webView, null)).isTrue();
+    assertThat(Screens.isTextShown(phone.getPage().controller.get(), R.string.page_stopped))
+        .isTrue();
     phone.killProcess();
     FakeKeystore.KEYS.clear();
     Activity chat = phone.openScreen(ChatActivity.class).get();
