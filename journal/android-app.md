@@ -12,7 +12,7 @@
 | Camera | The deprecated `android.hardware.Camera` | CameraX needs AndroidX, and Camera2 needs several times the code for the same luminance plane. |
 | Checking the API level | On the APK's dex, after R8 | A check of our classes misses the libraries, and rejects calls that R8 backports. |
 
-`DeliveryTest` kills a process by making its clock throw an `Error`, so that nothing is committed or closed. Copying the files instead would look like a restore.
+`AppDeliveryTest` kills a process by making its clock throw an `Error`, so that nothing is committed or closed. Copying the files instead would look like a restore.
 
 **A large store.** An encrypted store of 900,000 small cache copies (97 MB) opened in 3.9-4.2 s and then held 35 MB of heap, on a busy x86-64 server with the C1 compiler and
 `-Xmx192m`. Its backup was 23 KB. A phone will be several times slower, but pays this only when the process starts, off the main thread.

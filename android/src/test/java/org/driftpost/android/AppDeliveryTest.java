@@ -25,7 +25,7 @@ import org.robolectric.RobolectricTestRunner;
 
 /** Three installations of the whole app, from the first start to a delivered message. */
 @RunWith(RobolectricTestRunner.class)
-public class DeliveryTest {
+public class AppDeliveryTest {
   private static final String TEXT = "The pass is open. बाटो खुल्यो।";
   private static final String REPLY = "Gracias.";
   private static final int ALICE_SITE = 0;
