@@ -8,14 +8,20 @@ import time
 
 from dissononce.dh.x25519.x25519 import X25519DH
 
-from encounter import ENVELOPE_BYTES_BY_CLASS, HEADER_BYTES, encode_header, get_address, get_zone
+from encounter import (
+    ENVELOPE_BYTES_BY_CLASS, HEADER_BYTES, encode_header, get_address, get_expiry_time, get_zone,
+)  # fmt: skip
 from primitives import (
     TAG_BYTES, Reader, compute_prf, compute_sha256, decode_integer, decrypt_siv, derive_key,
     encode_integer, encrypt_siv, read_handshake, start_handshake, write_handshake,
 )  # fmt: skip
 
-RECEIPT, MESSAGE, INTRODUCTION, HANDSHAKE = range(4)
-HAS_TRIP, HAS_CREATION_TIME, HAS_TTL, REQUESTS_REPLY = (1 << bit for bit in range(3, 7))
+RECEIPT, MESSAGE, NOTICE, HANDSHAKE = range(4)
+STATUS, TRIP, REPLY_REQUESTED, TTL, SEALING_TIME, MESSAGE_ID, STREAM, KEY_SHARE, INSTANCE = range(1, 10)
+OPTION_BYTES = dict(zip(range(1, 10), [4, 2, 0, 3, 4, 8, 2, 36, 4]))
+ACKNOWLEDGMENTS = 0x80
+# The status of a device that was never restored, and has written nothing.
+DEVICE_STATUS = bytes(14)
 NO_ZONE = 65535
 MAX_TTL_SECONDS = 259_200
 PROLOGUE = b"driftpost channel 1"
@@ -39,47 +45,48 @@ def compute_zone_digest(home_zone, trip_zone=NO_ZONE):
 
 @dataclasses.dataclass
 class Packet:
+    """`options` maps each tag to its bytes."""
+
     kind: int
-    home_zone: int
-    zone_digest: int
     body: bytes = b""
+    options: dict = dataclasses.field(default_factory=dict)
     acknowledgments: tuple = ()
-    message_id: bytes = dataclasses.field(default_factory=lambda: os.urandom(8))
-    sealing_time: int = dataclasses.field(default_factory=lambda: int(time.time()))
-    trip_zone: int | None = None
-    creation_time: int | None = None
-    ttl_seconds: int | None = None
+    sequence: int = 0
+    creation_time: int = dataclasses.field(default_factory=lambda: int(time.time()))
 
-    def encode_packet(self):
-        def encode_optional(value, byte_count):
-            return b"" if value is None else encode_integer(value, byte_count)
+    def get_ttl_seconds(self):
+        return decode_integer(self.options[TTL]) if TTL in self.options else MAX_TTL_SECONDS
 
-        optional = {HAS_TRIP: self.trip_zone, HAS_CREATION_TIME: self.creation_time,
-                    HAS_TTL: self.ttl_seconds}  # fmt: skip
-        flags = self.kind + sum(flag for flag, value in optional.items() if value is not None)
+    def get_end_time(self):
+        return self.creation_time + self.get_ttl_seconds()
+
+    def encode_packet(self, reference_time):
+        assert self.sequence < 0x80, "this client writes varints of one byte"
+        acknowledgment_count = len(self.acknowledgments)
         return b"".join([
-            encode_integer(flags), encode_integer(self.sealing_time, 4),
-            encode_integer(self.home_zone, 2), encode_optional(self.trip_zone, 2),
-            bytes([self.zone_digest, 255]),
-            self.message_id if self.kind in (MESSAGE, INTRODUCTION) else b"",
-            encode_optional(self.creation_time, 4), encode_optional(self.ttl_seconds, 3),
+            encode_integer(self.kind << 14 | reference_time - self.get_end_time(), 2),
+            encode_integer(self.sequence) if self.kind in (MESSAGE, NOTICE) else b"",
             b"" if self.kind == RECEIPT else encode_integer(len(self.body)) + self.body,
-            encode_integer(len(self.acknowledgments)), *self.acknowledgments,
+            *(encode_integer(tag) + value for tag, value in sorted(self.options.items())),
+            encode_integer(ACKNOWLEDGMENTS + acknowledgment_count) if acknowledgment_count else b"",
+            *self.acknowledgments,
         ])  # fmt: skip
 
 
-def read_packet(reader):
-    flags, sealing_time = reader.read_integer(), reader.read_integer(4)
-    kind, home_zone = flags & 7, reader.read_integer(2)
-    trip_zone = reader.read_integer(2) if flags & HAS_TRIP else None
-    zone_digest, _ = reader.read_bytes(2)
-    message_id = reader.read_bytes(8) if kind in (MESSAGE, INTRODUCTION) else None
-    creation_time = reader.read_integer(4) if flags & HAS_CREATION_TIME else None
-    ttl_seconds = reader.read_integer(3) if flags & HAS_TTL else None
-    body = b"" if kind == RECEIPT else reader.read_bytes(reader.read_integer())
-    acknowledgments = tuple(reader.read_bytes(4) for _ in range(reader.read_integer()))
-    return Packet(kind, home_zone, zone_digest, body, acknowledgments, message_id, sealing_time,
-                  trip_zone, creation_time, ttl_seconds)  # fmt: skip
+def read_packet(reader, reference_time):
+    kind, slack_seconds = divmod(reader.read_integer(2), 1 << 14)
+    packet = Packet(kind)
+    if kind in (MESSAGE, NOTICE):
+        packet.sequence = reader.read_integer()
+    if kind != RECEIPT:
+        packet.body = reader.read_bytes(reader.read_integer())
+    while reader.remaining and (tag := reader.read_integer()):
+        if tag >= ACKNOWLEDGMENTS:
+            packet.acknowledgments = tuple(reader.read_bytes(4) for _ in range(tag - ACKNOWLEDGMENTS))
+        else:
+            packet.options[tag] = reader.read_bytes(OPTION_BYTES[tag])
+    packet.creation_time = reference_time - slack_seconds - packet.get_ttl_seconds()
+    return packet
 
 
 class Chain:
@@ -106,30 +113,33 @@ class Chain:
                 key = derive_channel_key(key, "ratchet")
         return derive_channel_key(key, label, *parts)
 
-    def compute_address(self, epoch, value):
-        return compute_prf(self.derive_epoch_key(epoch, "address"), value)
+    def compute_secret(self, epoch, value):
+        return compute_prf(self.derive_epoch_key(epoch, "address 2"), value)
+
+    def compute_address(self, epoch, zone, index):
+        secret = self.compute_secret(epoch, zone << 32 | index)
+        vaccine = encode_integer(secret, 8) + encode_integer(zone, 2) + encode_integer(epoch % 256)
+        return decode_integer(compute_sha256(b"driftpost vaccine", vaccine)[:8])
 
     def seal_envelope(self, packet, zone):
-        epoch, plaintext = self.get_sending_epoch(), packet.encode_packet()
-        address = self.compute_address(epoch, zone << 32 | self._next_indexes[epoch, zone])
+        epoch, expiry_hour = self.get_sending_epoch(), -(-packet.get_end_time() // 3600)
+        plaintext = packet.encode_packet(expiry_hour * 3600)
+        address = self.compute_address(epoch, zone, self._next_indexes[epoch, zone])
         self._next_indexes[epoch, zone] += 1
         capacities = [size - HEADER_BYTES - TAG_BYTES for size in ENVELOPE_BYTES_BY_CLASS]
         capacity = min(each for each in capacities if each >= len(plaintext))
-        expiry = (packet.creation_time or packet.sealing_time) + (
-            packet.ttl_seconds or MAX_TTL_SECONDS
-        )
-        header = encode_header(capacities.index(capacity), address, -(-expiry // 3600), zone)
+        header = encode_header(capacities.index(capacity), address, expiry_hour, zone)
         key = self.derive_epoch_key(epoch, "envelope")
         return header + encrypt_siv(key, header, plaintext.ljust(capacity, b"\0"))
 
     def open_envelope(self, envelope):
         """Returns the packet, or None if the envelope's address is not on this chain."""
+        zone, address = get_zone(envelope), get_address(envelope)
         for epoch in self.list_receiving_epochs():
-            values = range(get_zone(envelope) << 32, (get_zone(envelope) << 32) + INDEX_WINDOW)
-            if any(self.compute_address(epoch, each) == get_address(envelope) for each in values):
+            if any(self.compute_address(epoch, zone, i) == address for i in range(INDEX_WINDOW)):
                 key = self.derive_epoch_key(epoch, "envelope")
                 reader = Reader(decrypt_siv(key, envelope[:HEADER_BYTES], envelope[HEADER_BYTES:]))
-                packet = read_packet(reader)
+                packet = read_packet(reader, get_expiry_time(envelope))
                 assert not any(reader.remaining), "the padding is not zero"
                 return packet
         return None
@@ -141,10 +151,16 @@ class Invitation:
     secret: bytes
     home_zone: int
     first_epoch: int
+    network_id: bytes = b""  # Version 1 has none.
 
     def encode_fields(self):
-        return (b"\1" + self.static_key + self.secret + encode_integer(self.home_zone, 2)
-                + encode_integer(self.first_epoch, 2))  # fmt: skip
+        return b"".join([
+            b"\2" if self.network_id else b"\1", self.static_key, self.secret,
+            encode_integer(self.home_zone, 2), encode_integer(self.first_epoch, 2), self.network_id,
+        ])  # fmt: skip
+
+    def derive_psk(self):
+        return derive_channel_key(self.secret, "invitation psk")
 
     def encode_uri(self):
         fields = self.encode_fields()
@@ -157,10 +173,11 @@ class Invitation:
 
 def decode_uri(uri):
     reader = Reader(base64.urlsafe_b64decode(uri.removeprefix(URI_SCHEME) + "=="))
-    assert reader.read_integer() == 1
+    assert reader.read_integer() == 2
     invitation = Invitation(
-        reader.read_bytes(32), reader.read_bytes(32), reader.read_integer(2), reader.read_integer(2)
-    )
+        reader.read_bytes(32), reader.read_bytes(32), reader.read_integer(2),
+        reader.read_integer(2), reader.read_bytes(4),
+    )  # fmt: skip
     assert invitation.encode_uri() == uri, "the checksum is wrong"
     return invitation
 
@@ -184,6 +201,7 @@ class Session:
             rs=X25519DH().create_public(peer_static_key),
         )  # fmt: skip
         payload = os.urandom(32) + encode_integer(get_epoch() - 1, 2) + bytes(8)
+        payload += DEVICE_STATUS + b"\xff" * 4
         self._start_early_chains(payload)
         return write_handshake(self._handshake, payload)[0]
 
@@ -191,13 +209,13 @@ class Session:
         """Returns message 2."""
         self._handshake = start_handshake("IKpsk1", False, PROLOGUE, psk, s=self.key_pair)
         self._start_early_chains(read_handshake(self._handshake, message)[0])
-        message_2, keys = write_handshake(self._handshake, b"")
+        message_2, keys = write_handshake(self._handshake, DEVICE_STATUS)
         self.receive_chain, self.send_chain = self._create_final_chains(keys)
         return message_2
 
     def read_message_2(self, message):
         payload, keys = read_handshake(self._handshake, message)
-        assert payload == b""
+        assert len(payload) == len(DEVICE_STATUS)
         self.send_chain, self.receive_chain = self._create_final_chains(keys)
 
     def _start_early_chains(self, payload):
@@ -206,15 +224,23 @@ class Session:
         self.superseded_id = reader.read_integer(8)
         self.early_chain = Chain(early_secret, "early", self._first_epoch)
         self.reply_chain = Chain(early_secret, "reply", self._first_epoch)
-        # These two apply only if this is the channel's first handshake.
-        recovery_key = derive_channel_key(early_secret, "recovery")
-        self.recovery_psk = derive_channel_key(recovery_key, "recovery psk")
+        # These three apply only if this is the channel's first handshake.
+        self.root_key = derive_channel_key(early_secret, "recovery")
+        self.recovery_psk = derive_channel_key(self.root_key, "recovery psk")
         self.recovery_chains = [
-            Chain(recovery_key, f"recovery {side}", None) for side in ("initiator", "responder")
+            Chain(self.root_key, f"recovery {side}", None) for side in ("initiator", "responder")
         ]
 
     def _create_final_chains(self, transport_keys):
         return [Chain(key, "final", self._first_epoch) for key in transport_keys]
+
+    def compute_message_id(self, packet, is_from_initiator):
+        position = b"".join([
+            encode_integer(is_from_initiator), packet.options.get(STREAM, bytes(2)),
+            encode_integer(packet.sequence, 4), encode_integer(packet.creation_time, 4),
+        ])  # fmt: skip
+        derived_id = derive_channel_key(self.root_key, "message id", position)[:8]
+        return packet.options.get(MESSAGE_ID, derived_id)
 
     def get_peer_static_key(self):
         return self._handshake.rs.data

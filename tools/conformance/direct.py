@@ -1,4 +1,4 @@
-"""Direct delivery, from docs/protocol/channels.md."""
+"""Direct delivery in unpadded slots, from docs/protocol/channels.md."""
 
 import os
 
@@ -24,58 +24,65 @@ class DirectDelivery:
         self._unread = []
 
     def send_offer(self, chain):
-        """Offers `chain`, and returns the slot with its key once the peer has answered."""
+        """Offers `chain`, and returns the match with its key once the peer has answered."""
         epoch = chain.get_sending_epoch()
         entry = _compute_entry(chain, epoch, self._own_salt)
-        self._encounter.send_record(DIRECT, OFFER, os.urandom(4 * OFFER_ENTRY_COUNT - 4), entry)
+        self._send_slot(OFFER + os.urandom(4 * OFFER_ENTRY_COUNT - 4) + entry)
         self._own_entry_count += OFFER_ENTRY_COUNT
         key = chain.derive_epoch_key(epoch, "direct", self._own_salt, self._peer_salt)
-        slot = self._own_entry_count - 1, key
-        self.receive_receipts(slot)
-        return slot
+        match = self._own_entry_count - 1, key
+        self.receive_receipts(match)
+        return match
 
-    def send_packets(self, slot, *packets):
-        items = b"".join(NO_ENVELOPE + packet.encode_packet() for packet in packets)
-        self._send_sealed(PACKETS, slot, items)
+    def send_packets(self, match, *packets):
+        items = b"".join(NO_ENVELOPE + _frame(_encode_timed(packet)) for packet in packets)
+        self._send_sealed(PACKETS, match, items)
 
-    def receive_receipts(self, slot):
-        return read_packet(self._receive_sealed(RECEIPTS, slot))
+    def receive_receipts(self, match):
+        return _read_timed(self._receive_sealed(RECEIPTS, match))
 
     def find_offer(self, chain):
-        """Waits until the peer offers `chain`, and returns the slot with its key."""
+        """Waits until the peer offers `chain`, and returns the match with its key."""
         while True:
             for epoch in chain.list_receiving_epochs():
                 entry = _compute_entry(chain, epoch, self._peer_salt)
                 if entry in self._peer_entries:
                     key = chain.derive_epoch_key(epoch, "direct", self._peer_salt, self._own_salt)
                     return self._peer_entries.index(entry), key
-            self._read_record()
+            self._read_slot()
 
-    def send_receipts(self, slot, packet):
-        self._send_sealed(RECEIPTS, slot, packet.encode_packet())
+    def send_receipts(self, match, packet):
+        self._send_sealed(RECEIPTS, match, _encode_timed(packet))
 
-    def receive_packets(self, slot):
-        reader, packets = self._receive_sealed(PACKETS, slot), []
+    def receive_packets(self, match):
+        reader, packets = self._receive_sealed(PACKETS, match), []
         while reader.remaining:
             reader.read_bytes(len(NO_ENVELOPE))
-            packets.append(read_packet(reader))
+            packets.append(_read_timed(Reader(reader.read_bytes(reader.read_integer(2)))))
         return packets
 
-    def _send_sealed(self, record_type, slot, plaintext):
-        index, key = slot
+    def _send_sealed(self, record_type, match, plaintext):
+        index, key = match
         sealed = encrypt_siv(key, record_type, plaintext)
-        self._encounter.send_record(DIRECT, record_type, encode_integer(index), sealed)
+        self._send_slot(record_type + encode_integer(index) + sealed)
 
-    def _receive_sealed(self, record_type, slot):
-        index, key = slot
+    def _send_slot(self, record):
+        self._encounter.send_record(DIRECT, _frame(record))
+
+    def _receive_sealed(self, record_type, match):
+        index, key = match
         prefix = record_type + encode_integer(index)
         while not (matches := [each for each in self._unread if each.startswith(prefix)]):
-            self._read_record()
+            self._read_slot()
         self._unread.remove(matches[0])
         return Reader(decrypt_siv(key, record_type, matches[0].removeprefix(prefix)))
 
-    def _read_record(self):
-        record = self._encounter.receive_record(DIRECT)
+    def _read_slot(self):
+        reader = Reader(self._encounter.receive_record(DIRECT))
+        while reader.remaining:
+            self._handle_record(reader.read_bytes(reader.read_integer(2)))
+
+    def _handle_record(self, record):
         if record.startswith(OFFER):
             reader = Reader(record.removeprefix(OFFER))
             self._peer_entries += [reader.read_bytes(4) for _ in range(OFFER_ENTRY_COUNT)]
@@ -84,7 +91,20 @@ class DirectDelivery:
             self._unread.append(record)
 
 
+def _frame(data):
+    return encode_integer(len(data), 2) + data
+
+
+def _encode_timed(packet):
+    return encode_integer(packet.get_end_time(), 4) + packet.encode_packet(packet.get_end_time())
+
+
+def _read_timed(reader):
+    reference_time = reader.read_integer(4)
+    return read_packet(reader, reference_time)
+
+
 def _compute_entry(chain, epoch, offerer_salt):
-    direct_address = chain.compute_address(epoch, 2**64 - 1)
+    direct_address = chain.compute_secret(epoch, 2**64 - 1)
     value = compute_prf(derive_channel_key(offerer_salt, "direct offer"), direct_address)
     return encode_integer(value % 2**32, 4)

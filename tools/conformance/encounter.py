@@ -1,21 +1,28 @@
-"""docs/protocol/encounter.md: one side of an encounter."""
+"""docs/protocol/encounter.md: one side of a phone round, where keys are derived."""
 
 import collections
 import time
 
-from filters import EMPTY_FUSE_FILTER, decode_rice_page, encode_rice_page, query_fuse_filter
+from filters import decode_rice_page, encode_rice_page
 from primitives import Reader, compute_prf, compute_sha256, decode_integer, encode_integer
 
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
-RELAY_BEACON, TRANSFER = 64, 65
-# The first byte of a hello's body.
-PHONE, RELAY_BOX = 0x10, 0x11
-ENVELOPE_BYTES_BY_CLASS = [112, 184, 288]
-HEADER_BYTES = 14
+OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
+TRANSFER = 64
+# The first byte of a phone's hello.
+PHONE = 0x20
+ENVELOPE_BYTES_BY_CLASS = [45, 82, 108, 135, 167, 207, 265, 340]
+HEADER_BYTES = 13
+FIRST_ENVELOPE_BYTE = 0x18
+# 2025-01-01T00:00:00Z, in hours since 1970.
+FIRST_HOUR = 482_136
 MAX_BATCH_ITEMS = 24
-VALUE_BITS_BY_ROLE = {PHONE: 20, RELAY_BOX: 23}
+VALUE_BITS = 20
 LAST_PAGE = 0x80
-STAY = bytes.fromhex("100000")
+# A resident with no heading, no admission value and no relay affinity.
+STAY = bytes.fromhex("8000003f00")
+# Weight code 0 and no progress hint.
+ITEM_PREFIX = b"\0\xff"
 TIMEOUT_SECONDS = 30
 
 
@@ -28,33 +35,38 @@ def get_address(envelope):
 
 
 def get_zone(envelope):
-    return decode_integer(envelope[12:14])
+    return decode_integer(envelope[11:13])
+
+
+def get_expiry_time(envelope):
+    high_bits = (envelope[0] - FIRST_ENVELOPE_BYTE) // 8
+    return (FIRST_HOUR + (high_bits << 16 | decode_integer(envelope[9:11]))) * 3600
 
 
 def encode_header(size_class, address, expiry_hour, zone):
-    fields = [(0x10 | size_class, 1), (address, 8), (expiry_hour, 3), (zone, 2)]
+    high_bits, low_bits = divmod(expiry_hour - FIRST_HOUR, 1 << 16)
+    first_byte = FIRST_ENVELOPE_BYTE + size_class + 8 * high_bits
+    fields = [(first_byte, 1), (address, 8), (low_bits, 2), (zone, 2)]
     return b"".join(encode_integer(*field) for field in fields)
 
 
-def read_envelope(reader):
-    version, size_class = divmod(reader.remaining[0], 16)
-    assert version == 1
+def read_item(reader):
+    """Returns the envelope after a weight code and a progress hint."""
+    reader.read_bytes(len(ITEM_PREFIX))
+    size_class = (reader.remaining[0] - FIRST_ENVELOPE_BYTE) % 8
     return reader.read_bytes(ENVELOPE_BYTES_BY_CLASS[size_class])
 
 
 class Encounter:
-    """Follows the peer's rounds, announces and serves `held`, and accepts every batch.
+    """Follows the peer's rounds, announces and serves `held`, and wants every offer and batch."""
 
-    With `held` None there is no announcement, so a phone waits for it in round 0.
-    """
-
-    def __init__(self, link, held=None, claim=STAY, role=PHONE, design="zoned"):
+    def __init__(self, link, held=(), claim=STAY):
         self.link = link
         self.round_number = -1
-        self.taken = []  # The copies given and the envelope of each confirmed item.
+        self.taken = []  # The copies given and the envelope of each item; 0 for a cache copy.
         self.served = []  # The envelopes of `held` that the peer requested.
         self.unread = collections.defaultdict(list)  # Kind -> record bodies.
-        self._held, self._claim, self._role, self._design = held, claim, role, design
+        self._held, self._claim = held, claim
         self._unconfirmed_batches = []
         self._start_round()
 
@@ -62,8 +74,8 @@ class Encounter:
         self.round_number += 1
         self.pages = []  # The content of the peer's pages in this round.
         self.is_announcement_complete = False
-        hello = bytes([self._role, self.round_number % 256]) + encode_integer(get_coarse_time(), 2)
-        self.send_record(HELLO, hello)
+        hello = bytes([PHONE, self.round_number % 256]) + encode_integer(get_coarse_time(), 2)
+        self.send_record(HELLO, hello, bytes(3 * 8))
 
     def send_record(self, kind, *parts):
         self.link.send_record(encode_integer(kind) + b"".join(parts))
@@ -87,14 +99,20 @@ class Encounter:
         if kind == HELLO:
             if body[1] == (self.round_number + 1) % 256:
                 self._start_round()
-            self.send_record(CLAIM, b"\0", self._claim)
-        elif kind == CLAIM and self._held is not None:
+            self.send_record(CLAIM, self._claim)
+        elif kind == CLAIM:
             self._send_announcement()
         elif kind == PAGE:
             self.is_announcement_complete, self.value_bits = divmod(body[0], LAST_PAGE)
             self.pages.append(body[1:])
         elif kind == REQUEST:
             self._answer_request(Reader(body))
+        elif kind == OFFER:
+            self.send_record(ANSWER, bytes(-(-len(body) // 16)))
+        elif kind == COPIES:
+            reader = Reader(body)
+            while reader.remaining:
+                self.taken.append((0, read_item(reader)))
         elif kind == BATCH:
             self._accept_batch(Reader(body))
         elif kind == CONFIRMATION:
@@ -107,16 +125,12 @@ class Encounter:
 
     def _compute_own_value(self, envelope):
         salted_hash = compute_prf(self.derive_salt(b"a", is_own=True), get_address(envelope))
-        return salted_hash >> 64 - VALUE_BITS_BY_ROLE[self._role]
+        return salted_hash >> 64 - VALUE_BITS
 
     def _send_announcement(self):
-        if self._design == "baseline":
-            assert not self._held, "this client only queries binary fuse filters"
-            value_bits, content = 1, EMPTY_FUSE_FILTER
-        else:
-            value_bits = VALUE_BITS_BY_ROLE[self._role]
-            content = encode_rice_page(list(map(self._compute_own_value, self._held)), value_bits)
-        self.send_record(PAGE, encode_integer(LAST_PAGE | value_bits), content)
+        content = encode_rice_page(list(map(self._compute_own_value, self._held)), VALUE_BITS)
+        self.send_record(PAGE, encode_integer(LAST_PAGE | VALUE_BITS), content)
+        self.send_record(END)
 
     def _answer_request(self, reader):
         while reader.remaining:
@@ -130,13 +144,13 @@ class Encounter:
     def _accept_batch(self, reader):
         items = []
         while reader.remaining:
-            items.append((reader.read_integer(), read_envelope(reader)))
+            items.append((reader.read_integer(), read_item(reader)))
         assert len(items) <= MAX_BATCH_ITEMS
         self._unconfirmed_batches.append(items)
         self.send_record(ACKNOWLEDGMENT, encode_integer((1 << len(items)) - 1, 3))
 
     def read_entries(self):
-        """Returns the page index and value of each entry of the peer's `zoned` announcement."""
+        """Returns the page index and value of each entry of the peer's announcement."""
         self.run_until(lambda: self.is_announcement_complete)
         pages = [decode_rice_page(page, self.value_bits) for page in self.pages]
         return [(index, value) for index, values in enumerate(pages) for value in values]
@@ -146,9 +160,6 @@ class Encounter:
         self.run_until(lambda: self.is_announcement_complete)
         salt = self.derive_salt(b"a", is_own=False)
         hashes = [compute_prf(salt, get_address(envelope)) for envelope in envelopes]
-        if self._design == "baseline":
-            hashes = [each for each in hashes if query_fuse_filter(b"".join(self.pages), each)]
-            return [(0, each >> 64 - self.value_bits) for each in hashes]
         values = {each >> 64 - self.value_bits for each in hashes}
         return [entry for entry in self.read_entries() if entry[1] in values]
 
@@ -171,10 +182,11 @@ class Encounter:
 
     def hand_off_envelopes(self, envelopes, copy_count=1):
         """Gives `copy_count` copies of each, keeps none, and returns those that were stored."""
-        stored = []
+        stored, prefix = [], encode_integer(copy_count) + ITEM_PREFIX
+        self.run_until(lambda: self.unread[CLAIM])
         for start in range(0, len(envelopes), MAX_BATCH_ITEMS):
             batch = envelopes[start : start + MAX_BATCH_ITEMS]
-            self.send_record(BATCH, *(encode_integer(copy_count) + each for each in batch))
+            self.send_record(BATCH, *(prefix + each for each in batch))
             mask = decode_integer(self.receive_record(ACKNOWLEDGMENT))
             self.send_record(CONFIRMATION, bytes(3))
             stored += [each for index, each in enumerate(batch) if mask >> index & 1]

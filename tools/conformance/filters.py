@@ -1,10 +1,6 @@
 """The set encodings of docs/protocol/link.md."""
 
-import struct
-
 COUNT_BITS = 11
-FUSE_MULTIPLIER = 0x9E3779B97F4A7C15
-EMPTY_FUSE_FILTER = b"\1\0\0"
 
 
 def _get_remainder_bits(value_bits, count):
@@ -33,19 +29,3 @@ def decode_rice_page(page, value_bits):
         values.append(value)
     assert encode_rice_page(values, value_bits) == page
     return values
-
-
-def query_fuse_filter(data, hash_value):
-    version, seed, segment_bits = data[:3]
-    assert version == 1
-    fingerprints = struct.unpack(f">{(len(data) - 3) // 2}H", data[3:])
-    if not fingerprints:
-        return False
-    length = 1 << segment_bits
-    x = (hash_value + seed) * FUSE_MULTIPLIER % 2**64
-    x = (x ^ x >> 32) * FUSE_MULTIPLIER % 2**64
-    x ^= x >> 32
-    i = (x >> 32) * (len(fingerprints) - 2 * length) >> 32
-    j = (i + length) ^ (x >> 18) % length
-    k = (i + 2 * length) ^ x % length
-    return (x ^ x >> 32) % 65536 == fingerprints[i] ^ fingerprints[j] ^ fingerprints[k]

@@ -38,11 +38,11 @@ def wait_until(get_result):
 
 
 def create_envelopes(count, zone, lifetime_hours=24):
-    """Returns envelopes of every size class, with random addresses and ciphertexts."""
+    """Returns envelopes of several size classes, with random addresses and ciphertexts."""
     expiry_hour, envelopes = int(time.time()) // 3600 + lifetime_hours, []
     for index in range(count):
-        header = encode_header(index % 3, secrets.randbits(64), expiry_hour, zone)
-        envelopes.append(header + os.urandom(ENVELOPE_BYTES_BY_CLASS[index % 3] - HEADER_BYTES))
+        header = encode_header(index % 7, secrets.randbits(64), expiry_hour, zone)
+        envelopes.append(header + os.urandom(ENVELOPE_BYTES_BY_CLASS[index % 7] - HEADER_BYTES))
     return envelopes
 
 
@@ -128,7 +128,7 @@ class DaemonTestCase(unittest.TestCase):
         return Link(self.open_socket(), network_key or self.network.key, self.daemon_address)
 
     def start_encounter(self, **options):
-        return Encounter(self.open_link(), design=self.network.design, **options)
+        return Encounter(self.open_link(), **options)
 
     def store_envelopes(self, envelopes, copy_count=1):
         """Hands `envelopes` to the daemon in an encounter of their own."""

@@ -4,11 +4,12 @@ import json
 import re
 
 from channel import (
-    HANDSHAKE, INTRODUCTION, MESSAGE, RECEIPT, Packet, Session, compute_session_id,
-    compute_zone_digest, decode_uri,
+    HANDSHAKE, MESSAGE, MESSAGE_ID, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL, Packet, Session,
+    compute_session_id, compute_zone_digest, decode_uri,
 )  # fmt: skip
 from direct import DirectDelivery
 from fixtures import DaemonTestCase
+from primitives import encode_integer
 
 
 class ChannelTest(DaemonTestCase):
@@ -25,13 +26,14 @@ class ChannelTest(DaemonTestCase):
         self.taken_envelopes = []
 
     def create_packet(self, kind, body=b"", **fields):
-        return Packet(kind, self.zone, compute_zone_digest(self.zone), body, **fields)
+        status = encode_integer(self.zone, 2) + bytes([compute_zone_digest(self.zone), 255])
+        return Packet(kind, body, {STATUS: status}, **fields)
 
     def accept_invitation(self):
         """Returns the invitation chain and the packet of handshake message 1."""
         invitation = decode_uri(self.call_api("POST", "invitations", name=self.contact_name)["uri"])
         self.assertEqual(invitation.home_zone, self.zone)
-        message = self.session.write_message_1(invitation.static_key, invitation.secret)
+        message = self.session.write_message_1(invitation.static_key, invitation.derive_psk())
         return invitation.create_chain(), self.create_packet(HANDSHAKE, message)
 
     def invite_daemon(self):
@@ -44,7 +46,7 @@ class ChannelTest(DaemonTestCase):
 
     def take_packet(self, chain, is_expected=lambda packet: True):
         """Returns an expected packet of `chain` that the daemon hands off now, or has before."""
-        encounter = self.start_encounter(held=[])
+        encounter = self.start_encounter()
 
         def find_packet():
             while encounter.taken:
@@ -78,17 +80,18 @@ class ChannelTest(DaemonTestCase):
 
     def test_initiator_sends_before_the_reply_and_gets_a_receipt(self):
         self.hand_off_packet(*self.accept_invitation())
-        message = self.create_packet(MESSAGE, "Le col est fermé.".encode())
+        message = self.create_packet(MESSAGE, "Le col est fermé.".encode(), sequence=1)
+        message_id = self.session.compute_message_id(message, is_from_initiator=True)
         self.hand_off_packet(self.session.early_chain, message)
         printed = map(json.loads, self.run_node_command("receive", "--json").splitlines())
         self.assertIn(
-            (message.message_id.hex(), self.contact_name, "Le col est fermé."),
+            (message_id.hex(), self.contact_name, "Le col est fermé."),
             [(each["id"], each["from"], each["text"]) for each in printed],
         )
         self.session.read_message_2(self.take_packet(self.session.reply_chain).body)
         receipt = self.take_packet(self.session.receive_chain, lambda each: each.acknowledgments)
-        self.assertEqual(receipt.acknowledgments, (message.message_id[4:],))
-        self.assertEqual(receipt.zone_digest, compute_zone_digest(self.zone))
+        self.assertEqual(receipt.acknowledgments, (message_id[4:],))
+        self.assertEqual(receipt.options[STATUS][2], compute_zone_digest(self.zone))
         self.hand_off_packet(self.session.send_chain, self.create_packet(RECEIPT))
         self.assert_established()
 
@@ -96,11 +99,11 @@ class ChannelTest(DaemonTestCase):
         invitation = self.invite_daemon()
         message_id = self.send_text("x" * 230, ttl_seconds=7200)
         message_1 = self.take_packet(invitation.create_chain())
-        message_2 = self.session.answer_message_1(message_1.body, invitation.secret)
+        message_2 = self.session.answer_message_1(message_1.body, invitation.derive_psk())
         self.assertEqual(self.session.superseded_id, 0)
         message = self.take_packet(self.session.early_chain)
         self.assertEqual(
-            (message.kind, message.message_id, message.ttl_seconds, message.body),
+            (message.kind, message.options[MESSAGE_ID], message.get_ttl_seconds(), message.body),
             (MESSAGE, message_id, 7200, b"x" * 230),
         )
         self.hand_off_packet(self.session.reply_chain, self.create_packet(HANDSHAKE, message_2))
@@ -112,8 +115,10 @@ class ChannelTest(DaemonTestCase):
 
     def test_daemon_requests_its_envelope_and_delivers_a_resend_once(self):
         self.connect_by_envelopes()
-        message = self.create_packet(MESSAGE, b"x" * 230, trip_zone=0, ttl_seconds=3600)
-        message.creation_time = message.sealing_time - 60
+        message = self.create_packet(MESSAGE, b"x" * 230, sequence=1)
+        message.options[TTL] = encode_integer(3600, 3)
+        message.options[SEALING_TIME] = encode_integer(message.creation_time, 4)
+        message.creation_time -= 60
         for _ in range(2):
             held = [self.session.send_chain.seal_envelope(message, self.zone)]
             encounter = self.start_encounter(held=held)
@@ -135,27 +140,30 @@ class ChannelTest(DaemonTestCase):
         self.take_packet(self.session.receive_chain, lambda packet: packet.body == b"new keys")
         self.assert_established()
 
-    def test_introduction_starts_a_handshake(self):
+    def test_accepted_introduction_starts_a_handshake(self):
         self.connect_by_envelopes()
         third = Session()
         invitation = third.create_invitation(self.zone)
         body = b"\1" + invitation.encode_fields() + b"\5third"
-        self.hand_off_packet(self.session.send_chain, self.create_packet(INTRODUCTION, body))
+        self.hand_off_packet(self.session.send_chain, self.create_packet(NOTICE, body))
         self.assertEqual(self.get_contact("third")["introduced_by"], self.contact_name)
-        third.answer_message_1(self.take_packet(invitation.create_chain()).body, invitation.secret)
+        self.run_node_command("contact", "accept", "third")
+        message_1 = self.take_packet(invitation.create_chain())
+        third.answer_message_1(message_1.body, invitation.derive_psk())
 
     def test_direct_delivery_connects_and_delivers_in_one_round(self):
         invitation_chain, message_1 = self.accept_invitation()
         direct = DirectDelivery(self.start_encounter())
         direct.send_packets(direct.send_offer(invitation_chain), message_1)
-        slot = direct.find_offer(self.session.reply_chain)
-        direct.send_receipts(slot, self.create_packet(RECEIPT))
-        self.session.read_message_2(direct.receive_packets(slot)[0].body)
+        match = direct.find_offer(self.session.reply_chain)
+        direct.send_receipts(match, self.create_packet(RECEIPT))
+        self.session.read_message_2(direct.receive_packets(match)[0].body)
 
-        message = self.create_packet(MESSAGE, b"face to face")
-        slot = direct.send_offer(self.session.send_chain)
-        direct.send_packets(slot, message)
-        self.assertEqual(direct.receive_receipts(slot).acknowledgments, (message.message_id[4:],))
+        message = self.create_packet(MESSAGE, b"face to face", sequence=1)
+        message_id = self.session.compute_message_id(message, is_from_initiator=True)
+        match = direct.send_offer(self.session.send_chain)
+        direct.send_packets(match, message)
+        self.assertEqual(direct.receive_receipts(match).acknowledgments, (message_id[4:],))
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["face to face"])
         self.assert_established()
 
@@ -164,9 +172,10 @@ class ChannelTest(DaemonTestCase):
         message_id = self.send_text("face to face")
         encounter = self.start_encounter()
         direct = DirectDelivery(encounter)
-        slot = direct.find_offer(self.session.receive_chain)
-        direct.send_receipts(slot, self.create_packet(RECEIPT))
-        packets = direct.receive_packets(slot)
-        self.assertEqual([(p.message_id, p.body) for p in packets], [(message_id, b"face to face")])
-        direct.send_receipts(slot, self.create_packet(RECEIPT, acknowledgments=[message_id[4:]]))
+        match = direct.find_offer(self.session.receive_chain)
+        direct.send_receipts(match, self.create_packet(RECEIPT))
+        [packet] = direct.receive_packets(match)
+        self.assertEqual(packet.body, b"face to face")
+        self.assertEqual(self.session.compute_message_id(packet, False), message_id)
+        direct.send_receipts(match, self.create_packet(RECEIPT, acknowledgments=[message_id[4:]]))
         encounter.run_until(lambda: self.list_records("outbox")[0]["state"] == "delivered")

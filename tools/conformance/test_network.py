@@ -64,26 +64,25 @@ class NetworkFileTest(DaemonTestCase):
             self.assertEqual(record, b"\3" + encode_symbol(update.data, record[1:5]))
 
 
-class RelayBoxTest(DaemonTestCase):
+class RelayTest(DaemonTestCase):
+    """Where keys are derived, a relay runs the phone round. The client has no relay round."""
+
     @classmethod
     def setUpClass(cls):
         super().setUpClass()
-        cls.create_network()
+        cls.create_network("--set", "privacy_delay_seconds=0")
         cls.run_operator_command("relay", "provision", "Ford")
         cls.run_node_command("relay", "install", cls.network_directory / "bundles/ford.bundle")
         cls.start_daemon()
 
-    def test_log_holds_the_network_file_and_an_acknowledged_deposit(self):
-        [envelope] = self.store_envelopes(create_envelopes(1, self.zone), copy_count=0)
+    def test_log_holds_the_network_file_and_an_acknowledged_copy(self):
+        [envelope] = self.store_envelopes(create_envelopes(1, self.zone))
         records = read_records(self.data_directory / "store")
         self.assertIn((NETWORK_FILE_TYPE, self.network.data), records)
         self.assertIn((ENVELOPE_TYPE, envelope), records)
 
-    def test_deposits_are_announced_on_several_pages_and_served(self):
-        envelopes = self.store_envelopes(create_envelopes(1100, self.zone), copy_count=0)
-        encounter = self.start_encounter(claim=b"")
-        oldest, newest = envelopes[:1], envelopes[-1:]
-        self.assertIn(0, dict(encounter.find_entries(newest)))
-        self.assertIn(1, dict(encounter.find_entries(oldest)))
-        self.assertEqual(encounter.value_bits, 23)
-        encounter.fetch_envelopes(oldest + newest)
+    def test_copies_are_announced_on_several_pages_and_served(self):
+        envelopes = self.store_envelopes(create_envelopes(1100, self.zone))
+        encounter = self.start_encounter()
+        self.assertEqual({index for index, _ in encounter.find_entries(envelopes)}, {0, 1})
+        encounter.fetch_envelopes(envelopes[:1] + envelopes[-1:])

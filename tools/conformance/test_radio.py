@@ -28,7 +28,7 @@ class RadioTest(DaemonTestCase):
     def run_encounter(self, link):
         link.mtu_bytes = LINK_MTU_BYTES
         encounter = Encounter(link)
-        self.assertEqual(encounter.receive_record(CLAIM), b"\0" + STAY)
+        self.assertEqual(encounter.receive_record(CLAIM), STAY)
         envelopes = create_envelopes(3, zone=0)
         self.assertEqual(encounter.hand_off_envelopes(envelopes), envelopes)
         return encounter
