@@ -3,9 +3,7 @@ package org.driftpost.cli.replay;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.driftpost.replay.adversary.AdversaryKeys;
 import org.driftpost.replay.adversary.AdversaryReplay;
 import org.driftpost.replay.adversary.AdversaryReplay.Behavior;
@@ -43,36 +41,18 @@ final class AdversaryOptions {
           "Fit the attacks on replays of this other scenario (default: cross-validate over phones).")
   @Nullable Path fittingDirectory;
 
-  @Option(
-      names = "--adversary-private-travel",
-      paramLabel = "SHARE",
-      converter = ConditionOptions.ShareConverter.class,
-      description =
-          "Turn private travel on for this share of the phones, and score them separately.")
-  private double privateTravelShare;
-
   boolean isEnabled() {
-    return requested
-        || keys != null
-        || onlyBehavior != null
-        || fittingDirectory != null
-        || privateTravelShare > 0;
+    return requested || keys != null || onlyBehavior != null || fittingDirectory != null;
   }
 
   AdversaryReplay.Options createOptions() {
     return new AdversaryReplay.Options(
         onlyBehavior == null ? EnumSet.allOf(Behavior.class) : EnumSet.of(onlyBehavior),
-        Objects.requireNonNullElse(keys, AdversaryKeys.RELAY),
-        privateTravelShare);
+        Objects.requireNonNullElse(keys, AdversaryKeys.RELAY));
   }
 
-  /** Returns the options for report.json. */
-  Map<String, Object> describeOptions() {
-    return new TreeMap<>(
-        Map.of(
-            "keys",
-            createOptions().keys().name().toLowerCase(Locale.ROOT),
-            "private_travel_share",
-            privateTravelShare));
+  /** Returns the name of the key set, for report.json. */
+  String getKeysName() {
+    return createOptions().keys().name().toLowerCase(Locale.ROOT);
   }
 }

@@ -156,7 +156,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 new AdversaryReplay.Input(scenario, settings),
                 loadFittingInput(),
                 adversary.createOptions());
-        reportFields.put("adversary", adversary.describeOptions());
+        reportFields.put("adversary_keys", adversary.getKeysName());
         reportFields.put("privacy", measured.privacy());
         return measured.result();
       }

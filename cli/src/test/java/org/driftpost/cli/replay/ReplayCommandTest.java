@@ -123,6 +123,22 @@ class ReplayCommandTest {
   }
 
   @Test
+  void passiveAdversaryAddsEveryMetricAndChangesNoDelivery() throws IOException {
+    assertThat(runReplay(output, notices::add, "--adversary-keys=one_phone")).isZero();
+    assertThat(output.resolve("deliveries.csv")).hasContent(expectedDeliveries);
+    assertThat(output.resolve("report.json"))
+        .content()
+        .contains(
+            "one_phone",
+            "relay_tracking",
+            "active_tracking",
+            "targeted_tracking",
+            "marker_tracing",
+            "sender_recipient",
+            "same_zone");
+  }
+
+  @Test
   void loadMultipliesTheMessages() throws IOException {
     assertThat(runReplay(output, notices::add, "--load=3")).isZero();
     assertThat(Files.readAllLines(output.resolve("deliveries.csv")))
@@ -140,6 +156,8 @@ class ReplayCommandTest {
             "--phone-storage=5",
             "--missing-fixes=2",
             "--clock-skew=-1",
+            "--adversary-keys=all",
+            "--adversary-fit=" + scenario,
             "--links=wire")) {
       assertThat(runReplay(output, notices::add, option)).as(option).isEqualTo(2);
     }

@@ -41,15 +41,14 @@ public final class AdversaryReplay {
    * What to measure.
    *
    * @param behaviors must not be empty
-   * @param privateTravelShare the share of phones that use private travel
    */
-  public record Options(Set<Behavior> behaviors, AdversaryKeys keys, double privateTravelShare) {}
+  public record Options(Set<Behavior> behaviors, AdversaryKeys keys) {}
 
   /**
    * The measurements.
    *
    * @param result that of the first scored run, with the violations of all runs. With passive
-   *     relays and no private travel it equals a replay without an adversary
+   *     relays it equals a replay without an adversary
    * @param privacy the "privacy" object of report.json
    */
   public record Outcome(ReplayResult result, ObjectNode privacy) {}
@@ -111,7 +110,7 @@ public final class AdversaryReplay {
     NetworkFile network = NetworkFile.decode(input.settings().network());
     Keyring keyring =
         options.keys().createKeyring(input.scenario(), network, replay.spillDirectory());
-    Geography geography = new Geography(input, keyring, options.privateTravelShare());
+    Geography geography = new Geography(input, keyring);
     RelayObserver observer =
         new RelayObserver(geography, keyring, behavior == Behavior.ACTIVE, input.settings().seed());
     ReplayResult result = replay.run(input.scenario(), input.settings(), observer);
@@ -129,9 +128,7 @@ public final class AdversaryReplay {
         behavior == Behavior.ACTIVE ? "active_tracking" : "relay_tracking",
         tracking.createTrials(visit -> true));
     if (behavior == Behavior.ACTIVE) {
-      trials.put(
-          "targeted_tracking",
-          tracking.createTrials(visit -> visit.relay == scenario.getNearestRelay(visit.phone)));
+      trials.put("targeted_tracking", tracking.createTrials(geography::isTargeted));
       trials.put(
           "marker_tracing",
           MarkerTrials.createTrials(visits, observer.getItineraries(), geography));

@@ -1,11 +1,11 @@
 package org.driftpost.replay.adversary;
 
+import com.carrotsearch.hppc.BitMixer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.ZoneMap;
@@ -20,6 +20,9 @@ import org.driftpost.replay.scenario.ScenarioNetwork;
  * questions.
  */
 final class Geography {
+  /** One phone in this many is a target. Fewer would stand out more, but give too few trials. */
+  private static final int TARGET_DIVISOR = 3;
+
   final Scenario scenario;
   final ZoneMap trialMap;
 
@@ -27,14 +30,14 @@ final class Geography {
   private final int[] networkZones;
   private final BitSet couriers = new BitSet();
   private final BitSet keyedNodes = new BitSet();
-  private final BitSet privateTravellers = new BitSet();
+  private final boolean[] privateTravellers;
 
-  Geography(AdversaryReplay.Input input, Keyring keyring, double privateTravelShare) {
+  Geography(AdversaryReplay.Input input, Keyring keyring) {
     scenario = input.scenario();
     trialMap = ScenarioNetwork.create(scenario, Design.ZONED, Map.of()).getZoneMap();
     trialZones = new int[scenario.getNodeCount()];
     networkZones = new int[trialZones.length];
-    SplittableRandom random = new SplittableRandom(input.settings().seed());
+    privateTravellers = new boolean[trialZones.length];
     for (NodeSpec spec : NodeSpec.listAll(scenario, input.settings())) {
       int node = spec.index();
       trialZones[node] = trialMap.findZone(scenario.getHome(node));
@@ -42,7 +45,6 @@ final class Geography {
       couriers.set(node, spec.courierZones().length > 0);
       keyedNodes.set(
           node, !keyring.getZoneKeys(networkZones[node], VirtualClock.START_SECONDS).isEmpty());
-      privateTravellers.set(node, random.nextDouble() < privateTravelShare && isProtected(node));
     }
   }
 
@@ -61,14 +63,20 @@ final class Geography {
     return scenario.isPhone(node) && !couriers.get(node);
   }
 
-  boolean usesPrivateTravel(int node) {
-    return privateTravellers.get(node);
+  /** Returns whether {@code visit} is one of a chosen phone to the relay of its home. */
+  boolean isTargeted(Visit visit) {
+    return Math.floorMod(BitMixer.mix32(visit.phone + 1), TARGET_DIVISOR) == 0
+        && visit.relay == scenario.getNearestRelay(visit.phone);
+  }
+
+  void markPrivateTraveller(int phone) {
+    privateTravellers[phone] = true;
   }
 
   /** Returns the groups of a trial about {@code phone} that ends in the zone of {@code node}. */
   Set<Trial.Group> listGroups(int phone, int node) {
     Set<Trial.Group> groups = EnumSet.noneOf(Trial.Group.class);
-    if (usesPrivateTravel(phone)) {
+    if (privateTravellers[phone]) {
       groups.add(Trial.Group.PRIVATE_TRAVEL);
     }
     if (!keyedNodes.isEmpty() && !keyedNodes.get(node)) {

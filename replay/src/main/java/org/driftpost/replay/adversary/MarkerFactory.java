@@ -9,7 +9,9 @@ import org.driftpost.core.platform.RandomSource;
 
 /** Creates the envelopes that a relay plants in one visit, all for one random other zone. */
 final class MarkerFactory {
-  private static final int MIN_LIFETIME_HOURS = 36;
+  /** A marker outlives the 24 hours of a trial by half a day. */
+  static final int MIN_LIFETIME_HOURS = 36;
+
   private static final int EXPIRY_CHOICE_COUNT = 3;
 
   private final int nowHour;

@@ -54,7 +54,7 @@ final class RelayObserver implements EncounterHook {
   // By node. The engine never overlaps the encounters of one node.
   private final Map<Integer, Site> sites = new TreeMap<>();
   private final List<Itinerary> itineraries;
-  private final boolean[] configured;
+  private final boolean[] seenPhones;
 
   RelayObserver(Geography geography, Keyring keyring, boolean active, long seed) {
     this.geography = geography;
@@ -68,7 +68,7 @@ final class RelayObserver implements EncounterHook {
             relay -> sites.put(relay, new Site(sites.size(), scenario.getHome(relay), keyring)));
     tracers = new Tracers(sites.size());
     itineraries = Stream.generate(Itinerary::new).limit(scenario.getNodeCount()).toList();
-    configured = new boolean[scenario.getNodeCount()];
+    seenPhones = new boolean[scenario.getNodeCount()];
   }
 
   /** Returns the pooled logs, in time order. */
@@ -87,10 +87,10 @@ final class RelayObserver implements EncounterHook {
   public Participant intercept(Side side, Participant original) {
     if (scenario.isPhone(side.nodeIndex())) {
       recordZone(side.nodeIndex(), side.slice());
-      if (!configured[side.nodeIndex()] && geography.usesPrivateTravel(side.nodeIndex())) {
-        configured[side.nodeIndex()] = true;
-        side.node().setPrivateTravel(true);
+      if (!seenPhones[side.nodeIndex()] && side.node().getStatus().privateTravel()) {
+        geography.markPrivateTraveller(side.nodeIndex());
       }
+      seenPhones[side.nodeIndex()] = true;
       if (active && scenario.isRelay(side.peerIndex())) {
         probePhone(side);
         return SILENT;
@@ -148,6 +148,7 @@ final class RelayObserver implements EncounterHook {
         new MarkerFactory(visit, site, keyring.getNetwork().getZoneMap().getZoneCount(), random);
     Visit lastMarked = visit.stay.findLastMarked();
     if (lastMarked == null
+        || geography.isTargeted(visit)
         || visit.timeSeconds - lastMarked.timeSeconds >= MARKING_INTERVAL_SECONDS) {
       visit.setMarked();
     }
@@ -164,9 +165,12 @@ final class RelayObserver implements EncounterHook {
     }
     if (visit.isMarked() && acceptedAsPhone) {
       phoneProbe.plantMarkers(channel, markers, tracers);
-    } else if (visit.isMarked()) {
-      relayProbe.echoUploads(channel);
+    }
+    if (blind && site.cipher == null && geography.isTargeted(visit)) {
       relayProbe.sendPlainMarkers(channel, markers);
+      relayProbe.suppressUploads(channel);
+    } else if (visit.isMarked() && !acceptedAsPhone) {
+      relayProbe.echoUploads(channel);
       relayProbe.streamMarkers(channel);
     }
     if (acceptedAsPhone && (!blind || site.cipher != null)) {

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.crypto.AddressPrf;
@@ -30,9 +29,6 @@ final class RelayProbe {
   private static final int ANNOUNCED_COUNT = 3 * Page.ENTRY_COUNT;
   private static final int INVENTORY_MARGIN_BITS = 11;
   private static final int MARKER_HEADER_COUNT = 4;
-
-  /** A marker outlives the 24 hours of a trial by a column. */
-  private static final int MIN_MARKER_HOURS = 36;
 
   private static final int PLAIN_LINK_COUNT = 4;
   private static final int PLAIN_COUNT_PER_LINK = 4;
@@ -100,19 +96,22 @@ final class RelayProbe {
    */
   void echoUploads(ProbeChannel channel) {
     long cellMask = random.nextLong();
-    try (ProbeLink link = openLink(channel)) {
-      RecordBuilder record = new RecordBuilder(RecordKind.WRAPPED_ITEMS, channel.getProperties());
-      for (byte[] item : uploadsByTag.values()) {
-        int cell = HeaderHistogram.toCell(recorder.getWrappedHeaderKey(item, 0));
-        if ((cellMask >>> cell & 1) == 1) {
-          CacheItem.setPriority(item, 0, 1);
-          link.addItem(record, item);
-          visit.echoCounts[cell]++;
-        }
-      }
-      link.flushItems(record);
-      link.exchangeRecords();
-    }
+    List<byte[]> items =
+        uploadsByTag.values().stream()
+            .filter(item -> (cellMask >>> getCell(item) & 1) == 1)
+            .toList();
+    items.forEach(item -> visit.echoCounts[getCell(item)]++);
+    streamItems(channel, items);
+  }
+
+  /**
+   * Streams back all of the phone's uploads, and then all that the relay has. Streamed copies
+   * displace those that the phone would upload, so that it stands out by uploading little.
+   */
+  void suppressUploads(ProbeChannel channel) {
+    List<byte[]> items = new ArrayList<>(uploadsByTag.values());
+    getLastingItems().values().forEach(items::addAll);
+    streamItems(channel, items);
   }
 
   private List<Received> sendInventory(ProbeChannel channel, long[] tags) {
@@ -130,23 +129,32 @@ final class RelayProbe {
 
   /** Streams only the envelopes with a few random outer headers, which later relays can count. */
   void streamMarkers(ProbeChannel channel) {
-    Map<Integer, ArrayDeque<byte[]>> itemsByHeader =
-        site.retainTransitItems(HeaderHistogram.toHeaderKey(0, visit.getHour() + MIN_MARKER_HOURS));
-    List<Integer> headerKeys = new ArrayList<>(itemsByHeader.keySet());
+    List<ArrayDeque<byte[]>> cells = new ArrayList<>(getLastingItems().values());
     int maxBytes = channel.getRemainingBytes() * 3 / 4 / MARKER_HEADER_COUNT;
+    List<byte[]> items = new ArrayList<>();
+    for (int i = 0; i < MARKER_HEADER_COUNT && !cells.isEmpty(); i++) {
+      ArrayDeque<byte[]> cell = cells.remove(random.nextInt(cells.size()));
+      cell.stream().limit(maxBytes / cell.getFirst().length).forEach(items::add);
+    }
+    items.forEach(item -> visit.markerCounts[getCell(item)]++);
+    streamItems(channel, items);
+  }
+
+  private Map<Integer, ArrayDeque<byte[]>> getLastingItems() {
+    return site.retainTransitItems(
+        HeaderHistogram.toHeaderKey(0, visit.getHour() + MarkerFactory.MIN_LIFETIME_HOURS));
+  }
+
+  private int getCell(byte[] item) {
+    return HeaderHistogram.toCell(recorder.getWrappedHeaderKey(item, 0));
+  }
+
+  private void streamItems(ProbeChannel channel, List<byte[]> items) {
     try (ProbeLink link = openLink(channel)) {
       RecordBuilder record = new RecordBuilder(RecordKind.WRAPPED_ITEMS, channel.getProperties());
-      for (int i = 0; i < MARKER_HEADER_COUNT && !headerKeys.isEmpty(); i++) {
-        int headerKey = headerKeys.remove(random.nextInt(headerKeys.size()));
-        int remainingBytes = maxBytes;
-        for (byte[] item : Objects.requireNonNull(itemsByHeader.get(headerKey))) {
-          remainingBytes -= item.length;
-          if (remainingBytes >= 0) {
-            CacheItem.setPriority(item, 0, 1);
-            link.addItem(record, item);
-            visit.markerCounts[HeaderHistogram.toCell(headerKey)]++;
-          }
-        }
+      for (byte[] item : items) {
+        CacheItem.setPriority(item, 0, 1);
+        link.addItem(record, item);
       }
       link.flushItems(record);
       link.exchangeRecords();

@@ -123,7 +123,7 @@ final class TrackingFeatures {
     float heading = candidate.getTrait(Trait.HEADING_ZONE);
     row.add(heading == geography.getNetworkZone(query.relay) ? 1 : 0);
     row.add(heading == query.getTrait(Trait.HEADING_ZONE) ? 1 : 0);
-    row.add(candidate.heldCookie.getSize());
+    row.add(candidate.heldCookie.getSize(), geography.isTargeted(query) ? 1 : 0);
     row.add(marked != null && candidate.heldTracers.contains(marked.plantedTracer) ? 1 : 0);
   }
 

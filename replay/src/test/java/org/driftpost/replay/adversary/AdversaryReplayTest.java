@@ -19,6 +19,7 @@ import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.replay.engine.DeviceOptions;
 import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.engine.ProgressListener;
 import org.driftpost.replay.engine.RunSettings;
@@ -110,7 +111,7 @@ class AdversaryReplayTest {
   }
 
   private static AdversaryReplay.Options createActiveOptions(AdversaryKeys keys) {
-    return new AdversaryReplay.Options(Set.of(AdversaryReplay.Behavior.ACTIVE), keys, 0);
+    return new AdversaryReplay.Options(Set.of(AdversaryReplay.Behavior.ACTIVE), keys);
   }
 
   @Test
@@ -120,7 +121,7 @@ class AdversaryReplayTest {
             Design.BASELINE,
             null,
             new AdversaryReplay.Options(
-                EnumSet.allOf(AdversaryReplay.Behavior.class), AdversaryKeys.RELAY, 0));
+                EnumSet.allOf(AdversaryReplay.Behavior.class), AdversaryKeys.RELAY));
 
     assertThat(privacy.fieldNames())
         .toIterable()
@@ -154,9 +155,9 @@ class AdversaryReplayTest {
     Keyring keyring =
         keys.createKeyring(
             input.scenario(), NetworkFile.decode(input.settings().network()), directory);
-    RelayObserver observer =
-        new RelayObserver(new Geography(input, keyring, privateTravelShare), keyring, true, 1);
-    createReplay().run(input.scenario(), input.settings(), observer);
+    RelayObserver observer = new RelayObserver(new Geography(input, keyring), keyring, true, 1);
+    DeviceOptions devices = new DeviceOptions(0, 0, 0, 0, 0, 0, privateTravelShare, true, false);
+    createReplay().run(input.scenario(), input.settings().withDevices(devices), observer);
     return observer.listVisits();
   }
 
