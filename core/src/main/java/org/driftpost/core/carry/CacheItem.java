@@ -54,7 +54,7 @@ public final class CacheItem {
     return (firstByte & WRAPPED) != 0 && getLength(firstByte) > 0;
   }
 
-  static byte[] createVaccine(byte[] vaccine, int offset, int expiryHour) {
+  public static byte[] createVaccine(byte[] vaccine, int offset, int expiryHour) {
     return ByteBuffer.allocate(VACCINE_BYTES)
         .put(VACCINE)
         .put(vaccine, offset, Vaccine.BYTES)

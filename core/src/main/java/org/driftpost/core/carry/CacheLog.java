@@ -90,8 +90,11 @@ final class CacheLog {
     return segments;
   }
 
-  /** Registers the files of an earlier run. They get no further appends. */
-  void findSegments() {
+  /**
+   * Registers the files of an earlier run. They get no further appends, and new files start at
+   * {@code minSequence} or later.
+   */
+  void findSegments(long minSequence) {
     for (String name : storage.listCacheFiles()) {
       String digits = name.substring(SharedStorage.CACHE_PREFIX.length()).replace(SUFFIX, "");
       if (name.endsWith(SUFFIX) && digits.matches("[0-9]{10}")) {
@@ -103,6 +106,7 @@ final class CacheLog {
         }
       }
     }
+    nextSequence = Math.max(nextSequence, minSequence);
   }
 
   /** Returns the items of {@code segment} up to the first write whose checksum fails. */
@@ -153,6 +157,11 @@ final class CacheLog {
     return readFile(segment, getOffset(location), target, offset, length);
   }
 
+  /** Makes the next flush drop the segment of {@code location}. */
+  void markDamaged(int location) {
+    getSegment(location).failed = true;
+  }
+
   /** Counts {@code change} bytes at {@code location} as live, or as garbage if it is negative. */
   void changeLiveBytes(int location, int change) {
     getSegment(location).liveBytes += change;
@@ -167,7 +176,7 @@ final class CacheLog {
       if (segment.failed
           || segment.liveBytes == 0
           || storage.getKnownSize(segment.name) != segment.size) {
-        removeSegment(segment, null);
+        removeSegment(segment, EMPTY);
       }
     }
   }
@@ -188,14 +197,14 @@ final class CacheLog {
   void removeOldestSegment() {
     flush();
     if (!segments.isEmpty()) {
-      removeSegment(segments.get(0), null);
+      removeSegment(segments.get(0), EMPTY);
     }
   }
 
   void deleteFile(String name) {
     try {
       storage.delete(name);
-    } catch (IOException absentOrUndeletable) {
+    } catch (IOException undeletable) {
       // The next start finds a file that remains, and tries again.
     }
   }
@@ -221,8 +230,8 @@ final class CacheLog {
       if (victim == null || attempt == 0) {
         return false;
       }
-      byte[] content = new byte[victim.size];
-      removeSegment(victim, readFile(victim, 0, content, 0, content.length) ? content : null);
+      // A new checksum must not cover damage.
+      removeSegment(victim, readVerified(victim));
     }
   }
 
@@ -240,8 +249,8 @@ final class CacheLog {
     return victim;
   }
 
-  /** Deletes a segment. Its live items move to the head if its {@code content} is given. */
-  private void removeSegment(Segment segment, byte @Nullable [] content) {
+  /** Deletes a segment. The live items that {@code content} covers move to the head. */
+  private void removeSegment(Segment segment, byte[] content) {
     if (segment == head) {
       head = null;
       bufferedBytes = 0;
@@ -253,7 +262,7 @@ final class CacheLog {
         if (getSegmentSlot(location) == segment.slot && !index.hasFlag(slot, CopyIndex.COUNTED)) {
           int length = index.getLength(slot);
           segment.liveBytes -= length;
-          if (content == null) {
+          if (getOffset(location) + length > content.length) {
             index.remove(slot);
           } else {
             index.setLocation(slot, appendToHead(content, getOffset(location), length));

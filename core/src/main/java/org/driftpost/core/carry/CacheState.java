@@ -39,6 +39,7 @@ final class CacheState {
 
   private final LongIntHashMap coveredBytesBySequence = new LongIntHashMap();
   private long stayId = Long.MIN_VALUE;
+  private long endSequence;
 
   private CacheState() {}
 
@@ -101,6 +102,11 @@ final class CacheState {
     return stayId;
   }
 
+  /** Returns the sequence from which a new segment cannot be taken for one that is covered. */
+  long getEndSequence() {
+    return endSequence;
+  }
+
   /** Returns the saved attributes of an item, {@link #DEAD} or {@link #UNKNOWN}. */
   int getAttributes(CacheLog.Segment segment, int offset) {
     return offset >= coveredBytesBySequence.get(segment.sequence)
@@ -157,6 +163,7 @@ final class CacheState {
     while (input.position() < end) {
       long sequence = input.getLong();
       coveredBytesBySequence.put(sequence, input.getInt());
+      endSequence = Math.max(endSequence, sequence + 1);
       int unit = 0;
       for (int remaining = input.getInt(); remaining > 0; remaining--) {
         int gap = input.get() & 0xff;

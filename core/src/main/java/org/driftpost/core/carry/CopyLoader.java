@@ -51,7 +51,7 @@ public final class CopyLoader {
     if (loader.labelsMixed) {
       store.endStay();
     }
-    store.log.findSegments();
+    store.log.findSegments(loader.state.getEndSequence());
     store.log.getSegments().forEach(loader::loadSegment);
     store.indexes.forEach(CopyIndex::trimToSize);
     loader.reportCounts();

@@ -1,6 +1,7 @@
 package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -9,6 +10,7 @@ import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.RemovalReason;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
@@ -38,6 +40,9 @@ public final class CopyStore {
   private final Counters counters;
   private int scannedConfirmedHour;
   private int scannedHour;
+
+  /** Whether the local label holds wrapped items. */
+  private boolean wrapped;
 
   /** Creates an empty store, which {@link CopyLoader} fills. */
   CopyStore(
@@ -103,7 +108,16 @@ public final class CopyStore {
       return records.read(index.getLocation(slot), target, offset);
     }
     int length = index.getLength(slot);
-    return log.read(index.getLocation(slot), target, offset, length) ? length : 0;
+    if (!log.read(index.getLocation(slot), target, offset, length)) {
+      return 0;
+    }
+    // An item whose first byte is damaged would make the peer end every link that carries it.
+    if (CacheItem.getLength(target[offset]) != length
+        || CacheItem.isWrapped(target[offset]) != (wrapped && index == getCopies(Label.LOCAL))) {
+      log.markDamaged(index.getLocation(slot));
+      return 0;
+    }
+    return length;
   }
 
   /** Returns the count, which is 0 for a cache copy. */
@@ -285,6 +299,18 @@ public final class CopyStore {
     log.flush();
   }
 
+  /** Durably removes the cache copies and vaccines, or throws {@link StorageException}. */
+  public void eraseCache(RemovalReason reason) {
+    indexes.forEach(
+        index -> removeIf(index, slot -> !index.hasFlag(slot, CopyIndex.COUNTED), reason));
+    log.flush();
+    try {
+      storage.eraseCacheFiles();
+    } catch (IOException e) {
+      throw new StorageException("Cannot erase the cache: " + e.getMessage(), e);
+    }
+  }
+
   /** Removes what uptime has confirmed to be expired. It scans at most once an hour. */
   public void removeExpired() {
     int confirmedHour = (int) (clock.getConfirmedSeconds() / HOUR_SECONDS);
@@ -341,6 +367,7 @@ public final class CopyStore {
   }
 
   int indexWrapped(byte[] buffer, int offset, int location, int uploadNumber) {
+    wrapped = true;
     int flags =
         (CacheItem.isForThisZone(buffer, offset) ? CopyIndex.FOR_THIS_ZONE : 0)
             | (CacheItem.isVaccine(buffer[offset]) ? CopyIndex.WRAPPED_VACCINE : 0);

@@ -83,11 +83,25 @@ public final class SharedStorage extends ForwardingStorage {
 
   @Override
   public void delete(String name) throws IOException {
-    // A failed append may have created no file, and a cache file is never read again anyway.
+    try {
+      super.delete(name);
+    } catch (IOException e) {
+      // A failed append may have created no file. One that remains still counts toward the cap.
+      if (listFiles().contains(name)) {
+        throw e;
+      }
+    }
     setSize(name, 0);
     sizes.remove(name);
     cacheNames.remove(name);
-    super.delete(name);
+  }
+
+  /** Deletes every cache file, so that no power loss brings one back. */
+  void eraseCacheFiles() throws IOException {
+    for (String name : listCacheFiles()) {
+      delete(name);
+    }
+    syncDirectory();
   }
 
   private void reclaimSpace(int neededBytes) throws IOException {

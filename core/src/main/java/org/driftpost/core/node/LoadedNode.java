@@ -218,13 +218,18 @@ public final class LoadedNode implements EncounterHost {
     if (!position.equals(preferences.stationaryPosition())) {
       setStationary(false);
     }
+    boolean erasing = leaving && preferences.privateTravel();
+    if (erasing) {
+      // Before the new zone is staged, so that the next fix repeats an erasure that failed.
+      copies.eraseCache(RemovalReason.WITHDRAWN);
+      copies.removeAll(RemovalReason.WITHDRAWN);
+    }
     movement.recordFix(position);
     if (leaving || !staying) {
       endStay();
     }
     staying = true;
-    if (leaving && preferences.privateTravel()) {
-      copies.removeAll(RemovalReason.WITHDRAWN);
+    if (erasing) {
       endpoint.resealPending();
       commit();
     }

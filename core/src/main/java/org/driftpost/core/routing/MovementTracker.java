@@ -91,7 +91,10 @@ public final class MovementTracker {
 
   /** Continues with the latest fix of a tracker that a reload has replaced. */
   public void copyFix(MovementTracker previous) {
-    if (previous.position != null && position == null) {
+    // A failed commit may have lost the move to that fix's zone.
+    if (previous.position != null
+        && position == null
+        && previous.getCurrentZone() == getCurrentZone()) {
       position = previous.position;
       fixMillis = previous.fixMillis;
     }
