@@ -4,10 +4,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
 
-/** P4: two announcements of one identity, its clones included, share only what chance gives. */
+/**
+ * P4: two announcements, offers or inventories of one identity, its clones included, share only
+ * what chance gives.
+ */
 final class AnnouncementChecker implements Device.Observer {
   /** Per compared pair. A million runs compare under a billion pairs. */
   private static final double FALSE_ALARM_PROBABILITY = 1e-13;
@@ -16,7 +23,9 @@ final class AnnouncementChecker implements Device.Observer {
 
   private final World world;
   private final String deviceName;
-  private final Deque<int[]> recentPages = new ArrayDeque<>();
+
+  /** The sorted values of the latest records, for each kind. */
+  private final Map<Statistic, Deque<int[]>> recentValues = new EnumMap<>(Statistic.class);
 
   AnnouncementChecker(World world, String deviceName) {
     this.world = world;
@@ -25,14 +34,28 @@ final class AnnouncementChecker implements Device.Observer {
 
   @Override
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
-    if (!sent || buffer[offset] != RecordKind.PAGE) {
-      return;
+    byte kind = buffer[offset];
+    ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
+    if (sent && kind == RecordKind.OFFER) {
+      IntStream values = Arrays.stream(Offer.decode(body).entries()).map(Offer::getValue);
+      compareValues(Statistic.COMPARED_OFFER_PAIRS, values, Offer.VALUE_BITS);
+    } else if (sent && kind == RecordKind.PAGE) {
+      Page page = Page.decode(body);
+      compareValues(
+          Statistic.COMPARED_ANNOUNCEMENT_PAIRS, Arrays.stream(page.values()), page.valueBits());
+    } else if (sent && kind == RecordKind.INVENTORY) {
+      // The lowest bit marks a vaccine, and is no part of the hash.
+      Page page = Page.decode(body);
+      IntStream values = Arrays.stream(page.values()).map(value -> value >>> 1);
+      compareValues(Statistic.COMPARED_INVENTORY_PAIRS, values, page.valueBits() - 1);
     }
-    Page page = Page.decode(ByteBuffer.wrap(buffer, offset + 1, length - 1));
-    int[] values = Arrays.stream(page.values()).distinct().toArray();
-    int valueBits = page.valueBits();
+  }
+
+  private void compareValues(Statistic kind, IntStream sentValues, int valueBits) {
+    int[] values = sentValues.sorted().distinct().toArray();
+    Deque<int[]> recentPages = recentValues.computeIfAbsent(kind, unused -> new ArrayDeque<>());
     for (int[] earlier : recentPages) {
-      world.count(Statistic.COMPARED_ANNOUNCEMENT_PAIRS);
+      world.count(kind);
       // For independent values, P(at least k shared) <= mean^k / k!.
       double mean = (double) values.length * earlier.length / (1L << valueBits);
       double probability = 1;
@@ -44,7 +67,7 @@ final class AnnouncementChecker implements Device.Observer {
       }
       if (probability < FALSE_ALARM_PROBABILITY) {
         throw new Violation(
-            "P4", "two announcements of " + deviceName + " share " + sharedCount + " entries");
+            "P4", "two lists of " + deviceName + " share " + sharedCount + " entries");
       }
     }
     recentPages.add(values);

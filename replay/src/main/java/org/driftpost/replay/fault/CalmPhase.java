@@ -38,6 +38,7 @@ final class CalmPhase {
       if (!device.getNode().getStatus().clockTrusted()) {
         throw new Violation("liveness", device.name + " does not trust its corrected clock");
       }
+      device.enrollIfNeeded();
       device.moveTo(device.homeSite);
       if (device.damaged) {
         // Damage counts as a restore, and the restart may just have found it.
@@ -204,12 +205,14 @@ final class CalmPhase {
   }
 
   private void meetInPairs() {
+    population.devices.forEach(device -> device.moveTo(device.homeSite));
     for (int i = 0; i < population.devices.size(); i++) {
       for (int j = 0; j < i; j++) {
-        Meeting meeting = new Meeting(world, Meeting.Conditions.PERFECT);
-        meeting.addLink(
+        Population.colocateDevices(population.devices.get(i), population.devices.get(j));
+        LinkGroup links = new LinkGroup(world, LinkGroup.Conditions.PERFECT);
+        links.addLink(
             population.devices.get(i), population.devices.get(j), Population.LINKS.get(1));
-        meeting.run(population::checkChangedInboxes);
+        links.run(population::checkChangedInboxes);
         population.checkChangedInboxes();
       }
     }

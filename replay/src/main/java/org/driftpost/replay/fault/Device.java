@@ -8,9 +8,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.Contact;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
@@ -26,6 +27,11 @@ final class Device {
 
     /** The disk was damaged, restored or emptied, so it may lack what the node committed. */
     default void handleDataLoss(DataLoss loss) {}
+
+    /** The phone, which travels privately and carried these envelopes, is about to change zones. */
+    default void handlePrivateTravel(Set<Long> carriedAddresses) {}
+
+    default void handleCallEnded() {}
   }
 
   enum DataLoss {
@@ -37,6 +43,7 @@ final class Device {
   private static final double RECOVERY_CRASH_PROBABILITY = 0.3;
   private static final double RECOVERY_ERROR_PROBABILITY = 0.15;
   private static final double POWER_LOSS_PROBABILITY = 0.75;
+  private static final double CACHE_LOSS_PROBABILITY = 0.05;
 
   final String name;
   final Role role;
@@ -67,28 +74,46 @@ final class Device {
   int generation;
 
   private final World world;
-  private final NetworkFile network;
+  private final Topology topology;
   private final long capacityBytes;
   private @Nullable Node node;
+  private final boolean travelsPrivately;
   private int site;
   private boolean restorePending;
 
-  Device(World world, NetworkFile network, String name, Role role, long capacityBytes, int site) {
+  Device(World world, Topology topology, String name, Role role, long capacityBytes, int site) {
     this.world = world;
-    this.network = network;
+    this.topology = topology;
     this.name = name;
     this.role = role;
     this.capacityBytes = capacityBytes;
     this.site = site;
     homeSite = site;
+    travelsPrivately = role == Role.PHONE && world.drawChance(0.2);
     clock = new FaultyClock(world);
     storage = new FaultyStorage(world, capacityBytes, world.random.nextBoolean());
   }
 
   void createNode() {
     generation++;
-    node = Node.create(createPlatform(), role, capacityBytes, network);
+    node = Node.create(createPlatform(), role, capacityBytes, topology.network);
+    enrollIfNeeded();
     node.setPosition(Topology.getPosition(site));
+    node.setPrivateTravel(travelsPrivately);
+  }
+
+  /** Enrolls a new phone, or one whose enrollment record was damaged. */
+  void enrollIfNeeded() {
+    EnrollmentCode code = topology.findCode(homeSite);
+    if (code != null
+        && role == Role.PHONE
+        && getNode().getStatus().enrollment().state() == EnrollmentStatus.State.MISSING) {
+      getNode().enroll(code);
+    }
+  }
+
+  int getSite() {
+    return site;
   }
 
   /** Returns the node, for calls that are made while no fault is scheduled. */
@@ -108,13 +133,38 @@ final class Device {
     } catch (StorageException e) {
       checkFailureWasInjected(e);
       recover();
+    } finally {
+      reportCallEnded();
     }
     return false;
   }
 
+  /** Gives the node a new fix. */
   void moveTo(int newSite) {
+    world.log(() -> name + " is at site " + newSite);
     site = newSite;
-    callNode(current -> current.setPosition(Topology.getPosition(newSite)));
+    callNode(this::setPosition);
+  }
+
+  private boolean isChangingZone(Node current) {
+    return current.getStatus().currentZone()
+        != topology.network.getZoneMap().findZone(Topology.getPosition(site));
+  }
+
+  private void setPosition(Node current) {
+    if (isChangingZone(current)) {
+      world.count(Statistic.ZONE_CHANGES);
+      if (travelsPrivately && !damaged) {
+        Set<Long> addresses = new HashSet<>();
+        current.forEachEnvelope((address, zone, count) -> addresses.add(address));
+        observers.forEach(observer -> observer.handlePrivateTravel(addresses));
+      }
+    }
+    current.setPosition(Topology.getPosition(site));
+  }
+
+  private void reportCallEnded() {
+    observers.forEach(Observer::handleCallEnded);
   }
 
   /** Ends the process now, by power loss or by a kill, and starts it again. */
@@ -175,7 +225,7 @@ final class Device {
 
   /** Returns a second device that runs on an image of this one's disk, and is not told so. */
   Device startClone() {
-    Device clone = new Device(world, network, name + "-clone", role, capacityBytes, site);
+    Device clone = new Device(world, topology, name + "-clone", role, capacityBytes, site);
     clone.storage = storage.copy();
     clone.damaged = damaged;
     return clone;
@@ -194,10 +244,14 @@ final class Device {
       storage.losePower();
       clock.reboot();
     }
+    if (world.drawChance(CACHE_LOSS_PROBABILITY)) {
+      storage.loseCacheFiles();
+    }
   }
 
   /** Loads the node, with crashes during recovery. A running node reloads itself. */
   void recover() {
+    reportCallEnded();
     boolean reloadsItself = node != null && !restorePending;
     boolean errorScheduled = storage.hasInjectedError();
     while (true) {
@@ -209,11 +263,13 @@ final class Device {
         errorScheduled = true;
       }
       storage.clearInjectedError();
+      boolean changingZone = false;
       try {
         if (!reloadsItself) {
           openNode();
         }
-        getNode().setPosition(Topology.getPosition(site));
+        changingZone = isChangingZone(getNode());
+        setPosition(getNode());
         storage.cancelFault();
         checkNode();
         storage.clearInjectedError();
@@ -223,9 +279,13 @@ final class Device {
         stopProcess();
         reloadsItself = false;
       } catch (StorageException e) {
-        // Only the response to damage, a restore or a failed sync needs disk space at startup.
+        // Only the response to damage, a restore, a failed sync or private travel needs disk space.
 
-        if (!storage.hasInjectedError() || !(damaged || restorePending || errorScheduled)) {
+        if (!storage.hasInjectedError()
+            || !(damaged
+                || restorePending
+                || errorScheduled
+                || (changingZone && travelsPrivately))) {
           throw new Violation("store", name + " cannot start: " + e.getMessage());
         }
         storage.removeSpaceLimit();

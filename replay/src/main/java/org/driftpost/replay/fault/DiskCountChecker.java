@@ -1,7 +1,6 @@
 package org.driftpost.replay.fault;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * crash they must show all of the interrupted commit, or none of it.
  */
 final class DiskCountChecker implements Device.Observer {
-  private static final int MAX_COUNT = 255;
 
   private final World world;
   private final Device device;
@@ -38,7 +36,10 @@ final class DiskCountChecker implements Device.Observer {
   private final Set<Long> unpredictableAddresses = new HashSet<>();
 
   private Map<Long, Integer> durableCounts = new HashMap<>();
-  private @Nullable Long justStoredAddress;
+
+  /** The address whose count has just changed, until a step or a removal gives the cause. */
+  private @Nullable Long unexplainedAddress;
+
   private boolean diskReplaced;
   private @Nullable Violation recoveryViolation;
 
@@ -53,22 +54,25 @@ final class DiskCountChecker implements Device.Observer {
   }
 
   @Override
-  public void onEnvelopeStored(long address, int destinationZone) {
-    justStoredAddress = unpredictableAddresses.add(address) ? address : null;
+  public void onCountChanged(long address, int count) {
+    acceptUnexplainedChange();
+    unexplainedAddress = address;
   }
 
   @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
-    world.log(() -> device.name + " removes " + address + ": " + reason);
-    if (reason != RemovalReason.HANDED_OVER && reason != RemovalReason.ADJUSTED_TO_ZERO) {
-      unpredictableAddresses.add(address);
-      handoffs.exemptAddress(address);
-    }
-    if (reason == RemovalReason.HANDED_OVER && !handoffs.peerUnchecked) {
-      world.count(Statistic.HANDOFFS_OF_ALL_COPIES);
-    }
+    boolean counted = Objects.equals(unexplainedAddress, address);
+    world.log(
+        () -> device.name + " removes " + address + ": " + reason + (counted ? ", counted" : ""));
     if (reason == RemovalReason.EVICTED) {
-      world.count(Statistic.EVICTIONS);
+      world.count(counted ? Statistic.EVICTIONS_OF_COUNTED_COPIES : Statistic.EVICTIONS);
+    }
+    if (counted
+        && (reason == RemovalReason.HANDED_OVER || reason == RemovalReason.ADJUSTED_TO_ZERO)) {
+      unexplainedAddress = null;
+    } else if (counted) {
+      acceptUnexplainedChange();
+      handoffs.exemptAddress(address);
     }
   }
 
@@ -76,14 +80,8 @@ final class DiskCountChecker implements Device.Observer {
   public void onHandoffStep(long id, long address, HandoffStep kind, int givenCount, int change) {
     Step step = new Step(id, address, kind, givenCount, change);
     world.log(() -> device.name + " stages " + step);
-    if (kind == HandoffStep.PROVISIONAL_ADD && Objects.equals(justStoredAddress, address)) {
-      unpredictableAddresses.remove(address);
-    }
-    justStoredAddress = null;
+    unexplainedAddress = null;
     stagedSteps.add(step);
-    if (kind == HandoffStep.RESCALE) {
-      checkRescaledCount(step);
-    }
     if (handoffs.peerUnchecked || device.damaged) {
       handoffs.exemptAddress(address);
     }
@@ -103,6 +101,7 @@ final class DiskCountChecker implements Device.Observer {
     if (recoveryViolation != null) {
       throw recoveryViolation;
     }
+    acceptUnexplainedChange();
     Map<Long, Integer> expected = getCountsWithStagedSteps();
     boolean readsDisk = diskReplaced || !unpredictableAddresses.isEmpty();
     Map<Long, Integer> actual = readsDisk ? readCountsFromDisk() : expected;
@@ -129,28 +128,15 @@ final class DiskCountChecker implements Device.Observer {
     }
   }
 
-  private void checkRescaledCount(Step step) {
-    if (diskReplaced || device.damaged || unpredictableAddresses.contains(step.address())) {
-      // The count before the step is unknown.
-      return;
+  private void acceptUnexplainedChange() {
+    if (unexplainedAddress != null) {
+      unpredictableAddresses.add(unexplainedAddress);
+      unexplainedAddress = null;
     }
-    int count = getCountsWithStagedSteps().getOrDefault(step.address(), 0);
-    // Altered copies of an envelope share its address, and count is their sum.
-    if (count < 1 || (count > MAX_COUNT && count > MAX_COUNT * countEnvelopes(step.address()))) {
-      throw new Violation("P2", step + " gives count " + count + ", outside 1.." + MAX_COUNT);
-    }
-  }
-
-  private long countEnvelopes(long address) {
-    List<Long> addresses = new ArrayList<>();
-    RecordStore.open(device.storage.copy(), NodeListener.NONE)
-        .forEach(
-            RecordType.ENVELOPE,
-            (id, buffer, offset, length) -> addresses.add(Envelope.getAddress(buffer, offset)));
-    return Collections.frequency(addresses, address);
   }
 
   private void checkRecoveredCounts() {
+    acceptUnexplainedChange();
     Map<Long, Integer> actual = readCountsFromDisk();
     boolean rolledBack = diskReplaced || device.damaged || durableCounts.equals(actual);
     if (!rolledBack && !areEqual(getCountsWithStagedSteps(), actual, unpredictableAddresses)) {
@@ -173,7 +159,7 @@ final class DiskCountChecker implements Device.Observer {
     stagedSteps.clear();
     stagedHonestSteps.clear();
     unpredictableAddresses.clear();
-    justStoredAddress = null;
+
     diskReplaced = false;
   }
 

@@ -12,7 +12,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.fault.FaultyStorage.Fault;
 
-/** The first part of a run: random sends, meetings and waits, most of them under a fault. */
+/** The first part of a run: random sends, encounters and waits, most of them under a fault. */
 final class FaultPhase {
   private static final int STEP_COUNT = 28;
   private static final int FLOOD_ENCOUNTER_COUNT = 8;
@@ -28,6 +28,7 @@ final class FaultPhase {
   private final boolean hasDataLoss;
   private final boolean hasLyingPeers;
   private final boolean hasDiskErrors;
+  private final boolean hasCacheDamage;
   private final long maxWaitMillis;
 
   FaultPhase(World world, Population population) {
@@ -37,6 +38,7 @@ final class FaultPhase {
     hasDataLoss = world.drawChance(0.3);
     hasLyingPeers = world.drawChance(0.4);
     hasDiskErrors = world.drawChance(0.5);
+    hasCacheDamage = world.drawChance(0.3);
     maxWaitMillis = world.drawElement(List.of(60_000L, 4 * World.HOUR_MILLIS, World.DAY_MILLIS));
   }
 
@@ -51,6 +53,10 @@ final class FaultPhase {
       }
       if (hasDataLoss && world.drawChance(0.15)) {
         injectDataLoss(device);
+      }
+      if (hasCacheDamage && world.drawChance(0.3) && device.storage.damageCacheFile()) {
+        world.log(() -> device.name + " has a damaged cache file");
+        world.count(Statistic.DAMAGED_CACHE_FILES);
       }
       scheduleDiskFault(device);
       runAction(device);
@@ -98,7 +104,7 @@ final class FaultPhase {
     }
   }
 
-  /** Visits another device's home, and states a trip, which makes peers pass on all copies. */
+  /** Visits another device's home, and states a trip, which makes peers give it copies. */
   private void travel(Device phone) {
     Device host = population.drawOther(population.devices, phone);
     Position destination = Topology.getPosition(world.drawElement(population.phones).homeSite);
@@ -119,30 +125,42 @@ final class FaultPhase {
 
   /** Opens up to three links, which may share a device, repeat a pair or form a cycle. */
   private void meetDevices(Device first) {
-    Meeting meeting = new Meeting(world, drawConditions());
+    LinkGroup links = new LinkGroup(world, drawConditions());
     Device current = first;
     for (int i = world.drawElement(List.of(1, 1, 1, 2, 3)); i > 0; i--) {
       Device next = population.drawOther(population.devices, current);
+      positionDevices(current, next);
       boolean initiator = world.random.nextBoolean();
-      meeting.addLink(
+      links.addLink(
           initiator ? current : next,
           initiator ? next : current,
           world.drawElement(Population.LINKS));
       current = next;
     }
-    meeting.run(this::interruptMeeting);
+    links.run(this::interruptLinks);
   }
 
-  private Meeting.Conditions drawConditions() {
+  /** A move ends the links that a device has, so a group of links mostly stays at one site. */
+  private void positionDevices(Device current, Device next) {
+    if (current.getSite() == next.getSite() && world.drawChance(0.3)) {
+      world.count(Statistic.LINKS_WITHOUT_A_NEW_FIX);
+    } else if (current.getSite() != next.getSite() && world.drawChance(0.15)) {
+      world.count(Statistic.TUNNELLED_LINKS);
+    } else {
+      Population.colocateDevices(current, next);
+    }
+  }
+
+  private LinkGroup.Conditions drawConditions() {
     boolean noisy = world.drawChance(0.4);
-    return new Meeting.Conditions(
+    return new LinkGroup.Conditions(
         noisy ? world.random.nextDouble(0.25) : 0,
         noisy ? world.random.nextDouble(0.15) : 0,
         noisy ? world.random.nextDouble(0.5) : 0,
         world.drawChance(0.5) ? 1 + world.random.nextInt(40) : 200);
   }
 
-  private void interruptMeeting() {
+  private void interruptLinks() {
     population.checkChangedInboxes();
     int draw = world.random.nextInt(1000);
     if (draw < 5) {
@@ -154,12 +172,14 @@ final class FaultPhase {
       population.receiveMessages(world.drawElement(population.phones));
     } else if (draw < 19) {
       world.drawElement(population.devices).crash();
-    } else if (draw < 22 && hasClockFaults) {
+    } else if (draw < 22) {
+      world.drawElement(population.phones).moveTo(world.random.nextInt(population.siteCount));
+    } else if (draw < 25 && hasClockFaults) {
       injectClockFault(world.drawElement(population.devices));
     }
   }
 
-  /** Floods the device until it declines or evicts. One encounter fills an eighth at most. */
+  /** Floods the device until it declines or evicts. */
   private void fillStore(Device device) {
     for (int i = 0; i < FLOOD_ENCOUNTER_COUNT; i++) {
       meetLyingPeer(device, true);
@@ -169,13 +189,17 @@ final class FaultPhase {
   private void meetLyingPeer(Device device, boolean floods) {
     world.log(() -> device.name + " meets a lying peer");
     world.count(Statistic.LYING_PEERS);
-    LinkProperties link = Population.LINKS.get(1);
-    Meeting meeting = new Meeting(world, floods ? Meeting.Conditions.PERFECT : drawConditions());
-    meeting.addLink(
-        new LyingPeer(world, population.network, link, population.recordedEnvelopes, floods),
+    if (floods || world.drawChance(0.7)) {
+      device.moveTo(device.getSite());
+    }
+    LinkProperties link = floods ? Population.LINKS.get(1) : world.drawElement(Population.LINKS);
+    LinkGroup links =
+        new LinkGroup(world, floods ? LinkGroup.Conditions.PERFECT : drawConditions());
+    links.addLink(
+        new LyingPeer(world, population, device, link, floods),
         new DeviceLinkEnd(device, link, false));
     population.handoffChecker.peerUnchecked = true;
-    meeting.run(population::checkChangedInboxes);
+    links.run(population::checkChangedInboxes);
     population.handoffChecker.peerUnchecked = false;
   }
 

@@ -91,7 +91,9 @@ final class FaultyFile {
     cached = cached.clone();
     fillWithGarbage(cached, start, length, random);
     durable = durable.clone();
-    System.arraycopy(cached, start, durable, start, length);
+    if (start < durable.length) {
+      System.arraycopy(cached, start, durable, start, Math.min(length, durable.length - start));
+    }
   }
 
   private void resetTo(byte[] bytes) {

@@ -5,7 +5,9 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +96,7 @@ final class FaultyStorage implements Storage {
    * Overwrites part of a file, short of its last commit. Returns false if there is no such part.
    */
   boolean damageRegion() {
-    FaultyFile file = world.drawElement(new ArrayList<>(files.values()));
+    FaultyFile file = Objects.requireNonNull(files.get(world.drawElement(listFiles(false))));
     if (file.getSettledBytes() == 0) {
       return false;
     }
@@ -102,6 +104,36 @@ final class FaultyStorage implements Storage {
     int length = Math.min(1 + world.drawSkewed(MAX_DAMAGE_BYTES), file.getSettledBytes() - start);
     file.damage(start, length, world.random);
     return true;
+  }
+
+  /** Overwrites part of a cache file. Returns false if there is none. */
+  boolean damageCacheFile() {
+    List<String> names = listFiles(true);
+    FaultyFile file = names.isEmpty() ? null : files.get(world.drawElement(names));
+    if (file == null || file.getBytes().length == 0) {
+      return false;
+    }
+    int start = world.random.nextInt(file.getBytes().length);
+    int length = Math.min(1 + world.drawSkewed(MAX_DAMAGE_BYTES), file.getBytes().length - start);
+    file.damage(start, length, world.random);
+    return true;
+  }
+
+  /** Deletes about half of the cache files, as a cleaner does while no process runs. */
+  void loseCacheFiles() {
+    for (String name : listFiles(true)) {
+      if (world.random.nextBoolean()) {
+        world.count(Statistic.LOST_CACHE_FILES);
+        files.remove(name);
+        durableFiles.remove(name);
+      }
+    }
+  }
+
+  private List<String> listFiles(boolean cache) {
+    return files.keySet().stream()
+        .filter(name -> name.startsWith(SharedStorage.CACHE_PREFIX) == cache)
+        .toList();
   }
 
   long getTotalBytes() {

@@ -47,10 +47,7 @@ final class HandoffChecker {
   }
 
   void checkDurableStep(Step step) {
-    if (step.kind == HandoffStep.RESCALE) {
-      world.count(Statistic.RESCALED_COUNTS);
-    }
-    if (step.kind == HandoffStep.CAP || step.kind == HandoffStep.RESCALE) {
+    if (step.kind == HandoffStep.CAP) {
       return;
     }
     Handoff handoff = handoffs.computeIfAbsent(step.handoffId, unused -> new Handoff());

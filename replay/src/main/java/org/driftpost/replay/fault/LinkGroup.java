@@ -5,7 +5,7 @@ import java.util.List;
 import org.driftpost.core.link.LinkProperties;
 
 /** Links that are open at the same time. Their frames interleave in a random order. */
-final class Meeting {
+final class LinkGroup {
   /** The probability per frame of each fault, and the frame count after which all links vanish. */
   record Conditions(double loss, double repetition, double reordering, int maxFrameCount) {
     static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
@@ -21,7 +21,7 @@ final class Meeting {
   private final Conditions conditions;
   private final List<Direction> directions = new ArrayList<>();
 
-  Meeting(World world, Conditions conditions) {
+  LinkGroup(World world, Conditions conditions) {
     this.world = world;
     this.conditions = conditions;
   }

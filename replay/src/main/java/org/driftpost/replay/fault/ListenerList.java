@@ -13,6 +13,16 @@ record ListenerList(List<? extends NodeListener> listeners) implements NodeListe
   }
 
   @Override
+  public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
+    listeners.forEach(listener -> listener.onEnvelopeCreated(messageId, address, destinationZone));
+  }
+
+  @Override
+  public void onCountChanged(long address, int count) {
+    listeners.forEach(listener -> listener.onCountChanged(address, count));
+  }
+
+  @Override
   public void onEnvelopeStored(long address, int destinationZone) {
     listeners.forEach(listener -> listener.onEnvelopeStored(address, destinationZone));
   }

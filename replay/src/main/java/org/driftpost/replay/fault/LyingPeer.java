@@ -1,88 +1,132 @@
 package org.driftpost.replay.fault;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.driftpost.core.encounter.LinkProof;
+import org.driftpost.core.encounter.SiteCipher;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
+import org.driftpost.core.encounter.wire.Offer;
+import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.encounter.wire.RelayClaim;
+import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.encounter.wire.VisitClaim;
+import org.driftpost.core.filter.RicePage;
+import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.policy.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A peer with the network key that stores nothing. It acknowledges and confirms at random, floods,
- * and sends recorded envelopes again, unchanged or altered.
+ * A peer that stores nothing, and poses as a phone or as a relay. It has the network key, and may
+ * have the keys of a village. It answers at random, floods, and sends what a {@link Forger} draws.
  */
 final class LyingPeer implements LinkEnd, Link.Handler {
+  /** The records that would show a phone's copies or movements to a peer without the worker key. */
+  private static final Set<Byte> WORKER_RECORD_KINDS =
+      Set.of(
+          RecordKind.CLAIM,
+          RecordKind.PAGE,
+          RecordKind.REPLY,
+          RecordKind.BATCH,
+          RecordKind.ACKNOWLEDGMENT,
+          RecordKind.DIRECT,
+          RecordKind.OFFER,
+          RecordKind.OFFER_ANSWER,
+          RecordKind.COPIES,
+          RecordKind.VACCINES);
+
+  private static final int FLOOD_ITEM_COUNT = 20;
+
   private final World world;
-  private final List<byte[]> recordedEnvelopes;
+  private final Forger forger;
   private final FaultyClock clock;
   private final Link link;
-  private final int zoneCount;
   private final byte[] frameBuffer;
   private final Deque<byte[]> records = new ArrayDeque<>();
   private final boolean floods;
+  private final Role role;
+  private final int zone;
+  private final int site;
+  private final @Nullable Keyring keyring;
+  private final @Nullable SiteCipher cipher;
+  private final boolean expectsWorkerRecords;
+
+  private byte @Nullable [] zoneSignature;
   private int remainingBatchCount;
 
   LyingPeer(
       World world,
-      NetworkFile network,
+      Population population,
+      Device target,
       LinkProperties properties,
-      List<byte[]> recordedEnvelopes,
       boolean floods) {
-    this.floods = floods;
     this.world = world;
-    zoneCount = network.getZoneMap().getZoneCount();
-    this.recordedEnvelopes = recordedEnvelopes;
+    this.floods = floods;
+    forger = population.forger;
+    NetworkFile network = population.network;
+    long nowSeconds = world.nowMillis / 1000;
+    zone = network.getZoneMap().findZone(Topology.getPosition(target.getSite()));
+    site = network.getZoneMap().findSite(Topology.getPosition(target.getSite()));
+    int enrolledSite =
+        floods || world.drawChance(0.7)
+            ? target.getSite()
+            : world.random.nextInt(population.siteCount);
+    keyring = floods || world.drawChance(0.7) ? population.topology.getKeyring(enrolledSite) : null;
+    List<ZoneKey> zoneKeys = keyring == null ? List.of() : keyring.getZoneKeys(zone, nowSeconds);
+    cipher = zoneKeys.isEmpty() ? null : new SiteCipher(zoneKeys, site);
+    role =
+        world.drawChance(0.3) && (!floods || target.role == Role.PHONE) ? Role.RELAY : Role.PHONE;
+    expectsWorkerRecords =
+        network.areKeysDerived()
+            || target.role == Role.RELAY
+            || (keyring != null && role == Role.PHONE);
     clock = new FaultyClock(world);
-    byte[] networkKey = network.getNetworkKeys(world.nowMillis / 1000).get(0);
+    byte[] networkKey = network.getNetworkKeys(nowSeconds).get(0);
     link = new Link(true, networkKey, properties, clock, world.createRandomSource(), this);
     frameBuffer = new byte[properties.mtuBytes()];
     remainingBatchCount = floods ? 2 : 1 + world.drawSkewed(4);
   }
 
-  /** Returns an observer that adds each envelope that a device sends to {@code envelopes}. */
-  static Device.Observer createRecorder(List<byte[]> envelopes) {
-    return new Device.Observer() {
-      @Override
-      public void onRecord(byte[] hash, boolean sent, byte[] buffer, int offset, int length) {
-        if (sent && buffer[offset] == RecordKind.BATCH) {
-          for (int start :
-              Batch.decodeHandoffs(ByteBuffer.wrap(buffer, offset + 1, length - 1)).offsets()) {
-            envelopes.add(
-                Arrays.copyOfRange(buffer, start, start + Envelope.getLength(buffer[start])));
-          }
-        }
-      }
-    };
-  }
-
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
-    Role role = world.drawChance(0.25) ? Role.RELAY : Role.PHONE;
-    records.add(
-        new Hello(role, 0, world.random.nextInt(1 << 16), new byte[Hello.PROOF_BYTES]).encode());
+    byte[] codes = createRandomBytes(Hello.PROOF_BYTES);
+    if (keyring != null) {
+      LinkProof proof =
+          new LinkProof(keyring, world.nowMillis / 1000, zone, handshakeHash, initiator);
+      codes = proof.createCodes(world.createRandomSource());
+      zoneSignature = cipher == null ? null : proof.createSignature();
+    }
+    records.add(new Hello(role, 0, world.random.nextInt(1 << 16), codes).encode());
+    if (!expectsWorkerRecords && world.random.nextBoolean()) {
+      sendPhoneRecords(RecordKind.createRecord(RecordKind.CLAIM, createRandomBytes(Claim.BYTES)));
+    }
   }
 
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
-    switch (buffer[offset]) {
-      case RecordKind.CLAIM -> {
-        records.add(Arrays.copyOfRange(buffer, offset, offset + length));
-        for (int i = world.drawSkewed(12); i >= 0; i--) {
-          records.add(RecordKind.createRecord(RecordKind.REPLY, drawEnvelope(0.2)));
-        }
-        addBatch();
-      }
-      case RecordKind.PAGE -> records.add(Arrays.copyOfRange(buffer, offset, offset + length));
+    byte[] record = Arrays.copyOfRange(buffer, offset, offset + length);
+    if (!expectsWorkerRecords && WORKER_RECORD_KINDS.contains(record[0])) {
+      throw new Violation("P6", "a phone sends record kind " + record[0] + " on a relay link");
+    }
+    switch (record[0]) {
+      case RecordKind.CLAIM -> sendPhoneRecords(record);
+      case RecordKind.RELAY_CLAIM -> sendUploads();
+      case RecordKind.VISIT_CLAIM -> sendRelayRecords();
+      case RecordKind.PAGE -> echoPage(record);
+      case RecordKind.OFFER -> answerOffer(record);
       case RecordKind.BATCH -> addRandomAnswer(RecordKind.ACKNOWLEDGMENT);
       case RecordKind.ACKNOWLEDGMENT -> {
         addRandomAnswer(RecordKind.CONFIRMATION);
@@ -91,9 +135,69 @@ final class LyingPeer implements LinkEnd, Link.Handler {
       default -> {}
     }
     if (!floods && world.drawChance(0.03)) {
-      byte[] body = world.createRandomSource().nextBytes(world.drawSkewed(300));
-      records.add(RecordKind.createRecord(world.random.nextInt(RecordKind.DIRECT + 1), body));
+      records.add(
+          RecordKind.createRecord(
+              world.random.nextInt(RecordKind.CURSOR + 1),
+              createRandomBytes(world.drawSkewed(300))));
     }
+  }
+
+  private void sendPhoneRecords(byte[] claim) {
+    records.add(Arrays.copyOf(claim, 1 + Claim.BYTES));
+    for (int i = world.drawSkewed(12); i >= 0; i--) {
+      records.add(RecordKind.createRecord(RecordKind.REPLY, forger.drawEnvelope(0.2)));
+    }
+    addBatch();
+    addCopies();
+    addItems(RecordKind.VACCINES, forger::drawVaccine);
+    addItems(RecordKind.OFFER, () -> createRandomBytes(Integer.BYTES));
+  }
+
+  private void sendUploads() {
+    world.count(Statistic.LYING_UPLOADS);
+    byte[] signature =
+        zoneSignature == null ? createRandomBytes(ZoneKey.SIGNATURE_BYTES) : zoneSignature;
+    records.add(new VisitClaim(!floods, world.drawSkewed(100), signature).encode());
+    addWrappedItems(RecordKind.WRAPPED_ITEMS);
+  }
+
+  private void sendRelayRecords() {
+    world.count(Statistic.LYING_RELAYS);
+    boolean withInventory = world.random.nextBoolean();
+    boolean truthful = world.drawChance(0.8);
+    records.add(
+        new RelayClaim(withInventory, truthful ? zone : world.drawSkewed(1 << 16), site).encode());
+    // The narrowest values, so that a page matches a part of what the phone holds or expects.
+    int valueBits = RicePage.MIN_VALUE_BITS;
+    int[] values =
+        world.random.ints(world.drawSkewed(Page.ENTRY_COUNT), 0, 1 << valueBits).toArray();
+    records.add(
+        new Page(true, valueBits, values)
+            .encode(withInventory ? RecordKind.INVENTORY : RecordKind.PAGE));
+    addCopies();
+    addWrappedItems(RecordKind.WRAPPED_ITEMS);
+    addWrappedItems(RecordKind.REPLY);
+    records.add(RecordKind.createRecord(RecordKind.CURSOR, createRandomBytes(Long.BYTES)));
+  }
+
+  /** Announces the device's own page, and requests its entries. */
+  private void echoPage(byte[] record) {
+    records.add(record);
+    Page page = Page.decode(ByteBuffer.wrap(record, 1, record.length - 1));
+    long[] entries =
+        Arrays.stream(page.values())
+            .limit(world.drawSkewed(8))
+            .mapToLong(value -> Request.toEntry(0, value))
+            .toArray();
+    records.add(new Request(entries).encode());
+  }
+
+  private void answerOffer(byte[] record) {
+    byte[] answers = new byte[(record.length - 1) / Integer.BYTES];
+    for (int i = world.random.nextBoolean() ? 0 : answers.length; i < answers.length; i++) {
+      answers[i] = (byte) world.random.nextInt(Offer.VACCINATED + 1);
+    }
+    records.add(Offer.encodeAnswers(answers));
   }
 
   /** Sends the answer not at all, once or twice. */
@@ -104,41 +208,39 @@ final class LyingPeer implements LinkEnd, Link.Handler {
   }
 
   private void addBatch() {
-    if (remainingBatchCount-- <= 0) {
-      return;
+    if (remainingBatchCount-- > 0) {
+      addItems(
+          RecordKind.BATCH,
+          () ->
+              org.bouncycastle.util.Arrays.prepend(
+                  drawCopy(0.6), (byte) (floods ? 1 : world.drawSkewed(256))));
     }
-    List<byte[]> items = new ArrayList<>();
-    for (int i = floods ? Batch.MAX_ITEM_COUNT - 1 : world.drawSkewed(Batch.MAX_ITEM_COUNT);
-        i >= 0;
-        i--) {
-      byte[] envelope = drawEnvelope(0.6);
-      byte givenCount = (byte) (floods ? 1 : world.drawSkewed(256));
-      items.add(
-          ByteBuffer.allocate(3 + envelope.length)
-              .put(givenCount)
-              .putShort((short) 0)
-              .put(envelope)
-              .array());
-    }
-    records.add(
-        RecordKind.createRecord(
-            RecordKind.BATCH,
-            org.bouncycastle.util.Arrays.concatenate(items.toArray(new byte[0][]))));
   }
 
-  private byte[] drawEnvelope(double forgeryProbability) {
-    if (recordedEnvelopes.isEmpty() || world.drawChance(forgeryProbability)) {
-      return Envelope.create(
-          Envelope.SIZE_CLASS_COUNT - 1,
-          world.random.nextLong(),
-          world.nowMillis / 1000 + world.random.nextInt(Envelope.MAX_TTL_SECONDS),
-          world.random.nextInt(zoneCount));
+  private void addCopies() {
+    addItems(RecordKind.COPIES, () -> drawCopy(floods ? 1 : 0.6));
+  }
+
+  private void addWrappedItems(byte kind) {
+    addItems(kind, () -> forger.drawWrappedItem(cipher, floods ? 1 : 0.5));
+  }
+
+  private byte[] drawCopy(double forgeryProbability) {
+    return org.bouncycastle.util.Arrays.concatenate(
+        createRandomBytes(Batch.COPY_PREFIX_BYTES), forger.drawEnvelope(forgeryProbability));
+  }
+
+  private void addItems(byte kind, Supplier<byte[]> items) {
+    ByteArrayOutputStream record = new ByteArrayOutputStream();
+    record.write(kind);
+    for (int i = floods ? FLOOD_ITEM_COUNT : world.drawSkewed(Batch.MAX_ITEM_COUNT); i >= 0; i--) {
+      record.writeBytes(items.get());
     }
-    byte[] envelope = world.drawElement(recordedEnvelopes).clone();
-    if (world.drawChance(0.3)) {
-      envelope[world.random.nextInt(1, envelope.length)] ^= 1;
-    }
-    return envelope;
+    records.add(record.toByteArray());
+  }
+
+  private byte[] createRandomBytes(int length) {
+    return world.createRandomSource().nextBytes(length);
   }
 
   @Override

@@ -21,21 +21,25 @@ final class Population {
   private static final List<Integer> CAPACITIES_BYTES = List.of(32_000, 32_000, 48_000, 100_000);
 
   final int siteCount;
+  final Topology topology;
   final NetworkFile network;
   final List<Device> devices = new ArrayList<>();
   final List<Device> phones = new ArrayList<>();
   final HandoffChecker handoffChecker;
-  final List<byte[]> recordedEnvelopes = new ArrayList<>();
+  final Forger forger;
   final Map<String, Message> messagesByText = new LinkedHashMap<>();
 
   private final World world;
+  private final CacheChecker.History history = new CacheChecker.History(messagesByText.values());
   private final Map<Device, DeliveryChecker> deliveryCheckers = new LinkedHashMap<>();
   private final Map<Device, AnnouncementChecker> announcementCheckers = new LinkedHashMap<>();
 
   Population(World world) {
     this.world = world;
     siteCount = world.drawElement(List.of(1, 1, 2, 2, 3, 6));
-    network = Topology.drawNetwork(world, siteCount);
+    topology = Topology.draw(world, siteCount);
+    network = topology.network;
+    forger = new Forger(world, network.getZoneMap().getZoneCount());
     handoffChecker = new HandoffChecker(world);
     for (int i = world.random.nextInt(2, 4); i > 0; i--) {
       phones.add(addDevice("phone" + phones.size(), Role.PHONE));
@@ -53,7 +57,7 @@ final class Population {
   private Device addDevice(String name, Role role) {
     long capacityBytes = world.drawElement(CAPACITIES_BYTES);
     Device device =
-        new Device(world, network, name, role, capacityBytes, world.random.nextInt(siteCount));
+        new Device(world, topology, name, role, capacityBytes, world.random.nextInt(siteCount));
     DeliveryChecker deliveryChecker = new DeliveryChecker(world, device, messagesByText);
     AnnouncementChecker announcementChecker = new AnnouncementChecker(world, name);
     deliveryCheckers.put(device, deliveryChecker);
@@ -63,7 +67,8 @@ final class Population {
     device.observers.add(new OutboxChecker(world, device, messagesByText));
     device.observers.add(handoffChecker.addDevice(device));
     device.observers.add(announcementChecker);
-    device.observers.add(LyingPeer.createRecorder(recordedEnvelopes));
+    device.observers.add(new CacheChecker(world, device, forger, history));
+    device.observers.add(forger);
     device.createNode();
     devices.add(device);
     return device;
@@ -89,6 +94,13 @@ final class Population {
     clone.observers.add(Objects.requireNonNull(announcementCheckers.get(device)));
     clone.recover();
     return clone;
+  }
+
+  /** Moves a phone to the site of the other device, and gives both a fix there. */
+  static void colocateDevices(Device first, Device second) {
+    int site = (second.role == Role.RELAY ? second : first).getSite();
+    first.moveTo(site);
+    second.moveTo(site);
   }
 
   Device drawOther(List<Device> candidates, Device excluded) {

@@ -4,7 +4,7 @@ package org.driftpost.replay.fault;
 final class Violation extends Error {
   private static final long serialVersionUID = 1;
 
-  /** {@code promise} is P1 to P4, "liveness" or "store". */
+  /** {@code promise} is P1 to P6, "vaccine", "cache", "liveness" or "store". */
   Violation(String promise, String description) {
     super(promise + ": " + description);
   }

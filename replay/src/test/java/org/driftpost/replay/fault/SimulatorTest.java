@@ -3,10 +3,20 @@ package org.driftpost.replay.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
+  /**
+   * These occur less than once in 600 runs, so only the long runs of docs/promises.md count them.
+   */
+  private static final EnumSet<Statistic> RARE_STATISTICS =
+      EnumSet.of(
+          Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT,
+          Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK,
+          Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK);
+
   @Test
   void fixedSeedsReachEveryFaultAndBreakNoPromise() throws InterruptedException {
     Simulator.Result result = Simulator.runSeeds(1, 600, 2, null);
@@ -15,8 +25,9 @@ class SimulatorTest {
         .failures()
         .forEach((seed, cause) -> failures.add(Simulator.describeFailure(seed, cause)));
     assertThat(failures).isEmpty();
-    assertThat(result.statistics())
-        .allSatisfy((statistic, count) -> assertThat(count).as(statistic.name()).isPositive());
+    for (Statistic statistic : EnumSet.complementOf(RARE_STATISTICS)) {
+      assertThat(result.statistics().get(statistic)).as(statistic.name()).isPositive();
+    }
   }
 
   @Test
