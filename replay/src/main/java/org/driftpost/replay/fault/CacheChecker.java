@@ -59,6 +59,7 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
+    world.log(() -> device.name + " seals message " + messageId + " as " + address);
     stagedMessageIds.put(address, messageId);
   }
 
