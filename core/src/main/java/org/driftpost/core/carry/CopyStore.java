@@ -93,6 +93,19 @@ public final class CopyStore {
     return log.getBudgetBytes(records.getCapacityBytes() - ownerBytes * 5 / 4);
   }
 
+  /**
+   * Returns a lower bound on {@link #getCacheBudgetBytes} that holds whatever the private label
+   * has, if others' counted copies there take at most {@code maxPrivateCountedBytes}.
+   */
+  public long getGuaranteedBudgetBytes(long maxPrivateCountedBytes) {
+    long liveBytes =
+        records.getLiveBytes()
+            - getCopies(Label.PRIVATE).getCountedBytes()
+            + maxPrivateCountedBytes;
+    return log.getBudgetBytes(
+        records.getCapacityBytes() - records.getCompactedDiskBytes(liveBytes));
+  }
+
   /** Returns what others' counted copies take of the durable store. */
   public long getCountedBytes() {
     return getCopies(Label.LOCAL).getCountedBytes() + getCopies(Label.PRIVATE).getCountedBytes();

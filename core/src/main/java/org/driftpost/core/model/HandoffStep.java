@@ -9,7 +9,5 @@ public enum HandoffStep {
   /** The receiver added the remainder and its secret adjustment. */
   FINAL_ADD,
   /** The receiver discarded copies above the count cap. */
-  CAP,
-  /** Outside any handoff, a phone scaled its count on entering a zone. */
-  RESCALE
+  CAP
 }

@@ -156,7 +156,8 @@ final class ReceivedCopies implements CopyReceiver {
         endpoint.handleVaccine(address);
         committer.requestCommit();
       }
-      if (!kept && policy.reserveCached(CacheItem.VACCINE_BYTES)) {
+      // A private vaccine takes the space of its copy: a reservation could evict local ones.
+      if (!kept && (label == Label.PRIVATE || policy.reserveCached(CacheItem.VACCINE_BYTES))) {
         copies.addVaccine(label, buffer, offset, expiryHour, 0);
         kept = true;
       }

@@ -34,9 +34,16 @@ final class CacheBudget {
   private final CopyStore copies;
   private final MovementTracker movement;
   private final Supplier<Valuation> valuations;
+  private final long maxCountedBytes;
   private float evictedValue;
 
-  CacheBudget(CopyStore copies, MovementTracker movement, Supplier<Valuation> valuations) {
+  /** Each label has at most {@code maxCountedBytes} of others' counted copies. */
+  CacheBudget(
+      CopyStore copies,
+      MovementTracker movement,
+      Supplier<Valuation> valuations,
+      long maxCountedBytes) {
+    this.maxCountedBytes = maxCountedBytes;
     this.copies = copies;
     this.movement = movement;
     this.valuations = valuations;
@@ -80,8 +87,15 @@ final class CacheBudget {
   }
 
   private long getLocalBudgetBytes() {
+    if (movement.hasOneZone()) {
+      return copies.getNominalBudgetBytes();
+    }
     float share = movement.isInReceivingZone() ? RESIDENT_LOCAL_SHARE : VISITOR_LOCAL_SHARE;
-    return (long) (copies.getNominalBudgetBytes() * (double) (movement.hasOneZone() ? 1 : share));
+    // Beyond the guarantee, private counted copies would decide what the local label keeps.
+    return Math.min(
+        (long) (copies.getNominalBudgetBytes() * (double) share),
+        copies.getGuaranteedBudgetBytes(maxCountedBytes)
+            + copies.getCopies(Label.LOCAL).getCountedBytes());
   }
 
   private long getLocalBytes() {

@@ -40,6 +40,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final WeightAging aging;
   private final @Nullable RelayCache relayCache;
   private int sweepNumber;
+  private boolean zoneWasCertain = true;
   private long gatewayEndMillis = Long.MIN_VALUE;
 
   ZonedPolicy(
@@ -60,7 +61,7 @@ final class ZonedPolicy implements RoutingPolicy {
     this.platform = platform;
     linkClasses = !network.areKeysDerived();
     privacyDelaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS);
-    cacheBudget = new CacheBudget(copies, movement, this::createValuation);
+    cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
     aging = new WeightAging(copies, movement);
     relayCache =
         Policies.isBlindRelay(network, role) ? new RelayCache(network, copies, platform) : null;
@@ -209,9 +210,11 @@ final class ZonedPolicy implements RoutingPolicy {
     eviction.demotePrivateDownTo(getCountedLimitBytes());
     aging.renewInNewZone(createValuation());
     cacheBudget.handleStayEnded();
-    if (movement.isZoneCertain()) {
+    // Without a fix each encounter ends a stay, and only the first may lift the owner's limits.
+    if (movement.isZoneCertain() || zoneWasCertain) {
       usage.reset();
     }
+    zoneWasCertain = movement.isZoneCertain();
   }
 
   private long getCountedLimitBytes() {

@@ -84,8 +84,7 @@ final class Compactor {
         compactSegment(segments.getAll().get(i--));
       }
     }
-    compactToward(
-        index.getChargedBytes() * 7 / 5 + budget.minSegmentBytes, MAX_SEGMENTS_PER_COMMIT);
+    compactToward(budget.getCompactedDiskBytes(index.getChargedBytes()), MAX_SEGMENTS_PER_COMMIT);
   }
 
   private void compactToward(long targetBytes, int maxSegmentCount) throws IOException {

@@ -252,6 +252,11 @@ public final class RecordStore {
     return log.budget.liveLimitBytes;
   }
 
+  /** Returns the size to which compaction brings a log with {@code liveBytes}. */
+  public long getCompactedDiskBytes(long liveBytes) {
+    return log.budget.getCompactedDiskBytes(liveBytes);
+  }
+
   public long getDiskBytes() {
     return log.getDiskBytes();
   }

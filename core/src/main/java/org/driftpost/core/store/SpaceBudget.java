@@ -61,6 +61,10 @@ final class SpaceBudget {
     return roundToBlocks(Math.max(minSegmentBytes, Math.min(maxSegmentBytes, liveBytes / 32)));
   }
 
+  long getCompactedDiskBytes(long liveBytes) {
+    return liveBytes * 7 / 5 + minSegmentBytes;
+  }
+
   /** Returns the bytes that a record occupies in a segment, its mirror included. */
   int getStoredBytes(int typeCode, int bodyLength) {
     int entryBytes = EntryFormat.PUT_OVERHEAD_BYTES + bodyLength;
