@@ -17,6 +17,11 @@ final class LinkBudget {
   /** About the share of the time for which a phone would transmit without a duty cycle. */
   private static final double NEEDED_DUTY_CYCLE = 0.02;
 
+  /** At the owner's limit, a round carries little more than the two phones' own envelopes. */
+  private static final int EXHAUSTED_DIVISOR = 32;
+
+  private static final double MAX_EXHAUSTED_BYTES_PER_SECOND = 20_000;
+
   final boolean fast;
   private final NetworkFile network;
   private final double bytesPerSecond;
@@ -26,8 +31,11 @@ final class LinkBudget {
     this.network = network;
     this.throttle = throttle;
     fast = link.isFast();
+    double rate = link.bytesPerSecond() * Math.min(1, link.dutyCycle() / NEEDED_DUTY_CYCLE);
     bytesPerSecond =
-        link.bytesPerSecond() * Math.min(1, link.dutyCycle() / NEEDED_DUTY_CYCLE) / (1 << throttle);
+        throttle == Claim.MAX_THROTTLE
+            ? Math.min(rate, MAX_EXHAUSTED_BYTES_PER_SECOND) / EXHAUSTED_DIVISOR
+            : rate / (1 << throttle);
   }
 
   boolean isThrottled() {
