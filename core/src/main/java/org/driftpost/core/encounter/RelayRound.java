@@ -121,17 +121,18 @@ final class RelayRound implements Round {
     if (!claim.download()) {
       return;
     }
+    long cursor = linkCursor == RelayCache.NO_CURSOR ? claim.cursor() : linkCursor;
+    stream = cache.startStream(cursor, link.properties());
     if (!link.properties().isFast()) {
       announcer =
           new Announcer(
               copies,
               receiver,
-              cache.selectAnnounced(link.properties()),
+              stream.selectAnnounced(cache.getAnnouncedCount(link.properties())),
               link.ownSalt(),
               ANNOUNCEMENT_MARGIN_BITS);
     }
-    long cursor = linkCursor == RelayCache.NO_CURSOR ? claim.cursor() : linkCursor;
-    stream = cache.startStream(cursor, link.properties());
+
     streamRecord = new RecordBuilder(RecordKind.WRAPPED_ITEMS, link.properties());
   }
 

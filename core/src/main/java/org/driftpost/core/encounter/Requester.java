@@ -2,6 +2,7 @@ package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.driftpost.core.channel.Endpoint;
@@ -22,6 +23,9 @@ final class Requester {
   /** In an announcement with a smaller margin, too many addresses match by chance. */
   private static final int MIN_MARGIN_BITS = 8;
 
+  /** An index in {@link #addresses}, and the position of its value in the announcement. */
+  private record Match(int address, int position) {}
+
   private final Endpoint endpoint;
   private final Counters counters;
   private final RandomSource random;
@@ -33,6 +37,7 @@ final class Requester {
 
   private final LongArrayList hashes = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
+  private final ArrayDeque<Match> pendingMatches = new ArrayDeque<>();
   private @Nullable AddressPrf tags;
   private int maxTestCount;
 
@@ -65,21 +70,24 @@ final class Requester {
   /**
    * Returns the request to a relay for the latest page. Its size, 2 to 6, does not depend on the
    * matches, which only take the place of decoys.
+   *
+   * @param anyPage whether to request matches of earlier pages too, which no decoy hides. Only a
+   *     phone that depends on relays does
    */
-  byte @Nullable [] requestFixed(ValueTable table, Page page, RequestLimiter limiter) {
+  byte @Nullable [] requestFixed(
+      ValueTable table, Page page, RequestLimiter limiter, boolean anyPage) {
     int size = Math.min(page.values().length, 2 + random.nextInt(5));
     int pageStart = table.getSize() - page.values().length;
     IntArrayList positions = new IntArrayList();
-    findMatches(
-        table,
-        (address, position) -> {
-          if (positions.size() < size
-              && position >= pageStart
-              && !positions.contains(position)
-              && limiter.tryAcquire(names.get(address))) {
-            positions.add(position);
-          }
-        });
+    findMatches(table, (address, position) -> pendingMatches.add(new Match(address, position)));
+    while (positions.size() < size && !pendingMatches.isEmpty()) {
+      Match match = pendingMatches.remove();
+      if ((anyPage || match.position >= pageStart)
+          && !positions.contains(match.position)
+          && limiter.tryAcquire(names.get(match.address))) {
+        positions.add(match.position);
+      }
+    }
     while (positions.size() < size) {
       addDecoy(positions, table, page);
     }

@@ -138,7 +138,9 @@ final class VisitRound implements Round {
   }
 
   private void handlePage(Page page) {
-    byte[] request = requester.requestFixed(announcement.addPage(page), page, access.limiter());
+    byte[] request =
+        requester.requestFixed(
+            announcement.addPage(page), page, access.limiter(), visit.isIsolated());
     if (request != null) {
       urgentRecords.add(request);
     }

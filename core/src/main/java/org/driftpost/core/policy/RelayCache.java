@@ -1,8 +1,6 @@
 package org.driftpost.core.policy;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayDeque;
-import com.carrotsearch.hppc.predicates.IntPredicate;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -54,7 +52,7 @@ public final class RelayCache {
   private final CopyIndex items;
   private final Platform platform;
 
-  /** The high half of each cursor, so that one from before a restart is void. */
+  /** Part of each cursor, so that one from before a restart is void. */
   private final int runNumber;
 
   /** The expiry hour above the inventory entry of each evicted item, oldest first. */
@@ -70,7 +68,7 @@ public final class RelayCache {
     this.copies = copies;
     this.platform = platform;
     items = copies.getCopies(Label.LOCAL);
-    runNumber = 1 + platform.random().nextInt(Integer.MAX_VALUE - 1);
+    runNumber = 1 + platform.random().nextInt(Character.MAX_VALUE);
     // Upload numbers are not saved, and a lighter item is most likely an older one.
     uploadNumber = Weight.CODE_LIMIT / WEIGHT_CODES_PER_UPLOAD;
     for (int slot = 0; slot < items.getSize(); slot++) {
@@ -101,25 +99,17 @@ public final class RelayCache {
     return (int) ring[(evictedEntries.head + position - items.getSize()) % ring.length];
   }
 
-  /** Returns this zone's envelopes, as many as the link can announce. */
-  public Selection selectAnnounced(LinkProperties link) {
-    Selection.Builder builder = new Selection.Builder(items, items);
-    IntArrayList slots = items.findAll();
-    slots.removeAll(
-        (IntPredicate)
-            slot ->
-                !items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE)
-                    || items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE));
-    builder.addJittered(items, slots, platform.random().nextLong(), false);
+  /** Returns how many envelopes the link can announce. */
+  public int getAnnouncedCount(LinkProperties link) {
     int budgetBytes = new LinkBudget(network, link, 0).getBytes(Setting.RELAY_ANNOUNCEMENT_SECONDS);
-    return builder.build((int) (budgetBytes / ANNOUNCEMENT_ENTRY_BYTES));
+    return (int) (budgetBytes / ANNOUNCEMENT_ENTRY_BYTES);
   }
 
   /** Starts a stream of what {@code cursor} does not cover. */
   public RelayStream startStream(long cursor, LinkProperties link) {
     StreamRange known = StreamRange.decode(cursor);
     if (known.run() != runNumber) {
-      known = new StreamRange(runNumber, uploadNumber, uploadNumber);
+      known = new StreamRange(runNumber, uploadNumber, uploadNumber, uploadNumber);
     }
     float seconds = link.isFast() ? FAST_STREAM_SECONDS : SLOW_STREAM_SECONDS;
     int maxBytes =

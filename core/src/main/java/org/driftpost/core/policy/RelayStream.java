@@ -18,16 +18,23 @@ public final class RelayStream {
   private static final float DECAY = Tuning.get("stream_decay", 0.067);
 
   private static final float DECAY_POWER = 1.5f;
-  private static final int AGE_SHIFT = Long.SIZE - 1 - Character.SIZE;
+
+  /**
+   * A phone that visits regularly sees an envelope announced this often, as its requests are few.
+   */
+  private static final int REPEAT_COUNT = 3;
 
   private final CopyIndex items;
   private final RandomSource random;
   private final StreamRange known;
   private final int newestUpload;
   private final long[] addresses;
-  private final int[] slots;
+
+  /** Whether {@link #addresses} has all that the cursor does not cover. */
+  private final boolean complete;
+
+  private int announcedUpload;
   private int position;
-  private int remainingBytes;
 
   /** The uploads after this one have been streamed or were known. */
   private int oldestUpload;
@@ -39,38 +46,67 @@ public final class RelayStream {
     this.known = known;
     this.newestUpload = newestUpload;
     oldestUpload = newestUpload;
-    remainingBytes = maxBytes;
+    announcedUpload = known.announced();
     LongArrayList keys = new LongArrayList();
     for (int slot = 0; slot < items.getSize(); slot++) {
       if (!known.contains(items.getZone(slot))
           && (items.getWeight(slot) >= MIN_TRANSIT_WEIGHT
               || items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE))) {
-        keys.add((long) (char) (newestUpload - items.getZone(slot)) << AGE_SHIFT | slot);
+        keys.add((long) getAge(items.getZone(slot)) << Integer.SIZE | slot);
       }
     }
     Arrays.sort(keys.buffer, 0, keys.size());
-    slots = new int[keys.size()];
-    addresses = new long[keys.size()];
-    for (int i = 0; i < slots.length; i++) {
-      slots[i] = (int) keys.get(i);
-      addresses[i] = items.getAddress(slots[i]);
+    // Each of 32 links holds its list until the stream ends, so it has only what will be sent.
+    int count = 0;
+    for (int bytes = 0; count < keys.size() && bytes < maxBytes; count++) {
+      bytes += items.getLength((int) keys.get(count));
     }
+    complete = count == keys.size();
+    addresses = new long[count];
+    Arrays.setAll(addresses, i -> items.getAddress((int) keys.get(i)));
+  }
+
+  /**
+   * Returns up to {@code maxCount} of this zone's envelopes: first those that are new to the phone,
+   * then older ones from where its last announcement ended, so that a few visits cover them all.
+   */
+  public Selection selectAnnounced(int maxCount) {
+    LongArrayList keys = new LongArrayList();
+    for (int slot = 0; slot < items.getSize(); slot++) {
+      if (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE)
+          && !items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE)) {
+        int age = getAge(items.getZone(slot));
+        long group =
+            age < REPEAT_COUNT * getAge(known.newest())
+                ? 0
+                : age >= getAge(known.announced()) ? 1 : 2;
+        keys.add((group << Character.SIZE | age) << Integer.SIZE | slot);
+      }
+    }
+    Arrays.sort(keys.buffer, 0, keys.size());
+    int[] slots = new int[Math.min(maxCount, keys.size())];
+    Arrays.setAll(slots, i -> (int) keys.get(i));
+    // A complete announcement starts again with the newest, whose requests come first.
+    announcedUpload =
+        slots.length == keys.size() || slots.length == 0
+            ? newestUpload
+            : items.getZone(slots[slots.length - 1]);
+    return Selection.create(items, slots);
   }
 
   /** Returns the slot of the next item, or {@link CopyIndex#ABSENT} at the end of the stream. */
   public int pollSlot() {
-    while (position < slots.length && remainingBytes > 0) {
-      int slot = items.find(addresses[position], slots[position]);
-      position++;
+    while (position < addresses.length) {
+      int slot = items.find(addresses[position++]);
       // A vaccine may have replaced the item since, with a later number.
       if (slot != CopyIndex.ABSENT
           && (char) (items.getZone(slot) - newestUpload - 1) >= Short.MAX_VALUE) {
         oldestUpload = items.getZone(slot);
-        remainingBytes -= items.getLength(slot);
+
         return slot;
       }
     }
-    oldestUpload = position == slots.length ? newestUpload - Short.MAX_VALUE : oldestUpload;
+    oldestUpload = complete ? newestUpload - Short.MAX_VALUE : oldestUpload;
     return CopyIndex.ABSENT;
   }
 
@@ -90,6 +126,11 @@ public final class RelayStream {
     boolean joined = (char) (newestUpload - known.newest()) <= streamedCount;
     int count =
         Math.min(Short.MAX_VALUE, joined ? Math.max(streamedCount, knownCount) : streamedCount);
-    return new StreamRange(known.run(), newestUpload, newestUpload - count).encode();
+    return new StreamRange(known.run(), announcedUpload, newestUpload, newestUpload - count)
+        .encode();
+  }
+
+  private int getAge(int uploadNumber) {
+    return (char) (newestUpload - uploadNumber);
   }
 }

@@ -62,6 +62,10 @@ public final class RelayVisit {
     utilities = valuation.computeUtilities(own);
   }
 
+  public boolean isIsolated() {
+    return isolated;
+  }
+
   /** Returns whether the phone has the airtime left for the relay's stream. */
   public boolean wantsStream() {
     return !budget.isThrottled();

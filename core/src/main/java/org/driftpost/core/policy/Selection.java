@@ -1,6 +1,7 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
@@ -24,6 +25,14 @@ public final class Selection {
     this.privateIndex = privateIndex;
     addresses = new long[size];
     keys = new int[size];
+  }
+
+  /** Returns the copies at {@code slots} of a local index, in that order. */
+  static Selection create(CopyIndex index, int[] slots) {
+    Selection selection = new Selection(index, index, slots.length);
+    System.arraycopy(slots, 0, selection.keys, 0, slots.length);
+    Arrays.setAll(selection.addresses, position -> index.getAddress(slots[position]));
+    return selection;
   }
 
   public int getSize() {
