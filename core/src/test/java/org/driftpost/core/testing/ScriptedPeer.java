@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Weight;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.LinkAdapter;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.Batch;
@@ -19,6 +22,7 @@ import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
@@ -28,6 +32,9 @@ import org.driftpost.core.routing.Heading;
 
 /** A peer that speaks the wire protocol as a test tells it to, and logs what it receives. */
 public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
+  /** So many of the largest envelopes fit in a record. */
+  private static final int RECORD_ITEM_COUNT = 20;
+
   /** The values of the node's Golomb-Rice pages. */
   public final Set<Integer> announcedValues = new HashSet<>();
 
@@ -38,6 +45,15 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   /** The envelopes that the node offered. */
   public final List<byte[]> offeredEnvelopes = new ArrayList<>();
 
+  /** The frames and the kinds of record that the node sent. */
+  public final List<byte[]> frames = new ArrayList<>();
+
+  public final Set<Byte> recordKinds = new HashSet<>();
+  public final List<byte[]> vaccines = new ArrayList<>();
+
+  /** The node's answers to {@link #probe}. */
+  public final List<Integer> answers = new ArrayList<>();
+
   private final TestNetwork network;
   private final Role role;
   private final LinkProperties properties;
@@ -47,6 +63,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private final ArrayDeque<byte[]> items = new ArrayDeque<>();
   private Page announcement = createPage(31, 1, 2, 3, 4, 5, 6, 7, 8);
+  private final List<byte[]> probedEnvelopes = new ArrayList<>();
   private boolean accepting;
   private boolean batchOpen;
   private int storedCount;
@@ -82,6 +99,50 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     return this;
   }
 
+  /** Proves no key, as a relay that poses as a phone. */
+  public ScriptedPeer removeKeys() {
+    keyring = network.createKeyring(Role.RELAY, site);
+    return this;
+  }
+
+  /** Sends cache copies of {@code weight}, without an offer. */
+  public ScriptedPeer sendCopies(List<byte[]> envelopes, float weight) {
+    byte[] prefix = {(byte) Weight.encodeCoarse(weight), (byte) CopyIndex.NO_HINT};
+    return addItems(
+        RecordKind.COPIES,
+        envelopes,
+        envelope -> org.bouncycastle.util.Arrays.concatenate(prefix, envelope));
+  }
+
+  /** Sends the vaccines of envelopes from {@link TestNetwork#createEnvelope}. */
+  public ScriptedPeer sendVaccines(List<byte[]> envelopes) {
+    return addItems(RecordKind.VACCINES, envelopes, TestNetwork::getVaccine);
+  }
+
+  /** Offers the envelopes, to learn the node's {@link #answers}, but never sends them. */
+  public ScriptedPeer probe(List<byte[]> envelopes) {
+    probedEnvelopes.addAll(envelopes);
+    return this;
+  }
+
+  private ScriptedPeer addItems(byte kind, List<byte[]> envelopes, UnaryOperator<byte[]> encoder) {
+    for (int start = 0; start < envelopes.size(); start += RECORD_ITEM_COUNT) {
+      List<byte[]> part =
+          envelopes.subList(start, Math.min(envelopes.size(), start + RECORD_ITEM_COUNT));
+      records.add(joinItems(kind, part.stream().map(encoder).toList()));
+    }
+    return this;
+  }
+
+  static byte[] joinItems(byte kind, List<byte[]> items) {
+    return RecordKind.createRecord(
+        kind, org.bouncycastle.util.Arrays.concatenate(items.toArray(new byte[0][])));
+  }
+
+  public List<Long> getOfferedAddresses() {
+    return TestNetwork.getAddresses(offeredEnvelopes);
+  }
+
   /** Acknowledges the node's batches, which are otherwise logged and declined. */
   public ScriptedPeer acceptBatches() {
     accepting = true;
@@ -106,6 +167,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
 
   public ScriptedPeer visit(TestDevice device) {
     new TestLink(network.clock, properties, this, device.node.startEncounter(properties))
+        .observeSecondSide(frames::add)
         .runAndClose(Integer.MAX_VALUE);
     return this;
   }
@@ -113,6 +175,13 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   /** Returns how many offered envelopes the node stored. */
   public int getStoredCount() {
     return storedCount;
+  }
+
+  /** Returns whether the node's announcement lists {@code envelope}. */
+  public boolean isAnnounced(byte[] envelope) {
+    long hash = new AddressPrf(nodeSalt).apply(Envelope.getAddress(envelope, 0));
+    return !pages.isEmpty()
+        && announcedValues.contains(Page.getValue(hash, pages.get(0).valueBits()));
   }
 
   /** Returns the salt of the node's announcement. */
@@ -133,6 +202,16 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
         new LinkProof(keyring, nowSeconds, network.getZone(site), handshakeHash, initiator);
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     new Claim(true, Heading.NONE, 0, 0, 0).encode(claim);
+    if (!probedEnvelopes.isEmpty()) {
+      AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
+      int[] entries =
+          TestNetwork.getAddresses(probedEnvelopes).stream()
+              .mapToInt(
+                  address ->
+                      Offer.createEntry(salt.apply(address), false, Weight.encodeCoarse(0.1f)))
+              .toArray();
+      records.addFirst(new Offer(entries).encode());
+    }
     records.addFirst(announcement.encode(RecordKind.PAGE));
     records.addFirst(claim.array());
     records.addFirst(
@@ -143,7 +222,18 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
     ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
+    recordKinds.add(buffer[offset]);
     switch (buffer[offset]) {
+      case RecordKind.OFFER_ANSWER -> {
+        for (byte answer : Offer.decodeAnswers(body, probedEnvelopes.size())) {
+          answers.add((int) answer);
+        }
+      }
+      case RecordKind.VACCINES -> {
+        while (body.hasRemaining()) {
+          vaccines.add(RecordKind.readBytes(body, Vaccine.BYTES));
+        }
+      }
       case RecordKind.CLAIM ->
           claims.add(Claim.decode(body, network.file.getZoneMap().getZoneCount()));
       case RecordKind.PAGE -> addPage(Page.decode(body));
@@ -184,12 +274,11 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   public byte[] pollRecord() {
     if (records.isEmpty() && !items.isEmpty() && !batchOpen) {
       List<byte[]> batch = new ArrayList<>();
-      while (batch.size() < Batch.MAX_ITEM_COUNT && !items.isEmpty()) {
+      while (batch.size() < RECORD_ITEM_COUNT && !items.isEmpty()) {
         batch.add(items.remove());
       }
       batchOpen = true;
-      return RecordKind.createRecord(
-          RecordKind.BATCH, org.bouncycastle.util.Arrays.concatenate(batch.toArray(new byte[0][])));
+      return joinItems(RecordKind.BATCH, batch);
     }
     return records.poll();
   }

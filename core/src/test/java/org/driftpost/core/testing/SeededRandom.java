@@ -5,9 +5,13 @@ import org.driftpost.core.platform.RandomSource;
 
 /** A reproducible random source. Not cryptographically secure. */
 public final class SeededRandom implements RandomSource {
-  private final SplittableRandom generator;
+  private SplittableRandom generator;
 
   public SeededRandom(long seed) {
+    generator = new SplittableRandom(seed);
+  }
+
+  public void setSeed(long seed) {
     generator = new SplittableRandom(seed);
   }
 

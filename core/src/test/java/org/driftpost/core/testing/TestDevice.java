@@ -15,6 +15,7 @@ import org.driftpost.core.platform.Platform;
 public final class TestDevice {
   public final MemoryStorage storage;
   public final SettableClock clock;
+  public final SeededRandom random;
   public Node node;
   private final Platform platform;
 
@@ -27,7 +28,8 @@ public final class TestDevice {
       NodeListener listener) {
     storage = new MemoryStorage();
     this.clock = clock;
-    platform = new Platform(storage, clock, new SeededRandom(seed), listener);
+    random = new SeededRandom(seed);
+    platform = new Platform(storage, clock, random, listener);
     node = Node.create(platform, role, storageBytes, network);
   }
 
@@ -35,7 +37,8 @@ public final class TestDevice {
   public TestDevice(TestDevice original, long seed) {
     storage = original.storage.copy();
     clock = original.clock;
-    platform = new Platform(storage, clock, new SeededRandom(seed), NodeListener.NONE);
+    random = new SeededRandom(seed);
+    platform = new Platform(storage, clock, random, NodeListener.NONE);
     node = Node.open(platform);
   }
 
@@ -43,6 +46,21 @@ public final class TestDevice {
   public void moveTo(int site) {
     node.setPosition(TestNetwork.getPosition(site));
     node.setStationary(true);
+  }
+
+  /** Gives the node a fix at {@code site}, which ages. */
+  public void setFix(int site) {
+    node.setPosition(TestNetwork.getPosition(site));
+    node.setStationary(false);
+  }
+
+  public void restart() {
+    node.close();
+    restartAfterProcessKill();
+  }
+
+  public void restartAfterProcessKill() {
+    node = Node.open(platform);
   }
 
   public void restartAfterPowerLoss() {

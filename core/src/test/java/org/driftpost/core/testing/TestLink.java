@@ -1,5 +1,7 @@
 package org.driftpost.core.testing;
 
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
@@ -17,6 +19,8 @@ public final class TestLink {
   private final Encounter[] sides;
   private final byte[] frame;
   private RandomSource random = new SeededRandom(0);
+  private Consumer<byte[]> secondSideObserver;
+  private long elapsedMicros;
   private double loss;
   private int sender;
   private int turnFrameCount;
@@ -41,6 +45,12 @@ public final class TestLink {
   public TestLink withLoss(double newLoss, RandomSource newRandom) {
     loss = newLoss;
     random = newRandom;
+    return this;
+  }
+
+  /** Passes each frame that the second side sends to {@code observer}. */
+  public TestLink observeSecondSide(Consumer<byte[]> observer) {
+    secondSideObserver = observer;
     return this;
   }
 
@@ -90,7 +100,13 @@ public final class TestLink {
       int length = turnFrameCount < TURN_FRAME_COUNT ? sides[sender].pollTransmit(frame) : 0;
       if (length > 0) {
         turnFrameCount++;
-        clock.advanceMillis((length + PACKET_OVERHEAD_BYTES) * 1000L / properties.bytesPerSecond());
+        elapsedMicros +=
+            (length + PACKET_OVERHEAD_BYTES) * 1_000_000L / properties.bytesPerSecond();
+        clock.advanceMillis(elapsedMicros / 1000);
+        elapsedMicros %= 1000;
+        if (sender == 1 && secondSideObserver != null) {
+          secondSideObserver.accept(Arrays.copyOf(frame, length));
+        }
         if (random.nextDouble() >= loss) {
           sides[1 - sender].handleFrame(frame, length);
         }

@@ -1,8 +1,11 @@
 package org.driftpost.core.testing;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.driftpost.core.encounter.SiteCipher;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.keys.TestEnrollment;
@@ -78,6 +81,18 @@ public final class TestNetwork {
         file, enrolled ? authority.issueVillageCode(getPosition(site)) : null, role);
   }
 
+  /** Returns the cipher with which phones wrap for the relay at {@code site}. */
+  public SiteCipher createCipher(int site) {
+    return new SiteCipher(
+        createKeyring(Role.PHONE, site).getZoneKeys(getZone(site), clock.getWallMillis() / 1000),
+        file.getZoneMap().findSite(getPosition(site)));
+  }
+
+  /** Returns a phone that is enrolled at {@code enrolledSite} and now at {@code site}, on Wi-Fi. */
+  public ScriptedPeer createPeer(int enrolledSite, int site) {
+    return new ScriptedPeer(this, Role.PHONE, TestLink.WIFI).setSites(enrolledSite, site);
+  }
+
   /** Gives two devices an established channel. */
   public void connect(TestDevice first, String firstName, TestDevice second, String secondName) {
     byte[] secret = random.nextBytes(32);
@@ -91,6 +106,23 @@ public final class TestNetwork {
         .importChannel(firstName, secret, false, first.node.getStatus().homeZone());
   }
 
+  /**
+   * Returns the envelopes of {@code messageCount} messages from each of {@code senderCount} new
+   * contacts at site 0.
+   */
+  public List<byte[]> sealMessages(TestDevice recipient, int senderCount, int messageCount) {
+    List<byte[]> envelopes = new ArrayList<>();
+    for (int i = 0; i < senderCount; i++) {
+      TestDevice sender = addPhone(0);
+      connect(sender, "sender" + i, recipient, "recipient");
+      for (int message = 0; message < messageCount; message++) {
+        sender.send("recipient", "message " + message);
+      }
+      envelopes.addAll(createPeer(0, 0).visit(sender).offeredEnvelopes);
+    }
+    return envelopes;
+  }
+
   /** Runs a lossless Wi-Fi encounter to its end. */
   public void meet(TestDevice first, TestDevice second) {
     new TestLink(first, second, TestLink.WIFI).runAndClose(Integer.MAX_VALUE);
@@ -98,14 +130,23 @@ public final class TestNetwork {
 
   /** Returns another author's envelope of {@code sizeClass} with the longest lifetime. */
   public byte[] createEnvelope(int sizeClass, int zone) {
+    long expirySeconds = clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS;
+    byte[] vaccine =
+        Vaccine.create(random.nextLong(), zone, (int) (clock.getWallMillis() / 86_400_000));
     byte[] envelope =
-        Envelope.create(
-            sizeClass,
-            random.nextLong(),
-            clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS,
-            zone);
-    System.arraycopy(random.nextBytes(16), 0, envelope, Envelope.HEADER_BYTES, 16);
+        Envelope.create(sizeClass, Vaccine.computeAddress(vaccine, 0), expirySeconds, zone);
+    System.arraycopy(vaccine, 0, envelope, Envelope.HEADER_BYTES, vaccine.length);
     return envelope;
+  }
+
+  /** Returns the vaccine of an envelope from {@link #createEnvelope}, whose body holds it. */
+  public static byte[] getVaccine(byte[] envelope) {
+    return Arrays.copyOfRange(
+        envelope, Envelope.HEADER_BYTES, Envelope.HEADER_BYTES + Vaccine.BYTES);
+  }
+
+  public static List<Long> getAddresses(List<byte[]> envelopes) {
+    return envelopes.stream().map(envelope -> Envelope.getAddress(envelope, 0)).toList();
   }
 
   public List<byte[]> createEnvelopes(int count, int sizeClass, int zone) {

@@ -233,7 +233,7 @@ final class LyingPeer implements LinkEnd, Link.Handler {
   private void addItems(byte kind, Supplier<byte[]> items) {
     ByteArrayOutputStream record = new ByteArrayOutputStream();
     record.write(kind);
-    for (int i = floods ? FLOOD_ITEM_COUNT : world.drawSkewed(Batch.MAX_ITEM_COUNT); i >= 0; i--) {
+    for (int i = floods ? FLOOD_ITEM_COUNT : world.drawSkewed(FLOOD_ITEM_COUNT); i >= 0; i--) {
       record.writeBytes(items.get());
     }
     records.add(record.toByteArray());

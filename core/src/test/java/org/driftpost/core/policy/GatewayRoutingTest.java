@@ -1,0 +1,80 @@
+package org.driftpost.core.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.keys.TestEnrollment;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** Two gateways at the ends of a row of eight zones, between which nobody travels. */
+class GatewayRoutingTest {
+  private static final int FAR_SITE = 7;
+  private static final LinkProperties REMOTE = new LinkProperties(1200, 250_000, 1, true);
+
+  private final TestNetwork network =
+      new TestNetwork(TestNetwork.createBuilder(8).addGateway(0).addGateway(FAR_SITE).build(), 1);
+  private final TestDevice sender = network.addPhone(0);
+  private final TestDevice recipient = network.addPhone(FAR_SITE);
+  private final TestDevice nearGateway = addGateway(0);
+  private final TestDevice farGateway = addGateway(FAR_SITE);
+
+  @Test
+  void gatewaysCarryAMessageAndItsReceiptBetweenFarZones() {
+    network.connect(sender, "sender", recipient, "recipient");
+    linkGateways(REMOTE);
+    long id = sender.send("recipient", "hello");
+
+    network.meet(sender, nearGateway);
+    linkGateways(REMOTE);
+    network.meet(farGateway, recipient);
+    assertThat(recipient.receiveTexts()).containsExactly("hello");
+
+    for (int round = 0; round < 8; round++) {
+      network.clock.advanceSeconds(3 * 3600);
+      network.meet(recipient, farGateway);
+      linkGateways(REMOTE);
+      network.meet(nearGateway, sender);
+    }
+    assertThat(sender.node.getMessenger().findSentMessage(id).state())
+        .isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void gatewayLinkCarriesOnlyWhatItBringsNearer() {
+    List<byte[]> nearby = network.createEnvelopes(5, 2, network.getZone(1));
+    List<byte[]> distant = network.createEnvelopes(5, 2, network.getZone(FAR_SITE - 1));
+    network.createPeer(0, 0).sendCopies(nearby, 1).sendCopies(distant, 1).visit(nearGateway);
+
+    linkGateways(REMOTE);
+
+    assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(distant));
+  }
+
+  @Test
+  void linkThatTheHostHasNotAuthenticatedIsATunnel() {
+    network
+        .createPeer(0, 0)
+        .sendCopies(network.createEnvelopes(5, 2, network.getZone(FAR_SITE)), 1)
+        .visit(nearGateway);
+
+    linkGateways(TestLink.WIFI);
+
+    assertThat(farGateway.getCounts()).isEmpty();
+  }
+
+  private TestDevice addGateway(int site) {
+    TestDevice gateway =
+        TestEnrollment.enrollCourier(network.addPhone(site), network.getZone(site));
+    gateway.moveTo(site);
+    return gateway;
+  }
+
+  private void linkGateways(LinkProperties link) {
+    new TestLink(nearGateway, farGateway, link).runAndClose(Integer.MAX_VALUE);
+  }
+}

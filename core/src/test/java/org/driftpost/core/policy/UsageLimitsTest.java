@@ -1,0 +1,72 @@
+package org.driftpost.core.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.UsageLimits;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A phone meets a peer with new, rare copies every half hour for two days. */
+class UsageLimitsTest {
+  private static final int DAY_COUNT = 2;
+  private static final int ENCOUNTERS_PER_DAY = 48;
+
+  private record Usage(double airtimeSeconds, long writtenBytes) {}
+
+  @ParameterizedTest
+  @CsvSource({"2700, 254, 120", "250000, 1200, 10"})
+  void lowerAirtimeLimitLowersAirtime(int bytesPerSecond, int mtuBytes, int limitSeconds) {
+    LinkProperties link = new LinkProperties(mtuBytes, bytesPerSecond);
+
+    Usage usual = measureDailyUsage(link, UsageLimits.DEFAULT);
+    Usage limited =
+        measureDailyUsage(
+            link, new UsageLimits(limitSeconds, limitSeconds, UsageLimits.DEFAULT.flashBytes()));
+    assertThat(usual.airtimeSeconds()).isGreaterThan(4.0 * limitSeconds);
+    assertThat(limited.airtimeSeconds()).isLessThan(2.0 * limitSeconds);
+  }
+
+  @Test
+  void lowerFlashLimitLowersWrites() {
+    int limitBytes = 1_000_000;
+    UsageLimits defaults = UsageLimits.DEFAULT;
+
+    Usage usual = measureDailyUsage(TestLink.WIFI, defaults);
+    Usage limited =
+        measureDailyUsage(
+            TestLink.WIFI,
+            new UsageLimits(defaults.radioSeconds(), defaults.wifiSeconds(), limitBytes));
+
+    assertThat(usual.writtenBytes()).isGreaterThan(3L * limitBytes);
+    assertThat(limited.writtenBytes()).isLessThan(limitBytes);
+  }
+
+  private static Usage measureDailyUsage(LinkProperties link, UsageLimits limits) {
+    TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+    TestDevice phone = network.addPhone(0);
+    phone.node.setUsageLimits(limits);
+    for (int i = 0; i < DAY_COUNT * ENCOUNTERS_PER_DAY; i++) {
+      TestDevice peer = network.addPhone(0);
+      network
+          .createPeer(0, 0)
+          .sendCopies(
+              network.createEnvelopes(link.isFast() ? 400 : 100, 6, network.getZone(0)), 0.25f)
+          .visit(peer);
+      new TestLink(phone, peer, link).runFor(30, true).close();
+      network.clock.advanceSeconds(24 * 3600 / ENCOUNTERS_PER_DAY);
+    }
+    Counters counters = phone.node.getCounters();
+    double frameBytes =
+        counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED);
+    return new Usage(
+        frameBytes / link.bytesPerSecond() / DAY_COUNT,
+        phone.storage.getWrittenBytes() / DAY_COUNT);
+  }
+}
