@@ -40,9 +40,9 @@ public class AppDeliveryTest {
   public void twoAppsEnrollConnectAndExchangeMessageThroughThirdAcrossProcessDeath()
       throws IOException {
     phones.grantLocation();
-    TestPhone alice = enrollFromFile("alice");
-    TestPhone bob = enrollInPerson("bob", alice);
-    TestPhone carol = enrollInPerson("carol", bob);
+    InstalledApp alice = enrollFromFile("alice");
+    InstalledApp bob = enrollInPerson("bob", alice);
+    InstalledApp carol = enrollInPerson("carol", bob);
     carol.moveTo(ROAD_SITE);
     connectInPerson(alice, bob);
     bob.moveTo(BOB_SITE);
@@ -74,10 +74,10 @@ public class AppDeliveryTest {
     assertFilesLack(bob.directory, "Alice");
   }
 
-  private TestPhone enrollFromFile(String name) throws IOException {
+  private InstalledApp enrollFromFile(String name) throws IOException {
     File file = phones.newFile();
     Files.writeString(file.toPath(), TestValley.createEnrollmentCode());
-    TestPhone phone = phones.addPhone(name);
+    InstalledApp phone = phones.addPhone(name);
     SetupActivity setup = openSetup(phone);
     Screens.tapButton(setup, R.string.open_code_file);
     Screens.pickFile(setup, file);
@@ -86,9 +86,9 @@ public class AppDeliveryTest {
     return phone;
   }
 
-  private TestPhone enrollInPerson(String name, TestPhone colleague) throws IOException {
+  private InstalledApp enrollInPerson(String name, InstalledApp colleague) throws IOException {
     String code = colleague.getPage().call("POST", "/v1/enrollment-codes").get("uri").asText();
-    TestPhone phone = phones.addPhone(name);
+    InstalledApp phone = phones.addPhone(name);
     SetupActivity setup = openSetup(phone);
     Screens.tapButton(setup, R.string.scan_code);
     TestCamera.scanCode(phone, setup, colleague, code);
@@ -98,22 +98,22 @@ public class AppDeliveryTest {
     return phone;
   }
 
-  private static SetupActivity openSetup(TestPhone phone) {
+  private static SetupActivity openSetup(InstalledApp phone) {
     Screens.expectStartedScreen(phone.openScreen(ChatActivity.class).get(), SetupActivity.class);
     return phone.openScreen(SetupActivity.class).get();
   }
 
-  private static void finishSetup(TestPhone phone, SetupActivity setup) {
+  private static void finishSetup(InstalledApp phone, SetupActivity setup) {
     phone.awaitIdle();
     Screens.expectStartedScreen(setup, ChatActivity.class);
     Screens.expectStartedScreen(phone.openChat().controller.get(), PermissionsActivity.class);
     assertThat(shadowOf(phone.getService().get()).getLastForegroundNotification()).isNotNull();
   }
 
-  private void connectInPerson(TestPhone alice, TestPhone bob) {
+  private void connectInPerson(InstalledApp alice, InstalledApp bob) {
     String invitation =
         bob.getPage().call("POST", "/v1/invitations", "name", "Alice").get("uri").asText();
-    TestPage page = alice.getPage();
+    BridgeClient page = alice.getPage();
     int scanId = page.sendRequest("POST", "/app/scan");
     TestCamera.scanCode(alice, page.controller.get(), bob, invitation);
     String scanned = page.getReply(scanId).body().get("text").asText();
@@ -121,7 +121,7 @@ public class AppDeliveryTest {
     phones.runUntil("the contacts connect", 600, () -> isConnected(alice) && isConnected(bob));
   }
 
-  private void carryEnvelopes(TestPhone carrier, int fromSite, int toSite) {
+  private void carryEnvelopes(InstalledApp carrier, int fromSite, int toSite) {
     carrier.moveTo(fromSite);
     phones.runFor(STAY_SECONDS);
     carrier.moveTo(ROAD_SITE);
@@ -131,18 +131,18 @@ public class AppDeliveryTest {
   }
 
   /** Kills the process, and lets a system broadcast start it with no screen. */
-  private static void restartInBackground(TestPhone phone) {
+  private static void restartInBackground(InstalledApp phone) {
     phone.killProcess();
     phone.getApp();
     new BootReceiver().onReceive(getApplication(), new Intent(Intent.ACTION_BOOT_COMPLETED));
     phone.awaitIdle();
   }
 
-  private static String getEnrollmentState(TestPhone phone) {
+  private static String getEnrollmentState(InstalledApp phone) {
     return phone.getPage().call("GET", "/v1/status").at("/enrollment/state").asText();
   }
 
-  private static boolean isConnected(TestPhone phone) {
+  private static boolean isConnected(InstalledApp phone) {
     return phone
         .getPage()
         .call("GET", "/v1/contacts")
@@ -151,7 +151,7 @@ public class AppDeliveryTest {
         .equals("established");
   }
 
-  private static List<String> listInbox(TestPhone phone) {
+  private static List<String> listInbox(InstalledApp phone) {
     return phone.getPage().call("GET", "/v1/inbox").findValuesAsText("text");
   }
 

@@ -22,7 +22,7 @@ public final class PhoneRule extends TemporaryFolder {
   private static final int STEPS_PER_SECOND = 1000 / SimulatedAir.STEP_MILLIS;
 
   public final SimulatedAir air = new SimulatedAir(1);
-  private final List<TestPhone> phones = new ArrayList<>();
+  private final List<InstalledApp> phones = new ArrayList<>();
 
   @Override
   protected void before() throws Throwable {
@@ -36,7 +36,7 @@ public final class PhoneRule extends TemporaryFolder {
 
   @Override
   protected void after() {
-    phones.forEach(TestPhone::killProcess);
+    phones.forEach(InstalledApp::killProcess);
     super.after();
   }
 
@@ -45,15 +45,15 @@ public final class PhoneRule extends TemporaryFolder {
   }
 
   /** Returns a phone on which the app is installed and has never run. */
-  public TestPhone addPhone(String name) throws IOException {
-    TestPhone phone = new TestPhone(name, newFolder(name), air);
+  public InstalledApp addPhone(String name) throws IOException {
+    InstalledApp phone = new InstalledApp(name, newFolder(name), air);
     phones.add(phone);
     return phone;
   }
 
   /** Returns a phone that has enrolled with the operator's code, and shows the chat page. */
-  public TestPhone addEnrolledPhone(String name) throws IOException {
-    TestPhone phone = addPhone(name);
+  public InstalledApp addEnrolledPhone(String name) throws IOException {
+    InstalledApp phone = addPhone(name);
     phone.getApp().getController().createNode(TestValley::createEnrollmentCode).join();
     phone.getApp().getSettings().setFlag(AppSettings.Flag.PERMISSIONS_SHOWN, true);
     phone.openChat();
@@ -91,7 +91,7 @@ public final class PhoneRule extends TemporaryFolder {
       for (int step = 0; step < STEPS_PER_SECOND; step++) {
         air.advanceStep();
         if (step == STEPS_PER_SECOND - 1 || air.hasConnections()) {
-          phones.forEach(TestPhone::awaitPoll);
+          phones.forEach(InstalledApp::awaitPoll);
         }
       }
       reportLocation(TestValley.HOME_LONGITUDE);

@@ -27,7 +27,8 @@ public final class TestCamera {
   private TestCamera() {}
 
   /** Runs the scan screen that {@code caller} has opened, and delivers its result. */
-  public static void scanCode(TestPhone phone, Activity caller, TestPhone issuer, String text) {
+  public static void scanCode(
+      InstalledApp phone, Activity caller, InstalledApp issuer, String text) {
     JsonNode rows = issuer.getPage().call("POST", "/v1/qr-codes", "text", text).get("rows");
     Intent request = Screens.takeStartedIntent(caller);
     assertThat(request.getComponent().getClassName()).isEqualTo(ScanActivity.class.getName());

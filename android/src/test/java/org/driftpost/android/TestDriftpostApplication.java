@@ -1,6 +1,6 @@
 package org.driftpost.android;
 
-/** Robolectric has one application, so it stands for whichever {@link TestPhone} is in use. */
+/** Robolectric has one application, so it stands for whichever {@link InstalledApp} is in use. */
 public final class TestDriftpostApplication extends DriftpostApplication {
   AppContext selected;
 

@@ -18,8 +18,8 @@ import java.util.Map;
 import javax.crypto.SecretKey;
 import org.driftpost.android.AppSettings.Flag;
 import org.driftpost.android.FakeKeystore;
+import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
-import org.driftpost.android.TestPhone;
 import org.junit.Before;
 import org.junit.Rule;
 import org.junit.Test;
@@ -32,7 +32,7 @@ import org.robolectric.shadows.ShadowPowerManager;
 public class NodeServiceTest {
   @Rule public final PhoneRule phones = new PhoneRule();
 
-  private TestPhone phone;
+  private InstalledApp phone;
 
   @Before
   public void enrollPhone() throws IOException {
@@ -49,7 +49,7 @@ public class NodeServiceTest {
         .singleElement()
         .matches(alarm -> alarm.isAllowWhileIdle() && alarm.getTriggerAtMs() <= 6 * 60_000);
 
-    TestPhone peer = phones.addEnrolledPhone("bob");
+    InstalledApp peer = phones.addEnrolledPhone("bob");
     phones.runUntil("an encounter starts", 60, () -> getGauges().get("ble_encounters") == 1);
     assertThat(wakeLock.isHeld()).isTrue();
     peer.killProcess();
@@ -77,7 +77,7 @@ public class NodeServiceTest {
 
   @Test
   public void notificationShowsTextOnlyIfChosenAndWithoutLock() throws IOException {
-    TestPhone peer = phones.addEnrolledPhone("bob");
+    InstalledApp peer = phones.addEnrolledPhone("bob");
     String invitation =
         phone.getPage().call("POST", "/v1/invitations", "name", "Bob").get("uri").asText();
     peer.getPage().call("POST", "/v1/contacts", "name", "Alice", "uri", invitation);
@@ -118,7 +118,7 @@ public class NodeServiceTest {
     assertThat(ShadowPowerManager.getLatestWakeLock().isHeld()).isFalse();
   }
 
-  private Notification awaitNotification(TestPhone sender, String text) {
+  private Notification awaitNotification(InstalledApp sender, String text) {
     NotificationManager manager = getApplication().getSystemService(NotificationManager.class);
     manager.cancel(Notifier.MESSAGES_ID);
     sender.getPage().call("POST", "/v1/messages", "to", "Alice", "text", text);

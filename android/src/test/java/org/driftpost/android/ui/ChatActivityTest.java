@@ -13,11 +13,11 @@ import android.widget.EditText;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import org.driftpost.android.BridgeClient;
+import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
 import org.driftpost.android.R;
 import org.driftpost.android.Screens;
-import org.driftpost.android.TestPage;
-import org.driftpost.android.TestPhone;
 import org.driftpost.android.TestValley;
 import org.junit.Before;
 import org.junit.Rule;
@@ -29,8 +29,8 @@ import org.robolectric.RobolectricTestRunner;
 public class ChatActivityTest {
   @Rule public final PhoneRule phones = new PhoneRule();
 
-  private TestPhone phone;
-  private TestPage page;
+  private InstalledApp phone;
+  private BridgeClient page;
   private Activity activity;
 
   @Before
@@ -114,7 +114,7 @@ public class ChatActivityTest {
     Screens.pickFile(activity, file);
     assertThat(page.getReply(id).statusCode()).isEqualTo(200);
 
-    TestPhone newPhone = phones.addPhone("new");
+    InstalledApp newPhone = phones.addPhone("new");
     Activity setup = newPhone.openScreen(SetupActivity.class).get();
     Screens.tapButton(setup, R.string.open_code_file);
     Screens.pickFile(setup, file);
@@ -130,7 +130,7 @@ public class ChatActivityTest {
         .containsExactly("Bob");
   }
 
-  private static void enterPassphrase(TestPhone phone, Activity setup, String passphrase) {
+  private static void enterPassphrase(InstalledApp phone, Activity setup, String passphrase) {
     Screens.listViews(setup, EditText.class).get(0).setText(passphrase);
     Screens.tapButton(setup, R.string.restore);
     phone.awaitIdle();

@@ -17,10 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.driftpost.android.FakeKeystore;
+import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
 import org.driftpost.android.R;
 import org.driftpost.android.Screens;
-import org.driftpost.android.TestPhone;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.runner.RunWith;
@@ -54,7 +54,7 @@ public class ScreenshotTest {
 
   private void captureScreens(String languageTag) throws IOException {
     language = languageTag;
-    TestPhone newPhone = phones.addPhone("new");
+    InstalledApp newPhone = phones.addPhone("new");
     newPhone.getApp().getSettings().setLanguage(language);
     Activity setup = newPhone.openScreen(SetupActivity.class).get();
     captureScreen("welcome", setup);
@@ -72,7 +72,7 @@ public class ScreenshotTest {
     captureScreen("camera-failure", scanner);
     assertThat(Screens.isTextShown(scanner, R.string.camera_failed)).isTrue();
 
-    TestPhone phone = phones.addEnrolledPhone("enrolled");
+    InstalledApp phone = phones.addEnrolledPhone("enrolled");
     phone.getApp().getSettings().setLanguage(language);
     captureScreen("permissions", phone.openScreen(PermissionsActivity.class).get());
     captureScreen("settings", phone.openScreen(SettingsActivity.class).get());

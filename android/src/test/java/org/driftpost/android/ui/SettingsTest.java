@@ -26,11 +26,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
 import org.driftpost.android.FakeKeystore;
+import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
 import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
 import org.driftpost.android.Screens;
-import org.driftpost.android.TestPhone;
 import org.driftpost.android.TestValley;
 import org.junit.Before;
 import org.junit.Rule;
@@ -46,7 +46,7 @@ import org.robolectric.shadows.ShadowToast;
 public class SettingsTest {
   @Rule public final PhoneRule phones = new PhoneRule();
 
-  private TestPhone phone;
+  private InstalledApp phone;
 
   @Before
   public void enrollPhone() throws IOException {

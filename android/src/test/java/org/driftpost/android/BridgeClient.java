@@ -17,14 +17,14 @@ import org.robolectric.util.ReflectionHelpers;
 import org.robolectric.util.ReflectionHelpers.ClassParameter;
 
 /** Makes the calls of the chat page's script, through the WebView's bridge. */
-public final class TestPage {
+public final class BridgeClient {
   public record Reply(int statusCode, JsonNode body) {}
 
   public final ActivityController<ChatActivity> controller;
-  private final TestPhone phone;
+  private final InstalledApp phone;
   private int lastId;
 
-  TestPage(TestPhone phone, ActivityController<ChatActivity> controller) {
+  BridgeClient(InstalledApp phone, ActivityController<ChatActivity> controller) {
     this.phone = phone;
     this.controller = controller;
   }

@@ -26,7 +26,7 @@ import org.robolectric.android.controller.ServiceController;
 import org.robolectric.util.ReflectionHelpers;
 
 /** One installation of the app: its files and keys, and the process that is using them. */
-public final class TestPhone {
+public final class InstalledApp {
   public final File directory;
   private final String name;
   private final SimulatedAir air;
@@ -44,7 +44,7 @@ public final class TestPhone {
     volatile SimulatedRadio radio;
     volatile boolean killed;
     ServiceController<NodeService> service;
-    TestPage page;
+    BridgeClient page;
 
     @Override
     public long getWallMillis() {
@@ -60,7 +60,7 @@ public final class TestPhone {
     }
   }
 
-  TestPhone(String name, File directory, SimulatedAir air) {
+  InstalledApp(String name, File directory, SimulatedAir air) {
     this.name = name;
     this.directory = directory;
     this.air = air;
@@ -82,13 +82,13 @@ public final class TestPhone {
     return controller;
   }
 
-  public TestPage openChat() {
+  public BridgeClient openChat() {
     ActivityController<ChatActivity> controller = openScreen(ChatActivity.class);
-    process.page = new TestPage(this, controller);
+    process.page = new BridgeClient(this, controller);
     return process.page;
   }
 
-  public TestPage getPage() {
+  public BridgeClient getPage() {
     return process.page;
   }
 
