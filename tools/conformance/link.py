@@ -53,7 +53,7 @@ class Link:
         self._accepted_packets = set()
         self._largest_packet = -1
 
-        handshake = start_handshake("NNpsk0", self.is_initiator, b"driftpost/link", network_key)
+        handshake = start_handshake("NNpsk0", self.is_initiator, b"driftpost/link", derive_key(network_key, "driftpost/2/link/psk"))
         if self.is_initiator:
             keys = self._initiate_handshake(handshake, network_key, peer_address)
         else:

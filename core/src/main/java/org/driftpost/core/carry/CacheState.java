@@ -12,7 +12,6 @@ import java.util.zip.CRC32;
 /**
  * The file that saves each copy's weight, hint, flags and label, which change too often to log.
  * Losing it costs no copy: an item that it does not cover is private and has a default weight.
- * docs/protocol/cache.md has the layout.
  */
 final class CacheState {
   /** What one cache copy adds to the file, unless it is over 2,000 bytes after the last. */

@@ -31,6 +31,9 @@ public final class CopyIndex {
   /** At a relay: the wrapped item is for the relay's own zone. */
   public static final int FOR_THIS_ZONE = 16;
 
+  /** An authored envelope that no other device has taken. It shares a bit of wrapped items. */
+  public static final int UNSENT = FOR_THIS_ZONE;
+
   /** At a relay: the wrapped item is a vaccine. */
   public static final int WRAPPED_VACCINE = 32;
 
@@ -185,14 +188,15 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the slots of the copies for {@code zone}. The loop has no unpredictable branch. */
-  public IntArrayList findByZone(int zone) {
+  /** Returns the slots of the copies for {@code zone}, or of all others, without a branch. */
+  public IntArrayList findByZone(int zone, boolean others) {
+    int inversion = others ? 1 : 0;
     IntArrayList slots = new IntArrayList(size + 1);
     int[] buffer = slots.buffer;
     int count = 0;
     for (int slot = 0; slot < size; slot++) {
       buffer[count] = slot;
-      count += ((zones[slot] ^ (char) zone) - 1) >>> (Integer.SIZE - 1);
+      count += (((zones[slot] ^ (char) zone) - 1) >>> (Integer.SIZE - 1)) ^ inversion;
     }
     slots.elementsCount = count;
     return slots;

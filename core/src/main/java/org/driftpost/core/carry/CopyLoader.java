@@ -73,6 +73,7 @@ public final class CopyLoader {
       }
     }
     int flags = CopyIndex.COUNTED | (authored ? CopyIndex.AUTHORED : 0);
+    flags |= authored && store.counted.isUnsent(id) ? CopyIndex.UNSENT : 0;
     int slot = store.indexEnvelope(index, buffer, offset, id, flags);
     if (attributes == CacheState.UNKNOWN) {
       index.setWeight(slot, DEFAULT_WEIGHT + DEFAULT_WEIGHT_PER_COUNT * store.counted.getCount(id));

@@ -152,9 +152,7 @@ public final class CopyStore {
 
   /** Returns whether this node wrote the envelope, and no other device has taken it. */
   public boolean isUnsent(CopyIndex index, int slot) {
-    return index.hasFlag(slot, CopyIndex.AUTHORED)
-        && index.hasFlag(slot, CopyIndex.COUNTED)
-        && counted.isUnsent(index.getLocation(slot));
+    return index.hasFlag(slot, CopyIndex.AUTHORED) && index.hasFlag(slot, CopyIndex.UNSENT);
   }
 
   /** Stages that another device has the authored envelope; returns whether that is news. */
@@ -164,6 +162,7 @@ public final class CopyStore {
     boolean news = slot != CopyIndex.ABSENT && isUnsent(index, slot);
     if (news) {
       counted.markSent(index.getLocation(slot));
+      index.setFlag(slot, CopyIndex.UNSENT, false);
     }
     return news;
   }
@@ -213,7 +212,7 @@ public final class CopyStore {
       // Only a restore reuses an address, and the old envelope may then have come back.
       remove(index, slot, RemovalReason.RESTORED);
     }
-    return addCounted(index, envelope, 0, count, CopyIndex.AUTHORED);
+    return addCounted(index, envelope, 0, count, CopyIndex.AUTHORED | CopyIndex.UNSENT);
   }
 
   /** Stages a counted copy in place of any cache copy in {@code index}, and returns its slot. */

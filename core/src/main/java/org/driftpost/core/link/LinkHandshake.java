@@ -140,7 +140,8 @@ final class LinkHandshake {
         ephemeralKey,
         null,
         null,
-        networkKey);
+        // Noise section 14: a pre-shared key must have no use outside Noise.
+        Kdf.derive(networkKey, "driftpost/2/link/psk"));
   }
 
   /** Masks or unmasks the ephemeral key, since a curve point can be told from random bytes. */

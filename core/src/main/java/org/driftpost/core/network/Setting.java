@@ -18,23 +18,8 @@ public enum Setting {
   /** 1 to send receipts and re-sends; 0 to compare with published spray-and-wait. */
   RECEIPTS(1, 0, 1),
 
-  /** The mean delay of a stand-alone receipt, in privacy delays. Longer delays batch more. */
-  RECEIPT_DELAY_FACTOR(2, 0, 24),
-
-  /** A message is re-sent when its receipt takes this many of the channel's round trips. */
-  RESEND_TIMEOUT_FACTOR(2.5, 0.1, 100),
-
   /** The most re-sends of one message for an overdue receipt. */
   MAX_RESENDS(2, 0, 16),
-
-  /** The zones in which a phone that has moved looks for a contact who may have moved too. */
-  ZONE_SEARCH_COUNT(12, 0, 24),
-
-  /** What each channel adds to the budget of address tests per announcement. */
-  ADDRESS_TESTS_PER_CHANNEL(10, 1, 4096),
-
-  /** The largest budget of address tests against a phone; a box gets at least twice that. */
-  MAX_ADDRESS_TESTS(1950, 64, 1e6),
 
   // Routing.
 

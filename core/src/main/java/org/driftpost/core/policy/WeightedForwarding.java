@@ -1,7 +1,6 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.predicates.IntPredicate;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -78,9 +77,7 @@ final class WeightedForwarding implements Forwarding {
       IntArrayList localSlots = findLocal(index);
       builder.addJittered(index, localSlots, seed, false);
       if (budget.fast && localSlots.size() < index.getSize()) {
-        IntArrayList transitSlots = index.findAll();
-        transitSlots.removeAll((IntPredicate) slot -> valuation.isLocal(index.getZone(slot)));
-        builder.addJittered(index, transitSlots, seed, true);
+        builder.addJittered(index, index.findByZone(valuation.zone, true), seed, true);
       }
     }
     return builder.build(
@@ -102,7 +99,7 @@ final class WeightedForwarding implements Forwarding {
   private IntArrayList findLocal(CopyIndex index) {
     return valuation.zone == MovementTracker.NO_ZONE
         ? index.findAll()
-        : index.findByZone(valuation.zone);
+        : index.findByZone(valuation.zone, false);
   }
 
   @Override
