@@ -2,9 +2,11 @@ package org.driftpost.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -19,14 +21,27 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("org.driftpost");
 
+  /** What a host may use of core, nested types included. docs/code-map.md groups them. */
+  private static final Pattern HOST_API =
+      Pattern.compile(
+          "org\\.driftpost\\.core\\.(Node|NodeStatus|(model|platform)\\.\\w+"
+              + "|channel\\.(Messenger|MessageQuery|Contact|Conversation|ReceivedMessage|SentMessage)"
+              + "|encounter\\.Encounter|link\\.(LinkProperties|Beacon|Link)"
+              + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|ZoneMap|Village|Projection|Design)"
+              + "|store\\.(ManagedStorage|Watermark)|crypto\\.Kdf)(\\$.*)?");
+
   @Test
-  void daemonAndReplayUseOnlyCore() {
+  void modulesDependOnlyOnThoseBelow() {
     layeredArchitecture()
         .consideringOnlyDependenciesInLayers()
         .layer("core")
         .definedBy(CORE)
+        .layer("host")
+        .definedBy("org.driftpost.host..")
         .layer("daemon")
         .definedBy("org.driftpost.daemon..")
+        .layer("operator")
+        .definedBy("org.driftpost.operator..")
         .layer("replay")
         .definedBy("org.driftpost.replay..")
         .layer("cli")
@@ -37,6 +52,56 @@ class ArchitectureTest {
         .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("replay")
         .mayOnlyBeAccessedByLayers("cli")
+        .whereLayer("operator")
+        .mayOnlyBeAccessedByLayers("cli", "replay")
+        .check(CLASSES);
+  }
+
+  @Test
+  void hostsUseOnlyTheApiOfCore() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.driftpost.host..", "org.driftpost.daemon..")
+        .should()
+        .dependOnClassesThat(
+            DescribedPredicate.<JavaClass>describe(
+                "are internal to core",
+                type ->
+                    type.getPackageName().startsWith("org.driftpost.core")
+                        && !HOST_API.matcher(type.getBaseComponentType().getName()).matches()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesOfCoreHaveNoCycle() {
+    slices().matching("org.driftpost.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The network file stores the design, and so must name it. */
+  @Test
+  void onlyThePolicyKnowsWhichDesignRuns() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .and()
+        .resideOutsideOfPackages("..core.policy..", "..core.network..")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("org.driftpost.core.network.Design")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheNodeAndTheChannelStoreCommit() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .and()
+        .resideOutsideOfPackage("..core.store..")
+        .and()
+        .haveNameNotMatching(".*\\.(Committer|ChannelStore)")
+        .should()
+        .callMethod("org.driftpost.core.store.RecordStore", "commit")
         .check(CLASSES);
   }
 
