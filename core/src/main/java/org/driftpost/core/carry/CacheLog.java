@@ -20,8 +20,8 @@ final class CacheLog {
   /** Keeps the number of the smallest items within {@link CopyIndex#SLOT_BITS}. */
   static final long MAX_BYTES = 192L << 20;
 
-  /** The share of the space that live items may fill. Compaction writes 3 times what it frees. */
-  static final double UTILIZATION = org.driftpost.core.policy.Tuning.get("utilization", 0.88);
+  /** The share of the space that live items may fill. A higher one makes compaction write more. */
+  static final double UTILIZATION = 0.92;
 
   private static final String SUFFIX = ".log";
   private static final int OFFSET_BITS = 24;

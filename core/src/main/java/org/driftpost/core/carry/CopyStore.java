@@ -33,6 +33,7 @@ public final class CopyStore {
   /** Local copies, private copies, local vaccines, private vaccines. */
   final List<CopyIndex> indexes;
 
+  private final EvictedTags evictedTags = new EvictedTags();
   private final SharedStorage storage;
   private final RecordStore records;
   private final NodeClock clock;
@@ -64,6 +65,7 @@ public final class CopyStore {
         Arrays.asList(
             new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
     log = new CacheLog(storage, records.getCapacityBytes(), indexes);
+    evictedTags.load(storage, getNowHour());
   }
 
   /** Returns the envelopes of {@code label}. A blind relay's wrapped items are local. */
@@ -73,6 +75,11 @@ public final class CopyStore {
 
   public CopyIndex getVaccines(Label label) {
     return indexes.get(2 + label.ordinal());
+  }
+
+  /** Returns what a blind relay has evicted; empty on any other node. */
+  public EvictedTags getEvictedTags() {
+    return evictedTags;
   }
 
   public int getNowHour() {
@@ -358,6 +365,7 @@ public final class CopyStore {
   /** Saves the weights and labels. The local label holds only while {@code stayId} is current. */
   public void saveState(long stayId) {
     log.flush();
+    evictedTags.save(storage, log);
     CacheState.save(storage, log, indexes, stayId);
   }
 

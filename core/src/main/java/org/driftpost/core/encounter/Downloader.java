@@ -65,7 +65,8 @@ final class Downloader {
   private void handleEnvelope(byte[] envelope, float priority) {
     receiver.deliverIfOwn(envelope, 0);
     CopyIndex index = copies.getCopies(Label.LOCAL);
-    if (!receiver.isAdmissible(envelope, 0) || index.contains(Envelope.getAddress(envelope, 0))) {
+    long address = Envelope.getAddress(envelope, 0);
+    if (!receiver.isAdmissible(envelope, 0) || index.contains(address)) {
       return;
     }
     float weight =
@@ -73,9 +74,18 @@ final class Downloader {
             priority,
             zones.resolveZone(Envelope.getZone(envelope, 0)),
             (int) (Envelope.getExpirySeconds(envelope, 0) / 3600));
-    int slot = weight == 0 ? CopyIndex.ABSENT : receiver.storeCached(envelope, 0, weight);
+    if (weight == 0) {
+      return;
+    }
+    CopyIndex privateCopies = copies.getCopies(Label.PRIVATE);
+    int privateSlot = privateCopies.find(address);
+    boolean uploadable =
+        privateSlot != CopyIndex.ABSENT
+            && !privateCopies.hasFlag(privateSlot, CopyIndex.FROM_RELAY);
+    int slot = receiver.storeCached(envelope, 0, weight);
     if (slot != CopyIndex.ABSENT) {
-      visit.handleKept(index, slot, weight);
+      // If it replaced a private copy and were withheld, the next relay would see the gap.
+      visit.handleKept(index, slot, weight, uploadable && !privateCopies.contains(address));
     }
   }
 

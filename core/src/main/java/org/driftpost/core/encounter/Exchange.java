@@ -145,6 +145,7 @@ final class Exchange implements Link.Handler {
       getSession().handoffs.handleConfirmation(body);
     } else if (kind == RecordKind.END) {
       endReceived = true;
+      round.handlePeerEnd();
     } else if (extension >= 0 && extension < extensions.size()) {
       extensions.get(extension).handleRecord(body.array(), body.position(), body.remaining());
     } else {

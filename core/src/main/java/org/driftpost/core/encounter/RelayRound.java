@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A blind relay's round with a phone: lists or announces, takes uploads, and streams. */
 final class RelayRound implements Round {
-  /** The relay's own envelopes that a phone takes on one link. */
+  /** The relay's own envelopes that a phone takes in 10 minutes. */
   static final int MAX_PLAIN_COUNT = 4;
 
   /** A cursor follows this many records of a stream, so that a cut link loses little. */
@@ -42,6 +42,7 @@ final class RelayRound implements Round {
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
   private @Nullable VisitClaim visit;
   private boolean uploadsAllowed;
+  private boolean uploadEnded;
   private int inventoryBits;
 
   /** The next entry to list; negative if no page is left. */
@@ -108,6 +109,11 @@ final class RelayRound implements Round {
     }
   }
 
+  @Override
+  public void handlePeerEnd() {
+    uploadEnded = true;
+  }
+
   private void handleClaim(VisitClaim claim) {
     if (visit != null) {
       throw new MalformedDataException("second claim in one round");
@@ -151,7 +157,8 @@ final class RelayRound implements Round {
     if (announcer != null && announcer.hasPage()) {
       return announcer.createNextPage();
     }
-    if (stream == null || streamRecord == null) {
+    // An upload serves the whole zone and a stream one phone, so on a fast link it goes first.
+    if (stream == null || streamRecord == null || (!uploadEnded && link.properties().isFast())) {
       return null;
     }
     RelayStream current = stream;
@@ -207,6 +214,6 @@ final class RelayRound implements Round {
 
   @Override
   public boolean isComplete() {
-    return visit != null;
+    return visit != null && stream == null;
   }
 }

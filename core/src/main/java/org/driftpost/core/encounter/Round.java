@@ -11,6 +11,9 @@ interface Round {
   /** Handles a record of the round, and ignores a kind that has no place in it. */
   default void handleRecord(byte kind, ByteBuffer body) {}
 
+  /** Notes that the peer has nothing more to start in this round. */
+  default void handlePeerEnd() {}
+
   /** Returns the next record that the peer waits for, or that may complete a delivery. */
   default byte @Nullable [] pollUrgent() {
     return null;

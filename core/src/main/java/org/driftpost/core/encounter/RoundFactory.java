@@ -56,6 +56,9 @@ public final class RoundFactory {
   /** A phone's cursor at the relay of its current site. */
   private final StreamCursor visitCursor = new StreamCursor();
 
+  private long plainRenewalMillis = Long.MIN_VALUE;
+  private int plainCount;
+
   public RoundFactory(
       NetworkFile network,
       Keyring keyring,
@@ -95,6 +98,17 @@ public final class RoundFactory {
 
   private int getZone() {
     return movement.isZoneCertain() ? movement.getCurrentZone() : NO_ZONE;
+  }
+
+  /** The limit is the phone's and not a link's, because a relay can open any number of links. */
+  private boolean tryTakePlainEnvelope() {
+    if (getNowMillis() >= plainRenewalMillis) {
+      plainRenewalMillis = getNowMillis() + REPEAT_MILLIS;
+      plainCount = 0;
+    }
+    boolean allowed = plainCount < RelayRound.MAX_PLAIN_COUNT;
+    plainCount += allowed ? 1 : 0;
+    return allowed;
   }
 
   private long getNowMillis() {
@@ -227,19 +241,15 @@ public final class RoundFactory {
     }
 
     private Round createVisitRound(RelayVisit visit, RoundLink roundLink) {
-      VisitRound round =
-          new VisitRound(
-              copies,
-              receiver,
-              visit,
-              roundLink,
-              createAccess(visit, roundLink.proof()),
-              createRequester(roundLink),
-              network.getZoneMap());
-      if (tryRepeat()) {
-        round.allowPlainEnvelopes();
-      }
-      return round;
+      return new VisitRound(
+          copies,
+          receiver,
+          visit,
+          roundLink,
+          createAccess(visit, roundLink.proof()),
+          createRequester(roundLink),
+          RoundFactory.this::tryTakePlainEnvelope,
+          network.getZoneMap());
     }
 
     /**

@@ -4,8 +4,7 @@ import org.driftpost.core.policy.RelayCache;
 
 /** How far one relay's stream has been read. It lapses, so that older items come again. */
 final class StreamCursor {
-  private static final long LIFETIME_MILLIS =
-      (long) (org.driftpost.core.policy.Tuning.get("cursor_h", 12) * 3_600_000);
+  private static final long LIFETIME_MILLIS = 12 * 3_600_000L;
 
   private int site;
   private long value = RelayCache.NO_CURSOR;

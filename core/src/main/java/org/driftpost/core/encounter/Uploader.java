@@ -23,6 +23,9 @@ final class Uploader {
 
   private static final int POSITION_BITS = 16;
 
+  /** Envelopes are shuffled only within tiers of value, so that a cut link has taken the best. */
+  private static final int TIER_SIZE = 2048;
+
   private final CopyStore copies;
   private final CopyReceiver receiver;
   private final RelayVisit visit;
@@ -62,7 +65,9 @@ final class Uploader {
         .getTags()
         .apply(vaccines.getAddresses(), 0, vaccines.getSize(), order, envelopes.getSize());
     Arrays.setAll(order, position -> order[position] << POSITION_BITS | position);
-    Arrays.sort(order, 0, envelopes.getSize());
+    for (int start = 0; start < envelopes.getSize(); start += TIER_SIZE) {
+      Arrays.sort(order, start, Math.min(envelopes.getSize(), start + TIER_SIZE));
+    }
     Arrays.sort(order, envelopes.getSize(), order.length);
   }
 

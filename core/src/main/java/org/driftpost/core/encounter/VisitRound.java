@@ -2,6 +2,7 @@ package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.driftpost.core.carry.CopyIndex;
@@ -43,6 +44,7 @@ final class VisitRound implements Round {
   private final RoundLink link;
   private final Access access;
   private final Requester requester;
+  private final BooleanSupplier plainLimiter;
   private final ZoneMap zones;
   private final PeerAnnouncement announcement = new PeerAnnouncement();
   private final PeerAnnouncement inventory = new PeerAnnouncement();
@@ -52,7 +54,6 @@ final class VisitRound implements Round {
   private @Nullable Downloader downloader;
   private @Nullable Uploader uploader;
   private boolean awaitingInventory;
-  private int remainingPlainCount;
 
   VisitRound(
       CopyStore copies,
@@ -61,6 +62,7 @@ final class VisitRound implements Round {
       RoundLink link,
       Access access,
       Requester requester,
+      BooleanSupplier plainLimiter,
       ZoneMap zones) {
     this.copies = copies;
     this.receiver = receiver;
@@ -68,13 +70,9 @@ final class VisitRound implements Round {
     this.link = link;
     this.access = access;
     this.requester = requester;
+    this.plainLimiter = plainLimiter;
     this.zones = zones;
     urgentRecords.add(access.claim().encode());
-  }
-
-  /** Lets the relay hand over a few envelopes of its own, as it may once in a while. */
-  void allowPlainEnvelopes() {
-    remainingPlainCount = RelayRound.MAX_PLAIN_COUNT;
   }
 
   @Override
@@ -148,8 +146,7 @@ final class VisitRound implements Round {
 
   private void handlePlainEnvelopes(Batch batch) {
     CopyIndex index = copies.getCopies(Label.LOCAL);
-    for (int i = 0; i < batch.offsets().length && remainingPlainCount > 0; i++) {
-      remainingPlainCount--;
+    for (int i = 0; i < batch.offsets().length && plainLimiter.getAsBoolean(); i++) {
       int offset = batch.offsets()[i];
       receiver.deliverIfOwn(batch.buffer(), offset);
       int slot =

@@ -24,8 +24,7 @@ final class ReceivedCopies implements CopyReceiver {
   /**
    * A private copy that is at most this much heavier than a new local one is not worth its space.
    */
-  private static final float REDUNDANT_WEIGHT_RATIO =
-      org.driftpost.core.policy.Tuning.get("redundant", 4);
+  private static final float REDUNDANT_WEIGHT_RATIO = 4;
 
   private final CopyStore copies;
   private final RoutingPolicy policy;
@@ -87,6 +86,7 @@ final class ReceivedCopies implements CopyReceiver {
   private boolean deliverCarried(LongHashSet triedAddresses) {
     LongArrayList addresses = new LongArrayList();
     endpoint.collectExpectedAddresses(Role.RELAY, addresses);
+    endpoint.collectListAddresses(addresses);
     byte[] envelope = new byte[CacheItem.MAX_BYTES];
     boolean delivered = false;
     for (int i = 0; i < addresses.size(); i++) {

@@ -11,15 +11,15 @@ import org.driftpost.core.routing.MovementTracker;
  * that nothing private affects, and the private label uses the rest.
  */
 final class CacheBudget {
-  private static final float RESIDENT_LOCAL_SHARE = Tuning.get("home_share", 0.85);
+  private static final float RESIDENT_LOCAL_SHARE = 0.9f;
 
   /** A visitor's load is mostly what it brought. */
-  private static final float VISITOR_LOCAL_SHARE = Tuning.get("away_share", 0.5);
+  private static final float VISITOR_LOCAL_SHARE = 0.75f;
 
-  private static final float VACCINE_SHARE = Tuning.get("vaccine_share", 0.1);
+  private static final float VACCINE_SHARE = 0.1f;
 
   /** Each round scans the vaccines, and the oldest ones rarely match any more. */
-  private static final int MAX_VACCINE_BYTES = (int) Tuning.get("vaccine_bytes", 200_000);
+  private static final int MAX_VACCINE_BYTES = 200_000;
 
   /** One eviction frees this fraction more than is needed, so that scans are rare. */
   private static final int SLACK_DIVISOR = 32;
@@ -27,7 +27,7 @@ final class CacheBudget {
   private static final float MAX_ADMISSION_VALUE = 0.1f;
 
   /** A copy must beat the latest victim by this factor, or it would be the next. */
-  private static final float ADMISSION_FACTOR = Tuning.get("admission", 4);
+  private static final float ADMISSION_FACTOR = 4;
 
   private static final float ADMISSION_DECAY_PER_SWEEP = 0.7f;
 

@@ -7,12 +7,12 @@ import org.driftpost.core.network.Setting;
 /** What a link's airtime costs, and how much of it one round may use. */
 final class LinkBudget {
   /** The price at {@link #RADIO_BYTES_PER_SECOND}. It is proportional to the airtime per byte. */
-  private static final float RADIO_PRICE = Tuning.get("radio_price", 0.03);
+  private static final float RADIO_PRICE = 0.1f;
 
   private static final double RADIO_BYTES_PER_SECOND = 2700;
 
   /** On a fast link the price stands for the receiver's storage, not for airtime. */
-  private static final float MIN_PRICE = Tuning.get("wifi_price", 0.01);
+  private static final float MIN_PRICE = 0.03f;
 
   /** About the share of the time for which a phone would transmit without a duty cycle. */
   private static final double NEEDED_DUTY_CYCLE = 0.02;

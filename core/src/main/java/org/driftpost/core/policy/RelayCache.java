@@ -1,9 +1,9 @@
 package org.driftpost.core.policy;
 
-import com.carrotsearch.hppc.LongArrayDeque;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.EvictedTags;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.envelope.Envelope;
@@ -18,26 +18,27 @@ public final class RelayCache {
   public static final long NO_CURSOR = 0;
 
   private static final float FAST_STREAM_SECONDS = 30;
-  private static final float SLOW_STREAM_SECONDS = Tuning.get("slow_stream_s", 5);
+  private static final float SLOW_STREAM_SECONDS = 5;
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.9f;
 
-  private static final float THIS_ZONE_FACTOR = Tuning.get("this_zone", 2);
-
-  /** A vaccine takes a quarter of an envelope's bytes. */
-  private static final float VACCINE_FACTOR = Tuning.get("vaccine_factor", 1);
+  private static final float THIS_ZONE_FACTOR = 2;
 
   private static final int VACCINE_DISPLACEMENT_DIVISOR = 4;
-  private static final float FRESH_WEIGHT = Tuning.get("fresh", 2);
 
-  private static final float VACCINE_WEIGHT = Tuning.get("relay_vaccine", 1);
+  private static final float VACCINE_WEIGHT = 1;
 
   /** The mean by which an outer header's expiry is later than the envelope's. */
   private static final int EXPIRY_ROUNDING_HOURS = 6;
 
-  /** Uploads may displace this fraction of the cache in an hour, whoever sends them. */
-  private static final float DISPLACEMENT_DIVISOR = Tuning.get("displacement", 8);
+  /** Uploads may displace this fraction of this zone's envelopes in an hour, whoever sends them. */
+  private static final float DISPLACEMENT_DIVISOR = 8;
 
-  private static final int MAX_EVICTED_COUNT = (int) Tuning.get("relay_memory", 80_000);
+  /** What an inventory's pages hold. */
+  private static final int MAX_INVENTORY_SIZE = 128 * 1024;
+
+  /** Remembered evictions take at most this fraction of the cache's space. */
+  private static final int EVICTED_DIVISOR = 12;
+
   private static final int WEIGHT_CODES_PER_UPLOAD = 8;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final int SLACK_DIVISOR = 64;
@@ -55,8 +56,7 @@ public final class RelayCache {
   /** Part of each cursor, so that one from before a restart is void. */
   private final int runNumber;
 
-  /** The expiry hour above the inventory entry of each evicted item, oldest first. */
-  private final LongArrayDeque evictedEntries = new LongArrayDeque();
+  private final EvictedTags evicted;
 
   private int uploadNumber;
   private boolean exhausted;
@@ -68,6 +68,7 @@ public final class RelayCache {
     this.copies = copies;
     this.platform = platform;
     items = copies.getCopies(Label.LOCAL);
+    evicted = copies.getEvictedTags();
     runNumber = 1 + platform.random().nextInt(Character.MAX_VALUE);
     // Upload numbers are not saved, and a lighter item is most likely an older one.
     uploadNumber = Weight.CODE_LIMIT / WEIGHT_CODES_PER_UPLOAD;
@@ -87,7 +88,7 @@ public final class RelayCache {
 
   /** Counts the held items and the lately evicted ones, which no phone should upload again. */
   public int getInventorySize() {
-    return items.getSize() + evictedEntries.size();
+    return items.getSize() + evicted.getSize();
   }
 
   public int getInventoryEntry(int position) {
@@ -95,8 +96,7 @@ public final class RelayCache {
       return toInventoryEntry(
           items.getAddress(position), items.hasFlag(position, CopyIndex.WRAPPED_VACCINE));
     }
-    long[] ring = evictedEntries.buffer;
-    return (int) ring[(evictedEntries.head + position - items.getSize()) % ring.length];
+    return evicted.getEntry(position - items.getSize());
   }
 
   /** Returns how many envelopes the link can announce. */
@@ -179,7 +179,7 @@ public final class RelayCache {
   }
 
   private boolean reserveSpace(int length) {
-    long budgetBytes = copies.getCacheBudgetBytes();
+    long budgetBytes = copies.getCacheBudgetBytes() - evicted.getBytes();
     long excessBytes =
         copies.getCacheBytes(Label.LOCAL)
             + copies.getCacheBytes(Label.PRIVATE)
@@ -201,6 +201,8 @@ public final class RelayCache {
         slot ->
             !displacing && isProtected(slot) ? ValueEviction.PROTECTED : getValue(slot, nowHour),
         this::rememberEvicted);
+    long maxEvictedCount = copies.getCacheBudgetBytes() / EVICTED_DIVISOR / EvictedTags.ENTRY_BYTES;
+    evicted.trim(nowHour, (int) Math.min(maxEvictedCount, MAX_INVENTORY_SIZE - items.getSize()));
     // A scan for each further item would let a flood occupy the processor.
     exhausted = bytesBefore - items.getCacheBytes() < excessBytes + budgetBytes / SLACK_DIVISOR;
     return bytesBefore - items.getCacheBytes() >= excessBytes;
@@ -208,20 +210,13 @@ public final class RelayCache {
 
   private void rememberEvicted(int slot) {
     displacedBytes += isProtected(slot) ? items.getLength(slot) : 0;
-    evictedEntries.addLast(
-        (long) items.getExpiryHour(slot) << Integer.SIZE
-            | Integer.toUnsignedLong(getInventoryEntry(slot)));
-    while (!evictedEntries.isEmpty()
-        && (evictedEntries.size() > MAX_EVICTED_COUNT
-            || evictedEntries.getFirst() >>> Integer.SIZE <= copies.getNowHour())) {
-      evictedEntries.removeFirst();
-    }
+    evicted.add(getInventoryEntry(slot), items.getExpiryHour(slot));
   }
 
   /** The envelopes that wait for this zone's recipients have no other fixed place. */
   private boolean isProtected(int slot) {
     return !items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE)
-        && (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE) || items.getWeight(slot) >= FRESH_WEIGHT);
+        && items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE);
   }
 
   private boolean canDisplace() {
@@ -240,7 +235,6 @@ public final class RelayCache {
         * Valuation.getTimeFactor(Math.max(EXPIRY_ROUNDING_HOURS, remainingHours))
         * (items.hasFlag(slot, CopyIndex.FOR_THIS_ZONE)
             ? THIS_ZONE_FACTOR
-            : Valuation.getAgeFactor(remainingHours))
-        * (items.hasFlag(slot, CopyIndex.WRAPPED_VACCINE) ? VACCINE_FACTOR : 1);
+            : Valuation.getAgeFactor(remainingHours));
   }
 }

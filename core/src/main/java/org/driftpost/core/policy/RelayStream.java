@@ -12,10 +12,10 @@ import org.driftpost.core.platform.RandomSource;
  */
 public final class RelayStream {
   /** An item for another zone is not streamed below this weight. */
-  private static final float MIN_TRANSIT_WEIGHT = Tuning.get("stream_floor", 0.004);
+  private static final float MIN_TRANSIT_WEIGHT = 0.004f;
 
   /** After n streams, a weight of 1 has become (1 + n x this)^-1.5. */
-  private static final float DECAY = Tuning.get("stream_decay", 0.067);
+  private static final float DECAY = 0.067f;
 
   private static final float DECAY_POWER = 1.5f;
 

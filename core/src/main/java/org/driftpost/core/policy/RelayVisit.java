@@ -18,21 +18,23 @@ public final class RelayVisit {
   }
 
   /** The least weight x time factor that is worth an upload. */
-  private static final float FAST_PRICE = Tuning.get("upload_price", 0.0017);
+  private static final float FAST_PRICE = 0.0017f;
 
-  private static final float SLOW_PRICE = Tuning.get("radio_upload_price", 0.01);
+  private static final float SLOW_PRICE = 0.01f;
 
   /** The part of its weight that a copy gives the relay, once in a stay. */
   private static final float UPLOAD_SHARE = 0.5f;
 
   private static final float THIS_ZONE_FACTOR = 2;
 
-  private static final int MAX_UPLOAD_COUNT = (int) Tuning.get("upload_count", 16384);
-  private static final float UPLOAD_SECONDS = Tuning.get("upload_s", 12);
+  private static final int MAX_UPLOAD_COUNT = 16384;
+  private static final float UPLOAD_SECONDS = 12;
   private static final int MEAN_ITEM_BYTES = 180;
-  private static final float STREAMED_SHARE = Tuning.get("streamed_share", 0.5);
-  private static final float MIN_KEPT_VALUE = Tuning.get("kept_value", 0.001);
-  private static final boolean UPLOAD_STREAMED = Tuning.get("upload_streamed", 0) > 0;
+
+  /** The part of a streamed envelope's priority that becomes its weight. */
+  private static final float STREAMED_SHARE = 0.5f;
+
+  private static final float MIN_KEPT_VALUE = 0.003f;
 
   private static final float PLAIN_WEIGHT = 0.25f;
 
@@ -96,7 +98,8 @@ public final class RelayVisit {
     int remainingHours = valuation.getRemainingHours(index, slot);
     boolean local = valuation.isLocal(destination);
     boolean authored = index.hasFlag(slot, CopyIndex.AUTHORED);
-    // The recipient may request it from this relay, which would then know both ends.
+    // The recipient may request an authored one from this relay, which would then know both ends.
+    // A relay could recognize one that it streamed, and so follow the phone.
     if ((authored && local && !isolated) || index.hasFlag(slot, CopyIndex.FROM_RELAY)) {
       return;
     }
@@ -151,9 +154,9 @@ public final class RelayVisit {
     return value > MIN_KEPT_VALUE && value > cacheBudget.getAdmissionValue() ? weight : 0;
   }
 
-  public void handleKept(CopyIndex index, int slot, float weight) {
+  public void handleKept(CopyIndex index, int slot, float weight, boolean uploadable) {
     index.setWeight(slot, weight);
-    index.setFlag(slot, CopyIndex.FROM_RELAY, !UPLOAD_STREAMED);
+    index.setFlag(slot, CopyIndex.FROM_RELAY, !uploadable);
     markAtRelay(index, slot);
   }
 

@@ -12,16 +12,16 @@ import org.driftpost.core.routing.RouteTable;
  */
 final class Valuation {
   /** The utility of a resident for an envelope of its zone. */
-  static final float LOCAL_UTILITY = Tuning.get("local_utility", 2);
+  static final float LOCAL_UTILITY = 2;
 
   /** The utility that a phone near a relay adds for an envelope that no relay here has had. */
-  static final float HUB_UTILITY = Tuning.get("hub", 0.5);
+  static final float HUB_UTILITY = 0.5f;
 
   /** The utility of any phone for any envelope: it meets others, who may be better. */
-  private static final float BASE_UTILITY = Tuning.get("stay_utility", 0.1);
+  private static final float BASE_UTILITY = 0.1f;
 
   /** The utility of a certain move toward the destination. */
-  private static final float HEADING_UTILITY = Tuning.get("heading", 2);
+  private static final float HEADING_UTILITY = 2;
 
   /** With this long left, an envelope has half its chance. */
   private static final float HALF_CHANCE_HOURS = 6;
@@ -30,7 +30,7 @@ final class Valuation {
   private static final float EXPIRY_SLACK_HOURS = 2;
 
   private static final int MAX_LIFETIME_HOURS = 76;
-  private static final double AGE_HALF_LIFE_HOURS = Tuning.get("age_half_life", 20);
+  private static final double AGE_HALF_LIFE_HOURS = 20;
 
   /** The remaining hours at which the age factor is 1. */
   private static final int REFERENCE_HOURS = 50;

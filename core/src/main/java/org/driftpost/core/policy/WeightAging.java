@@ -14,13 +14,13 @@ final class WeightAging {
   static final int SWEEP_HOURS = 2;
 
   /** An author raises its envelope to this weight again until a relay is known to have it. */
-  private static final float AUTHORED_WEIGHT = Tuning.get("own_min", 3);
+  private static final float AUTHORED_WEIGHT = 3;
 
   private static final float VACCINE_DECAY = 0.8f;
-  private static final float SHRINK_FACTOR = Tuning.get("shrink", 0.35);
+  private static final float SHRINK_FACTOR = 0.35f;
 
   /** Progress raises a weight to this power, less the saved cost over {@link #FULL_RENEWAL}. */
-  private static final float RENEWAL_EXPONENT = Tuning.get("renewal", 0.6);
+  private static final float RENEWAL_EXPONENT = 0.6f;
 
   private static final float FULL_RENEWAL = 5;
 

@@ -12,23 +12,23 @@ import org.jspecify.annotations.Nullable;
 /** Weighted replication between two phones: offer while a copy's value exceeds the link's price. */
 final class WeightedForwarding implements Forwarding {
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
-  private static final float OFFER_SECONDS = Tuning.get("offer_s", 1);
+  private static final float OFFER_SECONDS = 1;
   private static final int OFFER_ENTRY_BYTES = 4;
-  private static final float PAYLOAD_SECONDS = Tuning.get("payload_s", 25);
+  private static final float PAYLOAD_SECONDS = 25;
 
   /** On a fast link, the factor on the price of a transit copy for a phone that may leave. */
-  private static final float CARRIER_PRICE_FACTOR = Tuning.get("carrier_price", 0.1);
+  private static final float CARRIER_PRICE_FACTOR = 0.1f;
 
   private static final float CARRIER_PROBABILITY = 0.2f;
 
   /** On a fast link, the factor on the price of this zone's envelopes for a resident. */
-  private static final float RESIDENT_PRICE_FACTOR = Tuning.get("local_price", 0.3);
+  private static final float RESIDENT_PRICE_FACTOR = 0.3f;
 
   /** With fewer visible copies than this the network is lightly loaded, and prices fall. */
-  private static final float LOADED_COPY_COUNT = Tuning.get("loaded_count", 1000);
+  private static final float LOADED_COPY_COUNT = 1000;
 
   /** On a slow link, the factor on a copy's price for each offer in a row that found it held. */
-  private static final float BACKOFF_FACTOR = Tuning.get("backoff", 3);
+  private static final float BACKOFF_FACTOR = 3;
 
   /** Just below the cost of a route between gateways. */
   private static final float MIN_GATEWAY_PROGRESS = 0.9f;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
 final class ZonedPolicy implements RoutingPolicy {
   private static final float MESSAGE_WEIGHT = 5;
-  private static final float CONTROL_WEIGHT = Tuning.get("control_weight", 0.15);
+  private static final float CONTROL_WEIGHT = 0.15f;
 
   /** Each label keeps others' counted copies in at most this fraction of the durable store. */
   private static final int COUNTED_DIVISOR = 8;

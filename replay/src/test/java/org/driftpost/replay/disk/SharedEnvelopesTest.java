@@ -106,8 +106,10 @@ class SharedEnvelopesTest {
   }
 
   private static byte[] createEnvelope(int seed) {
-    byte[] envelope = new byte[Envelope.getSizeClassBytes(seed % Envelope.SIZE_CLASS_COUNT)];
+    byte[] envelope = Envelope.create(seed % Envelope.SIZE_CLASS_COUNT, 0, 0, 0);
+    byte firstByte = envelope[0];
     new Random(seed).nextBytes(envelope);
+    envelope[0] = firstByte;
     return envelope;
   }
 }
