@@ -32,6 +32,11 @@ final class TraceRowReader {
       Pattern.compile("[+-]?(\\d+[.,]?\\d*|[.,]\\d+)([eE][+-]?\\d{1,2})?");
   private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2},\\d{3}");
 
+  private static final Pattern POINT_THOUSANDS = Pattern.compile("[1-9]\\d{0,2}\\.\\d{3}");
+
+  /** A cell such as #N/A, which is a bad value and not a comment. */
+  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
+
   /** As Unix seconds this is the year 5138, so a larger time is in milliseconds. */
   private static final double MIN_EPOCH_MILLIS = 1e11;
 
@@ -47,6 +52,7 @@ final class TraceRowReader {
   private final int[] fieldIndexes;
   private List<String> fields = List.of();
   private int lineNumber;
+  private boolean semicolonSeparated;
 
   /** 0 without a header. */
   private int headerFieldCount;
@@ -96,6 +102,12 @@ final class TraceRowReader {
               + TableReader.quote(text)
               + " may be a decimal or a thousands separator; use a decimal point");
     }
+    if (semicolonSeparated && POINT_THOUSANDS.matcher(text).matches()) {
+      throw createError(
+          "the point in time "
+              + TableReader.quote(text)
+              + " may be a decimal or a thousands separator; save the file with commas between its fields");
+    }
     if (NUMBER.matcher(text).matches()) {
       double value = Double.parseDouble(text.replace(',', '.'));
       return value >= MIN_EPOCH_MILLIS ? value / 1000 : value;
@@ -134,6 +146,7 @@ final class TraceRowReader {
   private void handleLine(String line, Runnable rowHandler) {
     lineNumber++;
     fields = splitLine(line);
+    semicolonSeparated = line.indexOf(';') >= 0;
     if (!isComment(line) && !fields.stream().allMatch(String::isEmpty)) {
       rowHandler.run();
     }
@@ -141,7 +154,9 @@ final class TraceRowReader {
 
   private static boolean isComment(String line) {
     String text = line.stripLeading();
-    return text.startsWith("#") || text.startsWith("%") || text.startsWith("//");
+    return (text.startsWith("#") && !SPREADSHEET_ERROR.matcher(text).lookingAt())
+        || text.startsWith("%")
+        || text.startsWith("//");
   }
 
   /**

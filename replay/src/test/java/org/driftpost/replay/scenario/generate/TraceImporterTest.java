@@ -72,6 +72,8 @@ class TraceImporterTest {
         "INTERVALS!a b start duration~1 2 3 40!needs an end time",
         "INTERVALS!1 2 0 5~1 2 1700000000 1700000005!longer than 1000 days",
         "INTERVALS!1 7 8 0 5~2 7 8 9 11~3 7 8 20 22~4 7 8 30 35!row numbers or device IDs",
+        "SOCIOPATTERNS!t;i;j~740;1;2~1.480;1;2!decimal or a thousands separator",
+        "SOCIOPATTERNS!t,i,j~#N/A,1,2~40,1,2!is not a time",
         "SOCIOPATTERNS!20 1 2~40 1!line 2: field 3 is missing",
         "ONE!20 1 2!unknown event",
         "ONE!20 CONN 1 2 down!no contact"
