@@ -160,7 +160,7 @@ public final class ReplayCommand implements Callable<Integer> {
         reportFields.put("privacy", measured.privacy());
         return measured.result();
       }
-      Coordinator.Options options =
+      Coordinator.CoordinatorOptions options =
           workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
       Coordinator.DistributedResult outcome =
           Coordinator.run(scenario, settings, options, progress);

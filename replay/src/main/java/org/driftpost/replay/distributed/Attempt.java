@@ -35,12 +35,12 @@ final class Attempt implements AutoCloseable {
   }
 
   private final long runId;
-  private final List<WorkerPool.Member> members;
+  private final List<WorkerPool.PooledWorker> members;
   private final ProgressListener progress;
   private final CompletableFuture<FailedException> firstFailure = new CompletableFuture<>();
   private List<Messages.Status> statuses = List.of();
 
-  Attempt(long runId, List<WorkerPool.Member> members, ProgressListener progress) {
+  Attempt(long runId, List<WorkerPool.PooledWorker> members, ProgressListener progress) {
     this.runId = runId;
     this.members = members;
     this.progress = progress;

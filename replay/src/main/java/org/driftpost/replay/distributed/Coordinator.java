@@ -32,7 +32,7 @@ public final class Coordinator {
    *
    * @param timeoutMillis how long a worker may be silent before it counts as failed
    */
-  public record Options(
+  public record CoordinatorOptions(
       List<WorkerAddress> workers, String token, int timeoutMillis, boolean checkpoints) {}
 
   /** The result, and figures about the run for report.json. */
@@ -40,7 +40,7 @@ public final class Coordinator {
 
   private final Scenario scenario;
   private final RunSettings settings;
-  private final Options options;
+  private final CoordinatorOptions options;
   private final ProgressListener progress;
   private final long startNanos = System.nanoTime();
   private final List<NodeSpec> nodes;
@@ -49,7 +49,10 @@ public final class Coordinator {
   private long cpuNanos;
 
   private Coordinator(
-      Scenario scenario, RunSettings settings, Options options, ProgressListener progress)
+      Scenario scenario,
+      RunSettings settings,
+      CoordinatorOptions options,
+      ProgressListener progress)
       throws IOException {
     this.scenario = scenario;
     this.settings = settings;
@@ -62,7 +65,10 @@ public final class Coordinator {
   }
 
   public static DistributedResult run(
-      Scenario scenario, RunSettings settings, Options options, ProgressListener progress)
+      Scenario scenario,
+      RunSettings settings,
+      CoordinatorOptions options,
+      ProgressListener progress)
       throws IOException, InterruptedException {
     if (options.workers().size() > scenario.getNodeCount()) {
       throw new RefusedException(
@@ -78,7 +84,7 @@ public final class Coordinator {
 
   private DistributedResult runAttempts(WorkerPool pool) throws IOException, InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
-      List<WorkerPool.Member> members = pool.connectAll(runId);
+      List<WorkerPool.PooledWorker> members = pool.connectAll(runId);
       try (Attempt attempt = new Attempt(runId, members, progress)) {
         long attemptStartNanos = System.nanoTime();
         try {
@@ -93,9 +99,9 @@ public final class Coordinator {
     }
   }
 
-  private List<NodeLog> runAttempt(Attempt attempt, List<WorkerPool.Member> members)
+  private List<NodeLog> runAttempt(Attempt attempt, List<WorkerPool.PooledWorker> members)
       throws Attempt.FailedException, InterruptedException {
-    for (WorkerPool.Member member : members) {
+    for (WorkerPool.PooledWorker member : members) {
       if (member.inventory().buildChecksum() != buildChecksum) {
         throw new RefusedException(
             "worker " + member.address() + " runs another build; give every machine the same jar");
@@ -103,7 +109,7 @@ public final class Coordinator {
     }
     Checkpoint checkpoint =
         Checkpoint.findNewest(
-            members.stream().map(WorkerPool.Member::inventory).toList(), nodes.size());
+            members.stream().map(WorkerPool.PooledWorker::inventory).toList(), nodes.size());
     progress.onNotice(
         "running on "
             + members.size()
@@ -117,8 +123,8 @@ public final class Coordinator {
   }
 
   private IntFunction<Messages.Assignment> createAssignments(
-      List<WorkerPool.Member> members, int[] workerByNode, Checkpoint checkpoint) {
-    List<WorkerAddress> addresses = members.stream().map(WorkerPool.Member::address).toList();
+      List<WorkerPool.PooledWorker> members, int[] workerByNode, Checkpoint checkpoint) {
+    List<WorkerAddress> addresses = members.stream().map(WorkerPool.PooledWorker::address).toList();
     List<List<NodeSpec>> shares = new ArrayList<>();
     members.forEach(member -> shares.add(new ArrayList<>()));
     nodes.forEach(node -> shares.get(workerByNode[node.index()]).add(node));

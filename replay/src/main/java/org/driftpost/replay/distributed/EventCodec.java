@@ -59,7 +59,7 @@ final class EventCodec {
           ownWorker);
     }
     if ((tag & KIND_MASK) != ENCOUNTER) {
-      return new RoutedEvent(new Event.Fault(timeSeconds, node, tag == DESTROY), ownWorker);
+      return new RoutedEvent(new Event.PowerLoss(timeSeconds, node, tag == DESTROY), ownWorker);
     }
     long id = source.getLong();
     int airtimeMillis = source.getInt();
@@ -89,7 +89,7 @@ final class EventCodec {
           | (slice.nodeCrashes() ? NODE_CRASHES_FLAG : 0)
           | (slice.peerCrashes() ? PEER_CRASHES_FLAG : 0);
     }
-    if (event instanceof Event.Fault fault) {
+    if (event instanceof Event.PowerLoss fault) {
       return fault.destroyed() ? DESTROY : CRASH;
     }
     return SEND;

@@ -32,11 +32,14 @@ final class PeriodPlanner implements AutoCloseable {
 
   /** Places the nodes for {@code firstPeriod}. */
   PeriodPlanner(
-      Scenario scenario, RunSettings settings, List<WorkerPool.Member> members, int firstPeriod) {
+      Scenario scenario,
+      RunSettings settings,
+      List<WorkerPool.PooledWorker> members,
+      int firstPeriod) {
     this.scenario = scenario;
     this.settings = settings;
     this.firstPeriod = firstPeriod;
-    connections = members.stream().map(WorkerPool.Member::connection).toList();
+    connections = members.stream().map(WorkerPool.PooledWorker::connection).toList();
     speeds =
         new SpeedEstimator(
             members.stream().mapToDouble(member -> member.inventory().threadCount()).toArray());

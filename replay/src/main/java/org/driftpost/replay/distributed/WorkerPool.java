@@ -23,7 +23,7 @@ final class WorkerPool {
   private static final int SUSPECT_TIMEOUT_DIVISOR = 10;
 
   /** A worker that answered, and the snapshots that it holds. */
-  record Member(WorkerAddress address, Connection connection, Messages.Inventory inventory) {}
+  record PooledWorker(WorkerAddress address, Connection connection, Messages.Inventory inventory) {}
 
   private final List<WorkerAddress> candidates;
   private final RpcTransport transport;
@@ -43,8 +43,8 @@ final class WorkerPool {
   }
 
   /** Connects to the workers, which stops their current attempt. Fails if none answers. */
-  List<Member> connectAll(long runId) throws IOException, InterruptedException {
-    Map<WorkerAddress, CompletableFuture<Member>> joins = new LinkedHashMap<>();
+  List<PooledWorker> connectAll(long runId) throws IOException, InterruptedException {
+    Map<WorkerAddress, CompletableFuture<PooledWorker>> joins = new LinkedHashMap<>();
     for (WorkerAddress address : candidates) {
       int waitMillis =
           timeoutMillis / (failureCounts.containsKey(address) ? SUSPECT_TIMEOUT_DIVISOR : 1);
@@ -54,9 +54,9 @@ final class WorkerPool {
           connect(address, waitMillis, deadlineNanos)
               .thenCompose(connection -> listSnapshots(address, connection, runId)));
     }
-    List<Member> members = new ArrayList<>();
+    List<PooledWorker> members = new ArrayList<>();
     String lastProblem = "every worker has failed " + MAX_FAILURES_PER_WORKER + " times";
-    for (Map.Entry<WorkerAddress, CompletableFuture<Member>> join : joins.entrySet()) {
+    for (Map.Entry<WorkerAddress, CompletableFuture<PooledWorker>> join : joins.entrySet()) {
       try {
         members.add(RpcTransport.getResult(join.getValue()));
       } catch (IOException e) {
@@ -102,13 +102,13 @@ final class WorkerPool {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static CompletableFuture<Member> listSnapshots(
+  private static CompletableFuture<PooledWorker> listSnapshots(
       WorkerAddress address, Connection connection, long runId) {
     return connection
         .call(MessageType.LIST_SNAPSHOTS, Messages.encode(runId))
         .thenApply(
             payload ->
-                new Member(
+                new PooledWorker(
                     address, connection, Messages.decode(payload, Messages.Inventory.class)));
   }
 }

@@ -44,5 +44,5 @@ public sealed interface Event {
   }
 
   /** A power loss. The node restarts at once unless it is {@code destroyed}. */
-  record Fault(int timeSeconds, int node, boolean destroyed) implements Event {}
+  record PowerLoss(int timeSeconds, int node, boolean destroyed) implements Event {}
 }

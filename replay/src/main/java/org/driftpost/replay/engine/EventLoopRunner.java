@@ -42,7 +42,7 @@ final class EventLoopRunner implements TaskRunner {
   private synchronized void runTasks() {
     long startNanos = idle ? System.nanoTime() : accountedNanos;
     try {
-      TaskScheduler.Task task = scheduler.pollTask(null, false);
+      TaskScheduler.NodeTask task = scheduler.pollTask(null, false);
       while (task != null) {
         task = scheduler.pollTask(task.run() ? task : null, true);
       }

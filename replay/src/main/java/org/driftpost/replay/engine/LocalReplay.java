@@ -4,6 +4,8 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.report.ReplayResult;
@@ -17,7 +19,8 @@ import org.driftpost.replay.scenario.Scenario;
  */
 public record LocalReplay(
     int threadCount, long memoryBytes, Path spillDirectory, ProgressListener progress) {
-  private static final int EVENTS_PER_PROGRESS_REPORT = 1024;
+  private static final int EVENTS_PER_HEAP_CHECK = 1024;
+  private static final int PROGRESS_INTERVAL_MILLIS = 250;
 
   /** With a twentieth of the machine's memory, this is left for the JVM and the kernel. */
   private static final long RESERVED_BYTES = 512L << 20;
@@ -46,17 +49,7 @@ public record LocalReplay(
         Shard shard =
             new Shard(
                 settings, NodeSpec.listAll(scenario, settings), pool, threadCount, hook, null)) {
-      shard.start(0);
-      long eventCount = 0;
-      HeapWatchdog watchdog = new HeapWatchdog();
-      for (Event event; (event = events.read()) != null; ) {
-        shard.submit(event);
-        if (++eventCount % EVENTS_PER_PROGRESS_REPORT == 0) {
-          watchdog.checkHeap();
-          progress.onProgress(shard.getProgressSeconds());
-        }
-      }
-      shard.finish();
+      runEvents(events, shard);
       progress.onProgress(shard.getProgressSeconds());
       busyNanos = shard.getBusyNanos();
       result = ResultCollector.collect(settings, shard.getLogs());
@@ -66,5 +59,31 @@ public record LocalReplay(
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
         TimeUnit.NANOSECONDS.toMillis(busyNanos));
     return result;
+  }
+
+  /** The calling thread runs far ahead of the nodes and then waits, so another reports progress. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed report only stops the display.
+  private void runEvents(ScenarioEvents events, Shard shard) throws InterruptedException {
+    ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor();
+    try {
+      reporter.scheduleWithFixedDelay(
+          () -> progress.onProgress(shard.getProgressSeconds()),
+          0,
+          PROGRESS_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
+      shard.start(0);
+      long eventCount = 0;
+      HeapWatchdog watchdog = new HeapWatchdog();
+      for (Event event; (event = events.read()) != null; ) {
+        shard.submit(event);
+        if (++eventCount % EVENTS_PER_HEAP_CHECK == 0) {
+          watchdog.checkHeap();
+        }
+      }
+      shard.finish();
+    } finally {
+      reporter.shutdown();
+      reporter.awaitTermination(1, TimeUnit.MINUTES);
+    }
   }
 }

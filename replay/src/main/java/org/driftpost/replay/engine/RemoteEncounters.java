@@ -13,7 +13,7 @@ final class RemoteEncounters {
   /** Guards itself and {@link #waitingTasks}. Both are keyed by encounter ID. */
   private final Map<Long, Turn> arrivedTurns = new HashMap<>();
 
-  private final Map<Long, TaskScheduler.Task> waitingTasks = new HashMap<>();
+  private final Map<Long, TaskScheduler.NodeTask> waitingTasks = new HashMap<>();
 
   RemoteEncounters(RunSettings settings, TaskScheduler scheduler, ShardHost host) {
     this.settings = settings;
@@ -27,7 +27,7 @@ final class RemoteEncounters {
   }
 
   void deliverTurn(long encounterId, Turn turn) {
-    TaskScheduler.Task task;
+    TaskScheduler.NodeTask task;
     synchronized (arrivedTurns) {
       arrivedTurns.put(encounterId, turn);
       task = waitingTasks.remove(encounterId);
@@ -38,7 +38,7 @@ final class RemoteEncounters {
   }
 
   /** Gives up its thread while the turn is the peer's. */
-  private final class SideTask extends TaskScheduler.Task {
+  private final class SideTask extends TaskScheduler.NodeTask {
     private final Event.EncounterSlice slice;
     private final ReplayDevice device;
     private final int peerWorker;

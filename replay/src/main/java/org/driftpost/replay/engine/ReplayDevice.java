@@ -214,7 +214,7 @@ final class ReplayDevice {
         });
   }
 
-  void applyFault(Event.Fault fault) {
+  void applyFault(Event.PowerLoss fault) {
     clock.advanceTo(fault.timeSeconds() * 1000L);
     destroyed |= fault.destroyed();
     crash();

@@ -48,7 +48,7 @@ public final class ScenarioEvents implements RowReader<Event> {
     FaultRow fault = faults.peek();
     if (fault != null && fault.timeSeconds() <= Math.min(messageSeconds, encounterSeconds)) {
       faults.remove();
-      return new Event.Fault(
+      return new Event.PowerLoss(
           fault.timeSeconds(), fault.node(), fault.kind() == FaultRow.FaultKind.DESTROY);
     }
     if (message != null && messageSeconds <= encounterSeconds) {

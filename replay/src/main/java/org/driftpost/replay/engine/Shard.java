@@ -80,7 +80,7 @@ public final class Shard implements AutoCloseable {
       scheduler.submit(new LocalEncounter(slice, device, getDevice(slice.peer())));
     } else if (event instanceof Event.Send send) {
       submitLocal(device, () -> device.send(send));
-    } else if (event instanceof Event.Fault fault) {
+    } else if (event instanceof Event.PowerLoss fault) {
       submitLocal(device, () -> device.applyFault(fault));
     }
   }
@@ -200,7 +200,7 @@ public final class Shard implements AutoCloseable {
 
   private void submitLocal(ReplayDevice device, Runnable action) throws InterruptedException {
     scheduler.submit(
-        new TaskScheduler.Task(false, device.getIndex()) {
+        new TaskScheduler.NodeTask(false, device.getIndex()) {
           @Override
           boolean run() {
             action.run();
@@ -226,7 +226,7 @@ public final class Shard implements AutoCloseable {
     return Objects.requireNonNull(devicesByNode[node], "the event's node is not in this shard");
   }
 
-  private final class LocalEncounter extends TaskScheduler.Task {
+  private final class LocalEncounter extends TaskScheduler.NodeTask {
     private final Event.EncounterSlice slice;
     private final ReplayDevice initiator;
     private final ReplayDevice responder;

@@ -55,7 +55,7 @@ final class SnapshotTasks {
       ReplayDevice device, Supplier<CompletableFuture<T>> request, Consumer<T> action)
       throws InterruptedException {
     scheduler.submit(
-        new TaskScheduler.Task(true, device.getIndex()) {
+        new TaskScheduler.NodeTask(true, device.getIndex()) {
           private @Nullable CompletableFuture<T> response;
 
           @Override

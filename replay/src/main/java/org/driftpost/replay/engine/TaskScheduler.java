@@ -27,11 +27,11 @@ final class TaskScheduler {
   private static final long NO_DEPENDENT = Long.MAX_VALUE;
 
   /** Work on one or two nodes. */
-  abstract static class Task {
+  abstract static class NodeTask {
     final boolean urgent;
     private final int[] nodes;
-    private final @Nullable Task[] successors;
-    private final @Nullable Task[] predecessors;
+    private final @Nullable NodeTask[] successors;
+    private final @Nullable NodeTask[] predecessors;
     private long order;
 
     /** The order of the oldest urgent task that depends on this one. */
@@ -40,11 +40,11 @@ final class TaskScheduler {
     private int blockerCount;
 
     /** A task is {@code urgent} if another process may be waiting for it. */
-    Task(boolean urgent, int... nodes) {
+    NodeTask(boolean urgent, int... nodes) {
       this.urgent = urgent;
       this.nodes = nodes;
-      successors = new Task[nodes.length];
-      predecessors = new Task[nodes.length];
+      successors = new NodeTask[nodes.length];
+      predecessors = new NodeTask[nodes.length];
     }
 
     private int getSide(int node) {
@@ -58,10 +58,10 @@ final class TaskScheduler {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition taskReady = lock.newCondition();
   private final Condition windowDrained = lock.newCondition();
-  private final PriorityQueue<Task> readyTasks =
+  private final PriorityQueue<NodeTask> readyTasks =
       new PriorityQueue<>(TaskScheduler::comparePriority);
-  private final @Nullable Task[] lastTasks;
-  private final List<Task> heldTasks = new ArrayList<>();
+  private final @Nullable NodeTask[] lastTasks;
+  private final List<NodeTask> heldTasks = new ArrayList<>();
   private @Nullable Runnable readyAction;
   private long submittedCount;
   private int pendingCount;
@@ -70,7 +70,7 @@ final class TaskScheduler {
   private volatile @Nullable Throwable failure;
 
   TaskScheduler(int nodeCount) {
-    lastTasks = new Task[nodeCount];
+    lastTasks = new NodeTask[nodeCount];
   }
 
   /**
@@ -79,7 +79,7 @@ final class TaskScheduler {
    * starve. Only for a single submitter, which calls {@link #addHeldTasks} before it waits for
    * input.
    */
-  void submit(Task task) throws InterruptedException {
+  void submit(NodeTask task) throws InterruptedException {
     heldTasks.add(task);
     if (heldTasks.size() == BATCH_TASK_COUNT) {
       addHeldTasks();
@@ -93,17 +93,17 @@ final class TaskScheduler {
     }
   }
 
-  private void addTasks(List<Task> tasks) throws InterruptedException {
+  private void addTasks(List<NodeTask> tasks) throws InterruptedException {
     acquireLock();
     try {
       if (pendingCount >= WINDOW_TASK_COUNT) {
         waitForPendingCount(WINDOW_TASK_COUNT * 7 / 8);
       }
-      for (Task task : tasks) {
+      for (NodeTask task : tasks) {
         task.order = submittedCount++;
         pendingCount++;
         for (int node : task.nodes) {
-          Task predecessor = lastTasks[node];
+          NodeTask predecessor = lastTasks[node];
           if (predecessor != null) {
             predecessor.successors[predecessor.getSide(node)] = task;
             task.predecessors[task.getSide(node)] = predecessor;
@@ -122,7 +122,7 @@ final class TaskScheduler {
   }
 
   /** Runs a task again that returned false. */
-  void resume(Task task) {
+  void resume(NodeTask task) {
     acquireLock();
     try {
       enqueueIfReady(task);
@@ -158,7 +158,7 @@ final class TaskScheduler {
     }
   }
 
-  private static int comparePriority(Task first, Task second) {
+  private static int comparePriority(NodeTask first, NodeTask second) {
     if (first.urgent != second.urgent) {
       return first.urgent ? -1 : 1;
     }
@@ -168,11 +168,11 @@ final class TaskScheduler {
   }
 
   /** Urgent tasks arrive in order, so a task is marked once, and by the oldest. */
-  private void markDependencies(Task urgentTask) {
+  private void markDependencies(NodeTask urgentTask) {
     urgentTask.dependentOrder = urgentTask.order;
-    ArrayDeque<Task> markedTasks = new ArrayDeque<>(List.of(urgentTask));
+    ArrayDeque<NodeTask> markedTasks = new ArrayDeque<>(List.of(urgentTask));
     while (!markedTasks.isEmpty()) {
-      for (Task task : markedTasks.removeLast().predecessors) {
+      for (NodeTask task : markedTasks.removeLast().predecessors) {
         if (task != null && task.dependentOrder == NO_DEPENDENT) {
           boolean ready = task.blockerCount == 0 && readyTasks.remove(task);
           task.dependentOrder = urgentTask.order;
@@ -185,7 +185,7 @@ final class TaskScheduler {
     }
   }
 
-  private void enqueueIfReady(Task task) {
+  private void enqueueIfReady(NodeTask task) {
     if (task.blockerCount > 0 || closed) {
       return;
     }
@@ -199,13 +199,13 @@ final class TaskScheduler {
   }
 
   /** Retires {@code finished}, and returns the next task if one is ready. */
-  @Nullable Task pollTask(@Nullable Task finished, boolean urgentOnly) {
+  @Nullable NodeTask pollTask(@Nullable NodeTask finished, boolean urgentOnly) {
     acquireLock();
     try {
       if (finished != null) {
         retire(finished);
       }
-      Task next = readyTasks.peek();
+      NodeTask next = readyTasks.peek();
       return next != null && (next.urgent || !urgentOnly) ? readyTasks.poll() : null;
     } finally {
       lock.unlock();
@@ -213,7 +213,7 @@ final class TaskScheduler {
   }
 
   /** Returns the next task, or null once closed. */
-  @Nullable Task waitForTask() {
+  @Nullable NodeTask waitForTask() {
     acquireLock();
     try {
       while (readyTasks.isEmpty() && !closed) {
@@ -262,9 +262,9 @@ final class TaskScheduler {
     lock.lock();
   }
 
-  private void retire(Task task) {
+  private void retire(NodeTask task) {
     for (int index = 0; index < task.nodes.length; index++) {
-      Task successor = task.successors[index];
+      NodeTask successor = task.successors[index];
       if (successor == null) {
         lastTasks[task.nodes[index]] = null;
       } else {

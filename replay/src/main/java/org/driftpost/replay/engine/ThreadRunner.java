@@ -46,7 +46,7 @@ final class ThreadRunner implements TaskRunner {
 
   private void runTasks() {
     try {
-      for (TaskScheduler.Task task; (task = scheduler.waitForTask()) != null; ) {
+      for (TaskScheduler.NodeTask task; (task = scheduler.waitForTask()) != null; ) {
         while (task != null) {
           long startNanos = System.nanoTime();
           task = scheduler.pollTask(task.run() ? task : null, false);

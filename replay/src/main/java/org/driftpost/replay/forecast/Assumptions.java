@@ -38,13 +38,22 @@ public record Assumptions(
 
   /** Returns the share of the workers that get a simulated phone. */
   double computePhoneShare(Deployment deployment) {
-    return Math.min(1, (quick ? 2_000.0 : 8_000.0) / Math.max(1, deployment.countWorkers()));
+    return Math.min(1, (quick ? 1_000.0 : 6_000.0) / Math.max(1, deployment.countWorkers()));
   }
 
   /** Returns the share of the messages that are simulated. Storage shrinks in proportion. */
   double computeMessageShare(Deployment deployment) {
     return Math.min(
-        1, (quick ? 8_000 : 50_000) / (dailyMessages * Math.max(1, deployment.countWorkers())));
+        1, (quick ? 4_000 : 40_000) / (dailyMessages * Math.max(1, deployment.countWorkers())));
+  }
+
+  /** Most encounters repeat a recent one, and have little to pass under a sampled load. */
+  private int computeGapHours(Deployment deployment) {
+    return !isSampled(deployment) ? 0 : quick ? 6 : 2;
+  }
+
+  private boolean isSampled(Deployment deployment) {
+    return computeMessageShare(deployment) < 1 || computePhoneShare(deployment) < 1;
   }
 
   long scaleStorage(long storageBytes, Deployment deployment) {
@@ -96,7 +105,8 @@ public record Assumptions(
         deployment.listCourierStops(),
         messageCount,
         scaleStorage(phoneStorageBytes, deployment),
-        scaleStorage(RELAY_STORAGE_BYTES, deployment));
+        scaleStorage(RELAY_STORAGE_BYTES, deployment),
+        3_600 * computeGapHours(deployment));
   }
 
   static double getDailyTrips(SiteRoute route) {
@@ -138,13 +148,14 @@ public record Assumptions(
           unlistedCount
               + " routes are not in the spreadsheet. They join near villages, with one trip a day.");
     }
-    if (computeMessageShare(deployment) < 1 || computePhoneShare(deployment) < 1) {
+    if (isSampled(deployment)) {
       sentences.add(
           String.format(
               Locale.ROOT,
-              "To save time, %.0f%% of the workers and %.1f%% of the messages are simulated, with storage reduced like the messages. Airtime is not reduced, which flatters a slow radio.",
+              "To save time, %.0f%% of the workers and %.1f%% of the messages are simulated, with storage reduced like the messages, and two phones meet at most once in %d hours. The links are as fast as ever, which flatters a slow radio.",
               100 * computePhoneShare(deployment),
-              100 * computeMessageShare(deployment)));
+              100 * computeMessageShare(deployment),
+              computeGapHours(deployment)));
     }
     return sentences;
   }

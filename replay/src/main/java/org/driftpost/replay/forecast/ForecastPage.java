@@ -133,7 +133,7 @@ final class ForecastPage {
         rows.add(createRangeRow(range, "1 day", "within_24h"));
       }
     }
-    page.addSection(
+    page.addWideSection(
         "By distance",
         "The share of messages that arrive.",
         HtmlPage.createTable(createHeader("Messages", "Within"), rows));
@@ -161,7 +161,7 @@ final class ForecastPage {
                             + (route.path("listed").asBoolean() ? "" : " (assumed)"),
                         Figures.formatShare(route.path("lost_share_of_offered"))))
             .toList();
-    page.addSection(
+    page.addWideSection(
         "Routes that hold messages back",
         "Each lost message is divided among the routes on its way, by the wait that it can expect at each. Try a courier on the first ones.",
         HtmlPage.createTable(List.of("Route", "Trips a day", "Lost, of all messages"), rows));

@@ -60,7 +60,7 @@ class TaskSchedulerTest {
 
   private void submit(String name, boolean urgent, int... nodes) throws InterruptedException {
     scheduler.submit(
-        new TaskScheduler.Task(urgent, nodes) {
+        new TaskScheduler.NodeTask(urgent, nodes) {
           @Override
           boolean run() {
             return steps.add(name);

@@ -39,7 +39,7 @@ final class Camps {
   }
 
   void write(ScenarioWriter out) throws IOException {
-    List<Itinerary> itineraries = new ArrayList<>();
+    List<TravelPlan> itineraries = new ArrayList<>();
     Traffic traffic = new Traffic(random);
     for (RoadVillage camp : map.villages) {
       double[] weights = map.getGravityWeights(camp.index(), 1);
@@ -77,9 +77,9 @@ final class Camps {
     return area * PHONES_PER_AREA + random.nextInt(DISPATCHERS_PER_AREA);
   }
 
-  private Itinerary planWeek(
+  private TravelPlan planWeek(
       RoadVillage camp, Location workSite, int shiftStartHour, double[] gravityWeights) {
-    Itinerary plan = new Itinerary(map, camp);
+    TravelPlan plan = new TravelPlan(map, camp);
     boolean courier = random.nextBoolean(0.02);
     for (int day = -1; day < DAY_COUNT; day++) {
       int shiftStart = day * DAY_SECONDS + shiftStartHour * HOUR_SECONDS + random.nextInt(1_200);
@@ -117,7 +117,7 @@ final class Camps {
     boolean closes = fromArea != toArea && (fromArea + toArea) % 3 == 1;
     int departure =
         timeSeconds + Math.floorMod(service.phaseSeconds - timeSeconds, service.headwaySeconds);
-    while (Itinerary.getNextDaylight(departure) != departure
+    while (TravelPlan.getNextDaylight(departure) != departure
         || (closes && departure >= CLOSURE_START_SECONDS && departure < CLOSURE_END_SECONDS)) {
       departure += service.headwaySeconds;
     }

@@ -25,7 +25,7 @@ final class Explorers {
   }
 
   void write(ScenarioWriter out) throws IOException {
-    List<Itinerary> itineraries = new ArrayList<>();
+    List<TravelPlan> itineraries = new ArrayList<>();
     int[] firstPhones = new int[map.villages.size()];
     for (RoadVillage village : map.villages) {
       firstPhones[village.index()] = itineraries.size();
@@ -52,8 +52,8 @@ final class Explorers {
     traffic.write(out, 35.0 * itineraries.size(), WEEK_SECONDS, 70);
   }
 
-  private Itinerary planWeek(RoadVillage home) {
-    Itinerary plan = new Itinerary(map, home);
+  private TravelPlan planWeek(RoadVillage home) {
+    TravelPlan plan = new TravelPlan(map, home);
     boolean hasVehicle = random.nextBoolean(0.15);
     double metresPerSecond = (hasVehicle ? 7 : 1.6) * random.sampleLogNormal(0.25);
     double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(0.8);
@@ -62,7 +62,7 @@ final class Explorers {
       int departure =
           plan.getTimeSeconds()
               + (int) Math.min(WEEK_SECONDS, random.sampleExponential(meanGapSeconds));
-      plan.waitUntil(Itinerary.getNextDaylight(departure) + random.nextInt(2 * HOUR_SECONDS));
+      plan.waitUntil(TravelPlan.getNextDaylight(departure) + random.nextInt(2 * HOUR_SECONDS));
       do {
         // The chance of a new village falls as the number of visits grows.
         boolean explores =

@@ -23,7 +23,7 @@ final class Herders {
 
   private final Sampler random;
   private final RoadMap map;
-  private final List<Itinerary> itineraries = new ArrayList<>();
+  private final List<TravelPlan> itineraries = new ArrayList<>();
   private final List<List<Integer>> residents = new ArrayList<>();
   private final List<Integer> traders = new ArrayList<>();
 
@@ -92,8 +92,8 @@ final class Herders {
     return villages.get((day + 3 * area) % DAY_COUNT % villages.size());
   }
 
-  private Itinerary planHerder(RoadVillage home, List<Location> nights) {
-    Itinerary plan = new Itinerary(map, home);
+  private TravelPlan planHerder(RoadVillage home, List<Location> nights) {
+    TravelPlan plan = new TravelPlan(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
       plan.stayUntil(
           nights.get(day), day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 9 * HOUR_SECONDS));
@@ -114,8 +114,8 @@ final class Herders {
     return plan;
   }
 
-  private Itinerary planTrader(RoadVillage home) {
-    Itinerary plan = new Itinerary(map, home);
+  private TravelPlan planTrader(RoadVillage home) {
+    TravelPlan plan = new TravelPlan(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
       plan.waitUntil(day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 8 * HOUR_SECONDS));
       int area =

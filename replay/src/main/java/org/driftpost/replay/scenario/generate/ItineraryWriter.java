@@ -26,12 +26,12 @@ final class ItineraryWriter {
   private static final double HOURLY_RELAY_ENCOUNTERS = 0.3;
 
   private final RoadMap map;
-  private final List<Itinerary> itineraries;
+  private final List<TravelPlan> itineraries;
   private final Sampler random;
   private final double[] phoneFactors;
   private final double[] relayFactors;
 
-  ItineraryWriter(RoadMap map, List<Itinerary> itineraries, Sampler random) {
+  ItineraryWriter(RoadMap map, List<TravelPlan> itineraries, Sampler random) {
     this.map = map;
     this.itineraries = itineraries;
     this.random = random;
@@ -46,7 +46,7 @@ final class ItineraryWriter {
    * scales the encounter rates from 22:00 to 06:00.
    */
   void write(ScenarioWriter out, double relayShare, double nightActivity) throws IOException {
-    for (Itinerary itinerary : itineraries) {
+    for (TravelPlan itinerary : itineraries) {
       Location home = itinerary.home.location();
       out.writeNode(
           Role.PHONE, itinerary.home.area(), random.samplePosition(home.center, home.sigmaMetres));

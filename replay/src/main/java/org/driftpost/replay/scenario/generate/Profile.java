@@ -66,7 +66,7 @@ public enum Profile {
     checkScale(scale);
     if (isHighlands()) {
       HighlandsGenerator.generate(
-          HighlandsGenerator.Variant.valueOf(name()), scale, seed, outputDirectory);
+          HighlandsGenerator.HighlandsProfile.valueOf(name()), scale, seed, outputDirectory);
       return;
     }
     int areaCount = Math.max(1, (int) Math.round(20 * scale));

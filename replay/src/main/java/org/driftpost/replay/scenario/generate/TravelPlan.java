@@ -10,24 +10,24 @@ import org.driftpost.replay.scenario.generate.RoadMap.Road;
 import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
 /** One worker's week, planned stay by stay and then played back. */
-final class Itinerary {
+final class TravelPlan {
   /** When a traveller can set out on a road. */
   interface Timetable {
     /** Returns the first departure at or after {@code timeSeconds}. */
     int getDepartureSeconds(Road road, int timeSeconds);
   }
 
-  private record Stay(Location location, int endSeconds) {}
+  private record PlannedStay(Location location, int endSeconds) {}
 
   final RoadVillage home;
   private final RoadMap map;
-  private final List<Stay> stays = new ArrayList<>();
+  private final List<PlannedStay> stays = new ArrayList<>();
   private RoadVillage village;
   private int timeSeconds;
   private int playbackIndex;
 
   /** Starts a day before the week, so that the week opens with some workers away. */
-  Itinerary(RoadMap map, RoadVillage home) {
+  TravelPlan(RoadMap map, RoadVillage home) {
     this.map = map;
     this.home = home;
     village = home;
@@ -58,7 +58,7 @@ final class Itinerary {
   /** Does nothing if {@code endSeconds} has passed. */
   void stayUntil(Location location, int endSeconds) {
     if (endSeconds > timeSeconds) {
-      stays.add(new Stay(location, endSeconds));
+      stays.add(new PlannedStay(location, endSeconds));
       timeSeconds = endSeconds;
     }
   }

@@ -26,7 +26,7 @@ public final class HighlandsGenerator {
   private static final int RELAY_STORAGE_BYTES = 8 * MEGABYTE;
 
   /** The profiles, which differ from {@code HIGHLANDS} in roads, moves and traffic. */
-  public enum Variant {
+  public enum HighlandsProfile {
     HIGHLANDS,
     MONSOON,
     HARVEST,
@@ -35,10 +35,10 @@ public final class HighlandsGenerator {
 
   private HighlandsGenerator() {}
 
-  public static void generate(Variant variant, double scale, long seed, Path directory)
+  public static void generate(HighlandsProfile variant, double scale, long seed, Path directory)
       throws IOException {
     Region region = createRegion(variant, scale, seed);
-    boolean campaign = variant == Variant.CAMPAIGN;
+    boolean campaign = variant == HighlandsProfile.CAMPAIGN;
     EncounterSampler encounters = new EncounterSampler(region);
     encounters.planPower();
     ChannelGraph channels = new ChannelGraph(region);
@@ -60,7 +60,7 @@ public final class HighlandsGenerator {
       out.writeFaults(encounters.listFaults());
       channels.write(out);
       messages.write(out);
-      encounters.writeEncounters(out, SLOT_COUNT);
+      encounters.writeEncounters(out, SLOT_COUNT, 0);
       out.finish(
           new ScenarioSettings(
               variant.name().toLowerCase(Locale.ROOT),
@@ -68,7 +68,7 @@ public final class HighlandsGenerator {
               3 * DAY_SECONDS,
               2 * DAY_SECONDS,
               4 * DAY_SECONDS,
-              variant == Variant.MONSOON
+              variant == HighlandsProfile.MONSOON
                   ? ScenarioWriter.createLinks(900, 0.1)
                   : ScenarioWriter.createLinks()));
     }
@@ -92,15 +92,15 @@ public final class HighlandsGenerator {
     }
   }
 
-  private static Region createRegion(Variant variant, double scale, long seed) {
-    boolean harvest = variant == Variant.HARVEST;
+  private static Region createRegion(HighlandsProfile variant, double scale, long seed) {
+    boolean harvest = variant == HighlandsProfile.HARVEST;
     Region region = new Region(seed);
     new TerrainBuilder(region).build(scale);
     PopulationBuilder population = new PopulationBuilder(region);
     population.addResidents(40_000 * scale);
     population.numberRelays();
     region.districts.forEach(district -> population.assignOccupations(district, harvest ? 3 : 0));
-    new VehiclePlanner(region).planVehicles(variant == Variant.MONSOON);
+    new VehiclePlanner(region).planVehicles(variant == HighlandsProfile.MONSOON);
     region.villages.forEach(village -> Team.createAll(region, village, harvest ? 0.4 : 0));
     for (Resident resident : region.residents) {
       if (resident.occupation != Resident.Occupation.CREW) {

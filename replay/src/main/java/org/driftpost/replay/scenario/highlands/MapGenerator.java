@@ -81,7 +81,7 @@ public final class MapGenerator {
       out.writeFaults(encounters.listFaults());
       channels.write(out);
       messages.write(out);
-      encounters.writeEncounters(out, DURATION_DAYS * SLOTS_PER_DAY);
+      encounters.writeEncounters(out, DURATION_DAYS * SLOTS_PER_DAY, map.minGapSeconds());
       out.finish(
           new ScenarioSettings(
               "forecast",

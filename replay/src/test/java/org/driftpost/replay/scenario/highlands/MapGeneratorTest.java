@@ -50,7 +50,8 @@ class MapGeneratorTest {
             courierStops,
             100,
             1_000_000,
-            1_000_000),
+            1_000_000,
+            0),
         1,
         directory);
     Scenario scenario = Scenario.load(directory);
