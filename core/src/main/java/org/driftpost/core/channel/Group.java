@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Group {
   private static final int VERSION = 1;
   private static final int MAX_FIXED_BYTES = 256;
-  private static final int MEMBER_BYTES = 8 + 4 + 4;
+  static final int MEMBER_BYTES = 8 + 4 + 4;
 
   /** A contact in the group. The last two fields concern a list's owner. */
   static final class Member {

@@ -21,7 +21,7 @@ final class GroupManager {
   /** Each pair of a team has a channel, and each message goes to every member by itself. */
   private static final int MAX_TEAM_MEMBERS = 64;
 
-  static final int MAX_LIST_MEMBERS = 4000;
+  private static final int MAX_LIST_MEMBERS = 4000;
 
   private final ChannelStore store;
   private final NodeClock clock;
@@ -75,7 +75,7 @@ final class GroupManager {
         group.announceOnly ? Collections.emptyMap() : createTeamNotices(channel, previous, members);
     int noticeCount = notices.values().stream().mapToInt(List::size).sum();
     outbox.requireSpace(noticeCount, noticeCount * Messenger.MAX_MESSAGE_BYTES);
-    store.requireSpace(group.getMaxEncodedBytes() + members.size() * 2 * Long.BYTES);
+    store.requireSpace(group.getMaxEncodedBytes() + members.size() * Group.MEMBER_BYTES);
     for (Group.Member member : group.members) {
       member.contactId = members.contains(channels.find(member.contactId)) ? member.contactId : 0;
     }

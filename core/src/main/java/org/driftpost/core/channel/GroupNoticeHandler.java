@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Stages what a group's creator says about it. A new group awaits the owner's acceptance. */
 final class GroupNoticeHandler {
+  /** Present and former members of a team. */
+  private static final int MAX_MEMBER_INDEXES = 256;
+
+  /** The team's record, and six pending contacts. */
+  static final int MAX_STAGED_BYTES = MAX_MEMBER_INDEXES * Group.MEMBER_BYTES + 6 * 512;
+
   private final ChannelStore store;
   private final NodeClock clock;
   private final Identity identity;
@@ -31,12 +37,13 @@ final class GroupNoticeHandler {
 
   /** Returns false if the notice is invalid. */
   boolean applyNotice(Channel sender, Packet packet) {
+    Channel channel = null;
     try {
       ByteBuffer input = ByteBuffer.wrap(packet.body);
       int type = input.get();
       int tag = input.getInt();
       String name = ContactNames.normalize(Fields.getString(input));
-      Channel channel = findGroup(sender, tag);
+      channel = findGroup(sender, tag);
       if (channel == null
           && type != GroupNotices.TEAM_REMOVAL
           && tag != 0
@@ -51,12 +58,16 @@ final class GroupNoticeHandler {
         case GroupNotices.TEAM_ADDITION -> addMembers(channel.getGroup(), sender, input);
         default -> removeMember(channel.getGroup(), Fields.getBytes(input, Fields.KEY_BYTES));
       }
-      channels.save(channel);
-      channel.getGroup().save(store, channel);
-      channels.markRekeyed(channel);
       return true;
     } catch (BufferUnderflowException malformed) {
       return false;
+    } finally {
+      // A truncated notice has added the members before the cut.
+      if (channel != null) {
+        channels.save(channel);
+        channel.getGroup().save(store, channel);
+        channels.markRekeyed(channel);
+      }
     }
   }
 
@@ -74,8 +85,6 @@ final class GroupNoticeHandler {
     if (channel != null) {
       channel.group = group;
       group.addMember(owner.id);
-      channels.save(channel);
-      group.save(store, channel);
     }
     return channel;
   }
@@ -106,7 +115,7 @@ final class GroupNoticeHandler {
     byte[] secret = Fields.getBytes(input, Fields.KEY_BYTES);
     int firstEpoch = Fields.getUnsignedShort(input);
     byte[] ownKey = identity.getPublicKey();
-    while (input.hasRemaining() && team.members.size() < GroupManager.MAX_LIST_MEMBERS) {
+    while (input.hasRemaining() && team.members.size() < MAX_MEMBER_INDEXES) {
       byte[] key = Fields.getBytes(input, Fields.KEY_BYTES);
       int zone = Fields.getUnsignedShort(input);
       String name = Fields.getString(input);

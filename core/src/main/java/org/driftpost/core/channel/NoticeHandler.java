@@ -5,8 +5,8 @@ import org.driftpost.core.model.Counters;
 
 /** Deduplicates and acknowledges a notice like a message, and applies it once. */
 final class NoticeHandler implements PacketHandler {
-  /** A team's notice adds up to five pending contacts, and the team. */
-  private static final int MAX_ADDED_BYTES = 6 * 512;
+  /** A pending contact. */
+  private static final int MAX_ADDED_BYTES = 1024;
 
   private final ChannelStore store;
   private final Counters counters;
@@ -32,14 +32,17 @@ final class NoticeHandler implements PacketHandler {
 
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
+    boolean isForGroup = GroupNotices.isGroupNotice(packet.body);
     boolean isNew = inbox.find(chain.channel, packet.messageId) == null;
-    if (isNew && !store.reserveSpace(MAX_ADDED_BYTES)) {
+    if (isNew
+        && !store.reserveSpace(
+            isForGroup ? GroupNoticeHandler.MAX_STAGED_BYTES : MAX_ADDED_BYTES)) {
       return Outcome.DEFERRED;
     }
     Outcome outcome = messages.handlePacket(chain, packet);
     if (isNew && outcome == Outcome.APPLIED) {
       boolean valid =
-          GroupNotices.isGroupNotice(packet.body)
+          isForGroup
               ? groups.applyNotice(chain.channel, packet)
               : referrals.applyNotice(chain.channel, packet.body);
       counters.add(Counter.PROTOCOL_ERRORS, valid ? 0 : 1);

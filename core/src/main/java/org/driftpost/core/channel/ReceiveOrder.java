@@ -88,9 +88,6 @@ final class ReceiveOrder {
         break;
       }
     }
-    if (missing.length > 2 * MAX_RANGE_COUNT) {
-      replaceRanges(0, missing.length - 2 * MAX_RANGE_COUNT);
-    }
   }
 
   /** Returns false if the message is known not to have arrived. */
@@ -181,6 +178,10 @@ final class ReceiveOrder {
       }
     }
     keys.add(missing, end, missing.length - end);
-    missing = keys.isEmpty() ? NO_RANGES : keys.toArray();
+    missing =
+        keys.isEmpty()
+            ? NO_RANGES
+            : Arrays.copyOfRange(
+                keys.buffer, Math.max(0, keys.size() - 2 * MAX_RANGE_COUNT), keys.size());
   }
 }

@@ -70,6 +70,16 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
         packet.encode(chunk, packet.getEndSeconds());
         chunks.add(chunk.array());
       }
+      for (byte[] body : createGroupNotices(host)) {
+        Packet packet = peer.endpoint.packets.createPacket(host, Packet.Kind.NOTICE);
+        packet.sequence = chunks.size();
+        packet.createdSeconds = packet.sealedSeconds;
+        packet.expirySeconds = packet.sealedSeconds + 3600;
+        packet.body = body;
+        ByteBuffer chunk = ByteBuffer.allocate(1 + packet.getEncodedBytes()).put((byte) chainIndex);
+        packet.encode(chunk, packet.getEndSeconds());
+        chunks.add(chunk.array());
+      }
       seeds.add(FuzzTarget.joinChunks(chunks));
     }
     assertThat(seeds).anyMatch(seed -> !receiveChunks(seed).messenger.listInbox(null, 1).isEmpty());
@@ -79,6 +89,22 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
   @Override
   public void runInput(byte[] input) {
     receiveChunks(input).checkRestart();
+  }
+
+  private static List<byte[]> createGroupNotices(Channel member) {
+    Channel channel = new Channel(1, "group");
+    channel.group = new Group(false, 0, 1);
+    List<byte[]> bodies =
+        GroupNotices.encodeAdditions(channel, new byte[32], 20_000, List.of(member));
+    bodies.add(GroupNotices.encodeRemoval(channel, member));
+    channel.group = new Group(true, 0, 2);
+    bodies.add(
+        GroupNotices.encodeListKey(
+            channel,
+            member.session.sendChain,
+            member.session.sendChain.keys.getFirstEpoch(),
+            new byte[32]));
+    return bodies;
   }
 
   private FuzzedEndpoint receiveChunks(byte[] input) {

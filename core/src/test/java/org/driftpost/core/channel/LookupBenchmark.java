@@ -36,7 +36,7 @@ public final class LookupBenchmark {
   private static final double MESSAGES_PER_CHANNEL_DAY = 1.25;
   private static final double RELAY_SHARE = 0.05;
 
-  /** The probability that a box announces an envelope that has reached the zone. */
+  /** The probability that a relay announces an envelope that has reached the zone. */
   private static final double RELAY_HOLDING_PROBABILITY = 0.6;
 
   /** The strangers' entries among which each test is looked up. */

@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -147,6 +148,21 @@ class OrderTest extends EndpointPairFixture {
           .isEqualTo(arrived.length() - 1 - arrived.cardinality());
       assertThat(order.hasArrived(0, step % 80 + 1)).isEqualTo(arrived.get(step % 80 + 1));
     }
+  }
+
+  @Test
+  void contactThatNamesEverNewStreamsCannotOverflowTheRecord() {
+    ReceiveOrder order = new ReceiveOrder();
+    for (int stream = 1; stream < 1000; stream++) {
+      order.markWritten(stream, 1);
+    }
+    ByteBuffer record = ByteBuffer.allocate(order.getMaxEncodedBytes());
+    order.encode(record);
+    ReceiveOrder decoded = new ReceiveOrder();
+    decoded.decode(ByteBuffer.wrap(record.array()));
+    assertThat(decoded.countMissing(0, Long.MAX_VALUE))
+        .isEqualTo(order.countMissing(0, Long.MAX_VALUE))
+        .isPositive();
   }
 
   private List<byte[]> sendNumbers(int first, int last) {
