@@ -34,6 +34,6 @@ timeout disabled, `ApiOverloadTest` fails by its socket timeout.
 
 ## Large bodies
 
-A limit on bytes does not bound a JSON tree: `[],` takes 3 bytes on the wire, and tens of bytes in memory. The parser now stops at 4,096 tokens
-or 8 levels; the largest valid request, a read mark for 1,000 messages, has about 1,010 tokens. Bodies are read concurrently, but parsed one at
+A limit on bytes does not bound a JSON tree: `[],` takes 3 bytes on the wire, and tens of bytes in memory. The parser now stops at 8,192 tokens
+or 8 levels; the largest valid request, a list of 4,000 members, has about 4,010 tokens. Bodies are read concurrently, but parsed one at
 a time. 40 concurrent 500 KB bodies of four shapes leave a 64 MB daemon serving.

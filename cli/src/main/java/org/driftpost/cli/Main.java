@@ -15,6 +15,7 @@ import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
 import org.driftpost.cli.node.ConversationCommand;
+import org.driftpost.cli.node.GroupCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;
 import org.driftpost.cli.node.MessageCommand;
@@ -49,6 +50,7 @@ public final class Main {
     RunCommand.class,
     InviteCommand.class,
     ContactCommand.class,
+    GroupCommand.class,
     SendCommand.class,
     ReceiveCommand.class,
     MessageListCommand.Inbox.class,

@@ -57,7 +57,7 @@ class PageBridgeTest {
     checkError("POST /v1/messages", contact + ",'text':' '", "text_blank");
     checkError("POST /v1/messages", contact + ",'to':'a','text':'x'", "malformed");
     checkError("DELETE /v1/messages", "'id':'0123456789abcdef'", "unknown_message");
-    checkError("GET /v1/conversation", contact + ",'after':'nonsense'", "refused");
+    checkError("GET /v1/conversation", contact + ",'after':'nonsense'", "malformed");
     checkError("PUT /v1/enrollment", "'code':'hello'", "enrollment_invalid");
   }
 

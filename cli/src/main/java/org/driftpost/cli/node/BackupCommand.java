@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
     subcommands = {BackupCommand.Export.class, BackupCommand.Restore.class})
 public final class BackupCommand {
   static final String RESTORE_ADVICE =
-      "Messages written to you before now are refused; ask your contacts to repeat them.";
+      "Its latest changes may be missing, so check the outbox. Your contacts will be told which messages to send again.";
 
   private BackupCommand() {}
 

@@ -49,9 +49,11 @@ public abstract class NodeCommand implements Callable<Integer> {
       try {
         execute(client);
       } finally {
-        // Only the first opening detects a copy, so a later status would show nothing.
+        // The owner must learn of it now, and may never run the status command.
         if (client.wasRestored()) {
-          printDiagnostic("warning: The data directory is a copy. " + BackupCommand.RESTORE_ADVICE);
+          printDiagnostic(
+              "warning: The data directory is a copy, or was damaged. "
+                  + BackupCommand.RESTORE_ADVICE);
         }
       }
     }

@@ -20,7 +20,11 @@ final class OutputLines {
             "%-20s  %-11s",
             contact.path("name").asText(),
             contact.path("state").asText()));
-    fields.add(contact.path("safety_number").asText("-"));
+    if (contact.hasNonNull("group")) {
+      fields.add(contact.at("/group/announce_only").asBoolean() ? "announcement list" : "team");
+    } else {
+      fields.add(contact.path("safety_number").asText("-"));
+    }
     if (contact.hasNonNull("introduced_by")) {
       boolean pending = contact.path("state").asText().equals("introduced");
       fields.add(
@@ -42,20 +46,23 @@ final class OutputLines {
   static String formatMessage(JsonNode message) {
     String party =
         message.has("from")
-            ? "from "
-                + message.path("from").asText()
-                + (message.path("late").asBoolean() ? " (late)" : "")
+            ? "from " + formatSender(message) + (message.path("late").asBoolean() ? " (late)" : "")
             : String.format(
                     Locale.ROOT,
                     "%-11s  to %s",
                     message.path("state").asText(),
                     message.path("to").asText())
-                + describeWait(message);
+                + describeProgress(message);
     return String.join(
         "  ",
         message.path("id").asText(),
         message.path("created").asText(),
         party + ": " + message.path("text").asText());
+  }
+
+  static String formatSender(JsonNode message) {
+    String from = message.path("from").asText();
+    return message.hasNonNull("author") ? message.path("author").asText() + " in " + from : from;
   }
 
   /** Returns the line that precedes a received message after a gap, or else null. */
@@ -72,7 +79,14 @@ final class OutputLines {
     return count + (count == 1 ? " message is missing" : " messages are missing");
   }
 
-  private static String describeWait(JsonNode message) {
+  private static String describeProgress(JsonNode message) {
+    if (message.path("recipient_count").asInt() > 1) {
+      return " (delivered to "
+          + message.path("delivered_count")
+          + " of "
+          + message.path("recipient_count")
+          + ")";
+    }
     return switch (message.path("queued_reason").asText()) {
       case "not_connected" -> " (the invitation is unanswered)";
       case "contact_blocked" -> " (see 'contact list')";

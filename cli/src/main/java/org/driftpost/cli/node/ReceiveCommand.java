@@ -52,7 +52,8 @@ public final class ReceiveCommand extends NodeCommand {
         if (gap != null && !isJson()) {
           printDiagnostic(gap);
         }
-        printRecord(message, message.path("from").asText() + ": " + message.path("text").asText());
+        printRecord(
+            message, OutputLines.formatSender(message) + ": " + message.path("text").asText());
         printed = true;
       }
       if (getCommandLine().getOut().checkError()) {

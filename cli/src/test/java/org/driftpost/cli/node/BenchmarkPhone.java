@@ -88,6 +88,8 @@ record BenchmarkPhone(int contactCount, int messageCount, int relayCount) {
       }
       InProcessLink.runEncounter(phone, peer);
     }
+    // One round may leave a few of a contact's messages undelivered.
+    InProcessLink.runEncounter(phone, peer);
     int deliveredCount = phone.getMessenger().listInbox(null, Integer.MAX_VALUE).size();
     if (deliveredCount != messageCount) {
       throw new IllegalStateException(

@@ -77,7 +77,7 @@ class DataDirectoryCommandsTest {
     assertThat(output).contains("known-name");
 
     assertThat(copy.run("status")).contains("is a copy");
-    assertThat(copy.run("status")).doesNotContain("is a copy");
+    assertThat(copy.tryRun("status").err()).as("a second restore").isEmpty();
   }
 
   @Test

@@ -29,7 +29,7 @@ import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
 
 /**
- * Times each feature through each interface, on phones of three sizes. It runs in the root of the
+ * Times each feature through each interface, on phones of several sizes. It runs in the root of the
  * checkout; docs/performance.md has the command.
  */
 public final class FeatureBenchmark {
@@ -46,13 +46,12 @@ public final class FeatureBenchmark {
 
   private FeatureBenchmark() {}
 
+  /** Each three arguments are one phone's contacts, received messages and relays. */
   public static void main(String[] args) throws Exception {
     FeatureBenchmark benchmark = new FeatureBenchmark();
-    for (BenchmarkPhone size :
-        List.of(
-            new BenchmarkPhone(40, 2000, 300),
-            new BenchmarkPhone(400, 20_000, 3000),
-            new BenchmarkPhone(4000, 100_000, 3000))) {
+    for (int index = 0; index + 2 < args.length; index += 3) {
+      int[] counts = Arrays.stream(args, index, index + 3).mapToInt(Integer::parseInt).toArray();
+      BenchmarkPhone size = new BenchmarkPhone(counts[0], counts[1], counts[2]);
       Path root = Files.createTempDirectory("driftpost-benchmark-");
       try {
         size.createNodes(root.resolve("phone"), root.resolve("peer"));

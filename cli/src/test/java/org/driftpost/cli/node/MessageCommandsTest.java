@@ -3,6 +3,7 @@ package org.driftpost.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,14 +126,26 @@ class MessageCommandsTest {
     b.run("backup", "restore", backup, key);
 
     a.meetUntil(b, () -> a.run("status").contains("2 of your messages were not delivered"));
-    // Messages of the restore's own second are refused too.
-    advanceClocks(Duration.ofMinutes(1));
+    assertThat(b.run("status")).contains("is a copy");
     assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
     deliverMessages(2);
 
     assertThat(b.listField("text", "receive")).containsExactly("one", "two");
     assertThat(a.run("status")).doesNotContain("not delivered");
     assertThat(a.run("message", "resend", "--all")).isEmpty();
+  }
+
+  @Test
+  void zeroedEndOfTheLogIsReportedByTheNextCommandAndByLaterStatus() throws IOException {
+    a.run("send", "b", "acknowledged");
+    try (var logs = Files.newDirectoryStream(a.directory().resolve("store"), "*.log");
+        RandomAccessFile log = new RandomAccessFile(logs.iterator().next().toFile(), "rw")) {
+      log.seek(log.length() - 1024);
+      log.write(new byte[1024]);
+    }
+
+    assertThat(a.tryRun("outbox").err()).contains("was damaged");
+    assertThat(a.run("status")).contains("was damaged");
   }
 
   @Test

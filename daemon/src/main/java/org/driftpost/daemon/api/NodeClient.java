@@ -52,7 +52,8 @@ public final class NodeClient implements Closeable {
         localNode = HostedNode.tryOpen(directory, secretSource, NodeListener.NONE);
       }
       if (localNode != null) {
-        restored |= localNode.wasRestored();
+        restored |=
+            localNode.wasRestored() || localNode.getNode().getStatus().damagedRegionCount() > 0;
         return new NodeApi(new DaemonHost(directory.getPath(), localNode, null))
             .execute(route, parameters);
       }
@@ -70,7 +71,10 @@ public final class NodeClient implements Closeable {
     return localNode != null;
   }
 
-  /** Returns whether this client opened the node and found its data directory to be a copy. */
+  /**
+   * Returns whether this client opened the node and found its data directory to be a copy, or
+   * damaged.
+   */
   public boolean wasRestored() {
     return restored;
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A decoded request, whichever way it arrived. */
 public record ApiRequest(Route route, ObjectNode parameters) {
   // A tree takes about 50 bytes per token, so the size of a body alone does not bound its memory.
-  private static final int MAX_TOKEN_COUNT = 4096;
+  private static final int MAX_TOKEN_COUNT = 8192;
   private static final int MAX_NESTING_DEPTH = 8;
   private static final JsonFactory BODY_PARSERS =
       JsonFactory.builder()

@@ -7,15 +7,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.model.RefusedException;
 
-/** The operations on contacts, invitations and introductions, for one request. */
+/** The operations on contacts, invitations, introductions and groups, for one request. */
 record ContactHandlers(Messenger messenger, Parameters parameters) {
   private static final Pattern URI_START = Pattern.compile("(?i)driftpost:\\s*[\\w-]{20,}");
   private static final Pattern CONTINUATION = Pattern.compile("\\s+[\\w-]+");
@@ -123,6 +125,43 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
         parameters.getContact(messenger, "first", "first_id").name(),
         parameters.getContact(messenger, "second", "second_id").name());
     return Json.createObject();
+  }
+
+  JsonNode createGroup() {
+    return describeContact(
+        messenger.createGroup(
+            parameters.getText("name"), listMemberNames(), parameters.getFlag("announce_only")));
+  }
+
+  JsonNode setGroupMembers() {
+    long id = findContact().id();
+    messenger.setGroupMembers(id, listMemberNames());
+    return describeContact(id);
+  }
+
+  JsonNode listGroupMembers() {
+    Contact contact = findContact();
+    Contact.Group group = contact.group();
+    if (group == null) {
+      throw new RefusedException("unknown_contact", "'" + contact.name() + "' is not a group");
+    }
+    List<Contact> members = new ArrayList<>();
+    for (long id : group.memberIds()) {
+      Contact member = messenger.findContact(id);
+      if (member != null && member.state() != Contact.State.REMOVED) {
+        members.add(member);
+      }
+    }
+    return toArray(members, JsonViews::toJson);
+  }
+
+  private List<String> listMemberNames() {
+    parameters.checkExclusive("members", "member_ids");
+    return parameters.has("member_ids")
+        ? Arrays.stream(parameters.getIds("member_ids"))
+            .mapToObj(id -> Parameters.findContactById(messenger, id).name())
+            .collect(Collectors.toList())
+        : parameters.getTexts("members");
   }
 
   /**

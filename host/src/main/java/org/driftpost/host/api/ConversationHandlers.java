@@ -44,7 +44,8 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode getConversation() {
     parameters.checkExclusive("before", "after");
-    long id = findContact().id();
+    Contact contact = findContact();
+    long id = contact.id();
     int limit =
         parameters.has("limit")
             ? parameters.getInt("limit", 1, MAX_ITEM_COUNT)
@@ -56,7 +57,9 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
       page = listFromUnread(id, page, limit);
     }
     ObjectNode result = Json.createObject();
-    result.set("items", toArray(page.items(), ConversationViews::toJson));
+    result.set(
+        "items",
+        toArray(page.items(), item -> ConversationViews.toJson(item, contact.group() != null)));
     result.put("has_earlier", page.hasEarlier()).put("has_later", page.hasLater());
     return result.set("draft", Draft.decode(messenger.getDraft(id)).toJson());
   }

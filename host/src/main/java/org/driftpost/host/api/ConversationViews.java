@@ -25,7 +25,8 @@ final class ConversationViews {
         .set("last_message", describeLastMessage(conversation.lastItem()));
   }
 
-  static ObjectNode toJson(Conversation.Item item) {
+  /** A message to a {@code group} cannot be sent again. */
+  static ObjectNode toJson(Conversation.Item item, boolean group) {
     ObjectNode view = Json.createObject().put("type", "message").put("cursor", item.cursor());
     ReceivedMessage received = item.received();
     SentMessage sent = item.sent();
@@ -34,7 +35,7 @@ final class ConversationViews {
     } else if (sent != null) {
       view.put("direction", "out").setAll(JsonViews.toJson(sent));
       return view.put("can_cancel", sent.state() == SentMessage.State.QUEUED)
-          .put("can_resend", RESENDABLE_STATES.contains(sent.state()) && !sent.resent());
+          .put("can_resend", RESENDABLE_STATES.contains(sent.state()) && !sent.resent() && !group);
     }
     return view.put("type", "gap").put("missing_count", item.missingCount());
   }

@@ -105,7 +105,18 @@ public final class JsonViews {
         .put("problem", formatOptionalName(contact.problem()))
         .put("replacement_reported_by", contact.replacementReportedBy())
         .put("restored", formatOptionalTime(contact.restoredSeconds()))
-        .put("missing_count", contact.missingCount());
+        .put("missing_count", contact.missingCount())
+        .set("group", describeGroup(contact.group()));
+  }
+
+  private static @Nullable ObjectNode describeGroup(Contact.@Nullable Group group) {
+    if (group == null) {
+      return null;
+    }
+    ObjectNode view =
+        Json.createObject().put("announce_only", group.announceOnly()).put("owned", group.owned());
+    group.memberIds().stream().map(JsonViews::formatId).forEach(view.putArray("member_ids")::add);
+    return view;
   }
 
   static ObjectNode toJson(ReceivedMessage message) {
@@ -121,7 +132,8 @@ public final class JsonViews {
         .put("order_key", message.orderKey())
         .put("missing_before_count", message.missingBeforeCount())
         .put("late", message.late())
-        .put("unread", message.unread());
+        .put("unread", message.unread())
+        .put("author", message.author().equals(message.from()) ? null : message.author());
   }
 
   static ObjectNode toJson(SentMessage message) {
@@ -135,6 +147,8 @@ public final class JsonViews {
         .put(SEQUENCE_NUMBER_FIELD, message.sequenceNumber())
         .put("contact_id", formatId(message.contactId()))
         .put("queued_reason", formatOptionalName(message.queuedReason()))
-        .put("resent", message.resent());
+        .put("resent", message.resent())
+        .put("recipient_count", message.recipientCount())
+        .put("delivered_count", message.deliveredCount());
   }
 }

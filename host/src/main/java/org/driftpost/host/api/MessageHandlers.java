@@ -168,6 +168,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   private boolean canSendTo(long contactId) {
     Contact contact = messenger.findContact(contactId);
     return contact != null
+        && contact.group() == null
         && contact.state() != Contact.State.REMOVED
         && contact.problem() != Contact.Problem.INVITATION_USED
         && contact.problem() != Contact.Problem.SUPERSEDED;

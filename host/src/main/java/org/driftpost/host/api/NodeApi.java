@@ -52,6 +52,9 @@ public final class NodeApi {
       case REPORT_REPLACEMENT -> contacts.reportReplacement();
       case INTRODUCE_CONTACTS -> contacts.introduceContacts();
       case LIST_INTRODUCED_CONTACTS -> contacts.listIntroducedContacts();
+      case CREATE_GROUP -> contacts.createGroup();
+      case SET_GROUP_MEMBERS -> contacts.setGroupMembers();
+      case LIST_GROUP_MEMBERS -> contacts.listGroupMembers();
       case SEND_MESSAGE -> messages.sendMessage();
       case DELETE_MESSAGE -> messages.deleteMessage();
       case CANCEL_MESSAGE -> messages.cancelMessage();

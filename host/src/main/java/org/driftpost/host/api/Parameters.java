@@ -127,14 +127,17 @@ public final class Parameters {
   /** Returns the current contact that one of the two parameters selects. */
   Contact getContact(Messenger messenger, String nameParameter, String idParameter) {
     checkExclusive(nameParameter, idParameter);
-    if (!has(idParameter)) {
-      return findContactByName(messenger, getText(nameParameter));
-    }
-    Contact contact = messenger.findContact(getId(idParameter));
+    return has(idParameter)
+        ? findContactById(messenger, getId(idParameter))
+        : findContactByName(messenger, getText(nameParameter));
+  }
+
+  static Contact findContactById(Messenger messenger, long id) {
+    Contact contact = messenger.findContact(id);
     // A removed contact's name may belong to another person by now.
     if (contact == null || contact.state() == Contact.State.REMOVED) {
       throw new RefusedException(
-          "unknown_contact", "there is no contact with the ID " + getText(idParameter));
+          "unknown_contact", "there is no contact with the ID " + JsonViews.formatId(id));
     }
     return contact;
   }

@@ -34,6 +34,9 @@ public enum Route {
       "recipient_id"),
   INTRODUCE_CONTACTS(PAGE, "POST", "/v1/introductions", "first", "second", "first_id", "second_id"),
   LIST_INTRODUCED_CONTACTS(PAGE, "GET", "/v1/introductions", "name", "contact_id"),
+  CREATE_GROUP(PAGE, "POST", "/v1/groups", "name", "members", "member_ids", "announce_only"),
+  SET_GROUP_MEMBERS(PAGE, "PUT", "/v1/groups", "name", "contact_id", "members", "member_ids"),
+  LIST_GROUP_MEMBERS(PAGE, "GET", "/v1/groups", "name", "contact_id"),
   SEND_MESSAGE(
       PAGE, "POST", "/v1/messages", "to", "contact_id", "text", "ttl_seconds", "idempotency_key"),
   DELETE_MESSAGE(PAGE, "DELETE", "/v1/messages", "id"),

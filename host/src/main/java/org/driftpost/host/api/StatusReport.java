@@ -16,6 +16,7 @@ final class StatusReport {
   private static final double NEARLY_FULL_SHARE = 0.85;
   private static final String POSITION_ADVICE =
       "Run 'driftpost position set LAT,LON', or give the daemon --gpsd.";
+  private static final long RESTORE_WARNING_SECONDS = 7 * 24 * 3600;
   private static final long LOW_DISK_BYTES = 1_000_000;
 
   private final ApiHost host;
@@ -55,7 +56,13 @@ final class StatusReport {
     }
     ArrayNode warnings = report.putArray("warnings");
     addStorageWarnings(warnings, status, host);
-    addWarnings(warnings, status, host.wasRestored());
+    long restoreAgeSeconds = host.getWallMillis() / 1000 - node.getMessenger().getRestoreSeconds();
+    addWarnings(
+        warnings,
+        status,
+        host.wasRestored()
+            || (node.getMessenger().getRestoreSeconds() > 0
+                && restoreAgeSeconds < RESTORE_WARNING_SECONDS));
     addEnrollmentWarning(warnings, status);
     contactWarnings.addWarnings(node.getMessenger(), warnings);
     report.put("current_village", Villages.formatZone(node.getNetwork(), status.currentZone()));
@@ -102,7 +109,7 @@ final class StatusReport {
       addWarning(
           warnings,
           "restored",
-          "The data directory is a copy. Your contacts are told which of their messages to send again.");
+          "The data directory is a copy, or was damaged, so its latest changes may be missing. Your contacts are told which messages to send again.");
     }
     if (status.currentZone() < 0) {
       addWarning(warnings, "zone_unknown", "The zone is unknown. " + POSITION_ADVICE);
