@@ -13,6 +13,7 @@ import { createAcceptScreen, createAddScreen, createInviteScreen } from './scree
 import { createBackupScreen } from './screens/backup.js';
 import { createContactScreen } from './screens/contact.js';
 import { createColleagueScreen, createEnrollmentScreen } from './screens/enrollment.js';
+import { createGroupScreen, createMembersScreen } from './screens/group.js';
 import { createHelpScreen } from './screens/help.js';
 import { createHomeScreen } from './screens/home.js';
 import { createIntroduceScreen, createReportScreen } from './screens/introduce.js';
@@ -29,6 +30,7 @@ const CONTACT_SCREENS = new Map([
   ['contact', createContactScreen],
   ['introduce', createIntroduceScreen],
   ['invitation', createInvitationScreen],
+  ['members', createMembersScreen],
   ['report', createReportScreen],
 ]);
 const SCREENS = new Map([
@@ -38,6 +40,7 @@ const SCREENS = new Map([
   ['backup', createBackupScreen],
   ['colleague', createColleagueScreen],
   ['enrollment', createEnrollmentScreen],
+  ['group', createGroupScreen],
   ['help', createHelpScreen],
   ['invite', createInviteScreen],
   ['menu', createMenuScreen],

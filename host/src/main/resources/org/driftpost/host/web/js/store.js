@@ -2,7 +2,7 @@
 
 import { IS_APP, callApi, callSlowApi, getConnectionError } from './api/client.js';
 import { ignoreApiError } from './api/errors.js';
-import { canWriteTo } from './chat/states.js';
+import { canWriteTo, getCondition } from './chat/states.js';
 import { Signal, coalesceCalls } from './tasks.js';
 
 // The poll finds a hung node. Expiry raises no event, so every few polls refresh everything.
@@ -30,6 +30,13 @@ export function getStatus() {
 /** Returns the conversations: those that need a decision, then the most recent. */
 export function listConversations() {
   return conversations;
+}
+
+/** Returns, by name, the contacts that can be introduced or put in a group. */
+export function listConnectedPeople() {
+  return conversations
+    .filter((contact) => !contact.group && getCondition(contact) === 'established')
+    .sort(compareNames);
 }
 
 export function getConversation(contactId) {

@@ -14,7 +14,7 @@ import {
 } from '../widgets/controls.js';
 import { openFormDialog } from '../widgets/dialog.js';
 import { showToast } from '../widgets/toast.js';
-import { getCondition } from './states.js';
+import { getCondition, isReadOnlyList } from './states.js';
 
 const PRIMARY = { style: 'primary' };
 
@@ -28,7 +28,9 @@ function createIntroductionButtons(contact) {
     const input = createInput('name', { value: contact.name });
     openFormDialog('introduction', {
       values: contact,
-      children: [createParagraph('introduction.text', contact), createField('field.name', input)],
+      children: contact.isGroup
+        ? createField('group.name', input)
+        : [createParagraph('introduction.text', contact), createField('field.name', input)],
       action: () => acceptContact(contact, { new_name: getName(input) }),
     });
   };
@@ -58,6 +60,9 @@ const createInvitationButton = ({ contact_id: contactId }) =>
 
 const BUTTON_FACTORIES = {
   introduced: createIntroductionButtons,
+  introduced_team: createIntroductionButtons,
+  introduced_list: createIntroductionButtons,
+  read_only: () => null,
   invited: createInvitationButton,
   connecting: () => null,
   unanswered: (contact) => contact.state === 'invited' && createInvitationButton(contact),
@@ -86,6 +91,14 @@ function createLostNotice({ contact_id, name, refusedCount: count }) {
   );
 }
 
+function getNoticeName(conversation) {
+  const { group, state } = conversation;
+  if (group && state === 'introduced') {
+    return group.announce_only ? 'introduced_list' : 'introduced_team';
+  }
+  return isReadOnlyList(conversation) ? 'read_only' : getCondition(conversation);
+}
+
 /** Returns the JSON value that `createContactNotices` takes. */
 export function selectNoticeFields(conversation) {
   const { contact_id, name, state, refused_count: refusedCount } = conversation;
@@ -99,7 +112,8 @@ export function selectNoticeFields(conversation) {
     state,
     refusedCount,
     introducer,
-    condition: getCondition(conversation),
+    isGroup: Boolean(conversation.group),
+    condition: getNoticeName(conversation),
   };
 }
 

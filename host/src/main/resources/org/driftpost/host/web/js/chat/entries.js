@@ -34,10 +34,18 @@ function createMessage(message) {
   const isOutgoing = message.direction === 'out';
   const isFailed = isFailedState(state);
   const label = isOutgoing ? translate(`state.${state}`) : message.late && translate('chat.late');
-  const meta = [formatTime(message.created), label].filter(Boolean).join(' · ');
+  const progress =
+    message.recipient_count > 1 &&
+    state !== 'delivered' &&
+    translate('group.delivered', {
+      count: message.delivered_count,
+      total: message.recipient_count,
+    });
+  const meta = [formatTime(message.created), label, progress].filter(Boolean).join(' · ');
   const element = createElement(
     isOutgoing ? `li.message.outgoing.${state}` : 'li.message.incoming',
     { onclick: (event) => event.target.closest('button.secondary') || openMessageMenu(message) },
+    message.author && createUserText('p.author', message.author),
     createUserText('p.text', message.text),
     // A button, so that a keyboard and a screen reader reach the menu too.
     createElement(

@@ -11,7 +11,7 @@ import { Composer } from './composer.js';
 import { createContactNotices, selectNoticeFields } from './contact-notice.js';
 import { getDraft } from './draft.js';
 import { History } from './history.js';
-import { canWriteTo } from './states.js';
+import { canWriteTo, isReadOnlyList } from './states.js';
 
 export function createChatScreen(contactId) {
   const history = new History(contactId, updateJumpButtons);
@@ -54,7 +54,7 @@ export function createChatScreen(contactId) {
     update(conversation) {
       renderTitle(conversation.name);
       renderNotice(selectNoticeFields(conversation));
-      composer.element.hidden = !canWriteTo(conversation);
+      composer.element.hidden = !canWriteTo(conversation) || isReadOnlyList(conversation);
       history.element.classList.toggle('read-only', composer.element.hidden);
       composer.update();
       history.checkVisibleMessages();

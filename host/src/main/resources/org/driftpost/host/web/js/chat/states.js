@@ -18,6 +18,11 @@ export function getCondition({ problem, state }) {
   return problem || state;
 }
 
+/** Returns whether the contact is another person's announcement list. */
+export function isReadOnlyList({ group }) {
+  return Boolean(group) && group.announce_only && !group.owned;
+}
+
 /** Returns false while the contact needs a decision from the owner. */
 export function canWriteTo(contact) {
   return ['invited', 'connecting', 'established', 'unanswered'].includes(getCondition(contact));

@@ -26,6 +26,7 @@ export function createAddScreen() {
     {},
     createEntry('invite', 'qrCode'),
     createEntry('accept', 'scan'),
+    createEntry('group', 'people'),
   );
   return { content: createPage(translate('add.title'), createParagraph('add.text'), menu) };
 }

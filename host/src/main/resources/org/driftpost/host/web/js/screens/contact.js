@@ -5,7 +5,7 @@ import { getCondition } from '../chat/states.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
 import { goBack, openScreen } from '../router.js';
-import { changeNode, listConversations } from '../store.js';
+import { changeNode, getConversation, listConversations } from '../store.js';
 import {
   createChoice,
   createField,
@@ -18,11 +18,16 @@ import { openFormDialog } from '../widgets/dialog.js';
 import { createLiveScreen } from '../widgets/layout.js';
 
 const MAX_LISTED_NAME_COUNT = 5;
+const MAX_LISTED_MEMBER_COUNT = 64;
 
-function openRenameDialog({ contact_id, name }) {
+function joinNames(names, maxCount) {
+  return names.slice(0, maxCount).join(', ') + (names.length > maxCount ? ', …' : '');
+}
+
+function openRenameDialog({ contact_id, name, group }) {
   const input = createInput('name', { value: name });
   openFormDialog('rename', {
-    children: createField('field.name', input),
+    children: createField(group ? 'group.name' : 'field.name', input),
     action: () =>
       changeNode('POST', '/v1/contacts/rename', { contact_id, new_name: getName(input) }),
   });
@@ -51,20 +56,17 @@ function confirmClearing({ contact_id, name }) {
   });
 }
 
-export function confirmRemoval({ contact_id, name }) {
+export function confirmRemoval({ contact_id, name, group }) {
   const names = listConversations()
     .filter((other) => other.introduced_by_id === contact_id)
     .map((other) => other.name);
-  const listedNames = [
-    ...names.slice(0, MAX_LISTED_NAME_COUNT),
-    names.length > MAX_LISTED_NAME_COUNT && '…',
-  ];
-  const values = { name, count: names.length, names: listedNames.filter(Boolean).join(', ') };
+
+  const values = { name, count: names.length, names: joinNames(names, MAX_LISTED_NAME_COUNT) };
   const checkbox = createElement('input', { type: 'checkbox' });
   openFormDialog('remove', {
     values,
     children: [
-      createParagraph('remove.text', values),
+      createParagraph(group ? 'group.remove.text' : 'remove.text', values),
       names.length > 0 && createChoice(checkbox, translate('remove.introduced', values)),
     ],
     isDanger: true,
@@ -89,8 +91,19 @@ function createSafetyNumber({ safety_number: safetyNumber, name }) {
   ];
 }
 
+function createMemberList({ member_ids: memberIds }) {
+  const names = memberIds
+    .map(getConversation)
+    .filter(Boolean)
+    .map(({ name }) => name);
+  return [
+    createElement('h2', {}, translate('group.members')),
+    createUserText('p.members', joinNames(names, MAX_LISTED_MEMBER_COUNT)),
+  ];
+}
+
 function createBody(contact) {
-  const { contact_id, name, state } = contact;
+  const { contact_id, name, state, group } = contact;
   const markAllRead = () =>
     changeNode('POST', '/v1/read-marks', { contact_id, all: true }).then(goBack);
   const menu = [
@@ -101,24 +114,36 @@ function createBody(contact) {
     contact.unread_count > 0 && createMenuItem('contact.mark_read', 'doubleCheck', markAllRead),
     state !== 'introduced' &&
       createMenuItem('rename.title', 'edit', () => openRenameDialog(contact)),
-    state === 'established' &&
+    group &&
+      group.owned &&
+      createMenuItem('group.change_members', 'people', () => openScreen('members', contact_id)),
+    !group &&
+      state === 'established' &&
       createMenuItem('introduce.title', 'people', () => openScreen('introduce', contact_id)),
     state === 'invited' &&
       createMenuItem('report.title', 'warning', () => openScreen('report', contact_id)),
-    state !== 'introduced' &&
+    !group &&
+      state !== 'introduced' &&
       createMenuItem('contact.replace', 'phone', () => confirmReplacement(contact)),
     createMenuItem('contact.clear', 'trash', () => confirmClearing(contact), { isDanger: true }),
-    createMenuItem('contact.remove', 'cancel', () => confirmRemoval(contact), { isDanger: true }),
+    createMenuItem(
+      group ? 'group.remove' : 'contact.remove',
+      'cancel',
+      () => confirmRemoval(contact),
+      { isDanger: true },
+    ),
   ];
   return [
     createUserText('h2.contact-name', name),
-    createParagraph(`contact.${getCondition(contact)}`),
+    createParagraph(
+      group ? `group.${group.announce_only ? 'list' : 'team'}` : `contact.${getCondition(contact)}`,
+    ),
     contact.introduced_by &&
       createParagraph('contact.introduced_by', { introducer: contact.introduced_by }),
     contact.restored &&
       createParagraph('contact.restored', { time: formatDayAndTime(contact.restored) }),
     createElement('div.menu', {}, menu),
-    createSafetyNumber(contact),
+    group ? createMemberList(group) : createSafetyNumber(contact),
   ];
 }
 

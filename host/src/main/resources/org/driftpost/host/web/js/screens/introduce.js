@@ -1,9 +1,8 @@
 // Telling other contacts about one contact: an introduction, or a report that its phone is replaced.
 // Both screens stay open, so that several contacts can be told in a row.
 
-import { getCondition } from '../chat/states.js';
 import { translate } from '../i18n.js';
-import { changeNode, compareNames, getConversation, listConversations } from '../store.js';
+import { changeNode, getConversation, listConnectedPeople } from '../store.js';
 import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog } from '../widgets/dialog.js';
 import { createAvatar, createListPage, createNameRow } from '../widgets/layout.js';
@@ -26,11 +25,7 @@ function createRecipientScreen(key, contactId, action) {
       confirmChoice(other),
     );
   const list = new SearchableList('search.contacts', createRow, translate('introduce.empty'));
-  list.setItems(
-    listConversations()
-      .filter((other) => getCondition(other) === 'established' && other !== contact)
-      .sort(compareNames),
-  );
+  list.setItems(listConnectedPeople().filter((other) => other !== contact));
   return {
     content: createListPage(
       translate(`${key}.title`),

@@ -1,0 +1,104 @@
+// Choosing the members of a new group, or of one that this node created.
+
+import { ApiError } from '../api/errors.js';
+
+import { createElement, createUserText } from '../dom.js';
+import { translate } from '../i18n.js';
+import { goBack, openTopScreen } from '../router.js';
+import { changeNode, getConversation, listConnectedPeople } from '../store.js';
+import {
+  createChoice,
+  createField,
+  createForm,
+  createInput,
+  getName,
+} from '../widgets/controls.js';
+import { openFormDialog } from '../widgets/dialog.js';
+import { createListPage } from '../widgets/layout.js';
+import { SearchableList } from '../widgets/searchable-list.js';
+
+const MAX_TEAM_MEMBER_COUNT = 64;
+
+function checkTeamSize(memberIds, isAnnounceOnly) {
+  if (!isAnnounceOnly && memberIds.length > MAX_TEAM_MEMBER_COUNT) {
+    throw new ApiError('team_too_large');
+  }
+}
+
+function createPickerScreen(titleKey, submitKey, initialIds, action) {
+  const selectedIds = new Set(initialIds);
+  const counter = createElement('p');
+  const renderCounter = () =>
+    (counter.textContent = translate('group.selected', { count: selectedIds.size }));
+  const createRow = ({ contact_id: contactId, name }) => {
+    const checkbox = createElement('input', {
+      type: 'checkbox',
+      checked: selectedIds.has(contactId),
+    });
+    checkbox.onchange = () => {
+      selectedIds[checkbox.checked ? 'add' : 'delete'](contactId);
+      renderCounter();
+    };
+    return createElement('label.row.choice', {}, checkbox, createUserText('span.name', name));
+  };
+  const submitMembers = () => {
+    if (selectedIds.size === 0) {
+      throw new ApiError('group_empty');
+    }
+    return action([...selectedIds]);
+  };
+  const list = new SearchableList('search.contacts', createRow, translate('introduce.empty'));
+  // A member that has a problem now must still be removable.
+  const members = initialIds.map(getConversation);
+  list.setItems([...new Set([...members, ...listConnectedPeople()])]);
+  renderCounter();
+  return {
+    content: createListPage(
+      translate(titleKey),
+      createForm(submitKey, submitMembers, counter),
+      list.element,
+    ),
+  };
+}
+
+function openNameDialog(memberIds) {
+  const nameInput = createInput('name');
+  const checkbox = createElement('input', {
+    type: 'checkbox',
+    checked: memberIds.length > MAX_TEAM_MEMBER_COUNT,
+  });
+  const detail = createElement('small', {}, translate('group.announce_only.text'));
+  openFormDialog('group', {
+    children: [
+      createField('group.name', nameInput),
+      createChoice(checkbox, [translate('group.announce_only'), detail]),
+    ],
+    action: () => {
+      checkTeamSize(memberIds, checkbox.checked);
+      return changeNode('POST', '/v1/groups', {
+        name: getName(nameInput),
+        member_ids: memberIds,
+        announce_only: checkbox.checked,
+      });
+    },
+    onDone: (group) => openTopScreen('chat', group.contact_id),
+  });
+}
+
+export function createGroupScreen() {
+  return createPickerScreen('group.title', 'action.next', [], openNameDialog);
+}
+
+export function createMembersScreen(contactId) {
+  const { group } = getConversation(contactId);
+  return createPickerScreen(
+    'group.change_members',
+    'rename.submit',
+    group.member_ids.filter(getConversation),
+    async (memberIds) => {
+      checkTeamSize(memberIds, group.announce_only);
+      await changeNode('PUT', '/v1/groups', { contact_id: contactId, member_ids: memberIds });
+      await goBack();
+    },
+  );
+}
