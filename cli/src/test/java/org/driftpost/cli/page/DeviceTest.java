@@ -28,7 +28,9 @@ class DeviceTest extends PageFixture {
     submitCoordinates("near the school");
     page.waitForText(".error", "Type two numbers");
 
-    submitCoordinates("२८,० ८४,५");
+    submitCoordinates("84.5, 28");
+page.waitForText(".error", "far outside");
+submitCoordinates("२८,० ८४,५");
     page.waitForText("[data-key='position.title']", "San José");
   }
 

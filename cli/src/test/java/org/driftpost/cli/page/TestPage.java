@@ -105,7 +105,7 @@ final class TestPage {
     waitUntil("a tap on " + selector + " with '" + text + "'", () -> tryTap(selector, text));
   }
 
-  /** Raw input events take a third of the time of WebDriver's click. */
+  /** Returns whether the tap reached its target.  */
   private boolean tryTap(String selector, String text) {
     List<?> point = (List<?>) runScript(TARGET_SCRIPT + POINT_SCRIPT, selector, text);
     if (point == null) {
