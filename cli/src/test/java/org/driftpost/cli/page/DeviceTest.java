@@ -29,8 +29,8 @@ class DeviceTest extends PageFixture {
     page.waitForText(".error", "Type two numbers");
 
     submitCoordinates("84.5, 28");
-page.waitForText(".error", "far outside");
-submitCoordinates("२८,० ८४,५");
+    page.waitForText(".error", "far outside");
+    submitCoordinates("२८,० ८४,५");
     page.waitForText("[data-key='position.title']", "San José");
   }
 

@@ -3,7 +3,6 @@ package org.driftpost.cli.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
 
 /** Teams and announcement lists. */

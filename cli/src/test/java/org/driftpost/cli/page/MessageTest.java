@@ -123,24 +123,24 @@ class MessageTest extends PageFixture {
     TestPhone restored = restorePhone("Clinic", backup, "blue cool box");
 
     page.open(restored);
-page.tap(".summary button", "");
-page.waitForText(".notice", "restored from a backup");
-page.tap("[data-code=restored] button", "I understand");
-page.waitForAbsence("[data-code=restored] button");
+    page.tap(".summary button", "");
+    page.waitForText(".notice", "restored from a backup");
+    page.tap("[data-code=restored] button", "I understand");
+    page.waitForAbsence("[data-code=restored] button");
 
-nurse.meet(restored);
-page.openChat(nurse, "Clinic");
+    nurse.meet(restored);
+    page.openChat(nurse, "Clinic");
     page.waitForText(".notice", "lacks 2 of your messages");
     page.tapButtons("lost.resend");
     page.waitForAbsence("#screen .notice");
     nurse.meet(restored);
     assertThat(restored.listField(Route.LIST_INBOX, "text")).containsExactly("first", "second");
 
-nurse.meet(clinic);
-page.openChat(clinic, "Nurse");
-page.waitForText(".notice", "Your backup was restored on another phone");
-assertThat(page.listTexts(".composer")).isEmpty();
-page.tapButtons("take_back.submit", "take_back.submit");
-page.waitForText(".composer", "");
+    nurse.meet(clinic);
+    page.openChat(clinic, "Nurse");
+    page.waitForText(".notice", "Your backup was restored on another phone");
+    assertThat(page.listTexts(".composer")).isEmpty();
+    page.tapButtons("take_back.submit", "take_back.submit");
+    page.waitForText(".composer", "");
   }
 }

@@ -55,27 +55,27 @@ class ScreenTourTest extends PageFixture {
     TestPhone sita = startEnrolledPhone(SITA);
     createConversations(nurse, clinic, sita);
     visitChatScreens();
-visitGroupScreens();
-visitFaultScreens(nurse, clinic);
+    visitGroupScreens();
+    visitFaultScreens(nurse, clinic);
   }
 
   private void visitGroupScreens() throws Exception {
-page.tapButtons("add.title", "group.title");
-page.tap(".choice", "District clinic");
-page.tap(".choice", SITA);
-checkScreen("group-members");
-page.tapButtons("action.next");
-page.type("name", "Vaccination");
-checkScreen("group-name");
-page.tapButtons("group.submit");
-page.sendText("We start at 9.");
-checkScreen("chat-group");
-page.tap(".chat-title", "");
-checkScreen("group");
-leaveScreens(2);
-}
+    page.tapButtons("add.title", "group.title");
+    page.tap(".choice", "District clinic");
+    page.tap(".choice", SITA);
+    checkScreen("group-members");
+    page.tapButtons("action.next");
+    page.type("name", "Vaccination");
+    checkScreen("group-name");
+    page.tapButtons("group.submit");
+    page.sendText("We start at 9.");
+    checkScreen("chat-group");
+    page.tap(".chat-title", "");
+    checkScreen("group");
+    leaveScreens(2);
+  }
 
-private void visitFaultScreens(TestPhone nurse, TestPhone clinic) throws Exception {
+  private void visitFaultScreens(TestPhone nurse, TestPhone clinic) throws Exception {
     page.openChat("Juma");
     page.tap(".chat-title", "");
     visitScreens("report.title");

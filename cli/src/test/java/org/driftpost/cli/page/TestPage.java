@@ -105,7 +105,7 @@ final class TestPage {
     waitUntil("a tap on " + selector + " with '" + text + "'", () -> tryTap(selector, text));
   }
 
-  /** Returns whether the tap reached its target.  */
+  /** Returns whether the tap reached its target. */
   private boolean tryTap(String selector, String text) {
     List<?> point = (List<?>) runScript(TARGET_SCRIPT + POINT_SCRIPT, selector, text);
     if (point == null) {

@@ -56,6 +56,7 @@ export function createChatScreen(contactId) {
       renderNotice(selectNoticeFields(conversation));
       composer.element.hidden = !canWriteTo(conversation) || isReadOnlyList(conversation);
       history.element.classList.toggle('read-only', composer.element.hidden);
+      notices.classList.toggle('advisory', !composer.element.hidden);
       composer.update();
       history.checkVisibleMessages();
     },
