@@ -120,6 +120,7 @@ class MessageTest extends PageFixture {
     Path backup = Path.of(page.listTexts(".code").get(0));
 
     nurse.send("Clinic", "first", "second");
+    nurse.meet(startPhone("Carrier"));
     TestPhone restored = restorePhone("Clinic", backup, "blue cool box");
 
     page.open(restored);

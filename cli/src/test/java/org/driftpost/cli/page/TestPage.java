@@ -46,7 +46,12 @@ final class TestPage {
       const point = [left + width / 2, top + height / 2];
       if (!target.contains(document.elementFromPoint(...point))) return null;
       window.isTapPending = true;
-      target.addEventListener('click', () => (window.isTapPending = false), { once: true });
+      document.removeEventListener('click', window.checkTap, true);
+      window.checkTap = (event) => {
+        window.isTapPending = !target.contains(event.target);
+        if (window.isTapPending) { event.stopPropagation(); event.preventDefault(); }
+      };
+      document.addEventListener('click', checkTap, { capture: true, once: true });
       return point;
       """;
 
@@ -126,7 +131,7 @@ final class TestPage {
               "clickCount",
               1));
     }
-    // The layout can change between the two steps, and then the tap misses.
+    // The layout can change between the two steps, and a tap that misses is discarded.
     return !Boolean.TRUE.equals(runScript("return window.isTapPending"));
   }
 
