@@ -3,10 +3,12 @@ package org.driftpost.host.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeSet;
 import org.driftpost.core.channel.MessageQuery;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,20 @@ final class WritingOrderPager implements MessageListing {
   private final Source source;
   private final MessageQuery query;
   private final int maxCount;
+  private final long maxKeptCount;
+  private final Queue<JsonNode> keptPages = new ArrayDeque<>();
   private final Map<String, ContactOrder> ordersByContactId = new LinkedHashMap<>();
   private @Nullable MessagePager secondPass;
   private int unreleasedCount;
+  private boolean started;
   private boolean finished;
 
-  /** Lists the last {@code maxCount} of the messages that {@code query} selects. */
-  WritingOrderPager(Source source, MessageQuery query, int maxCount) {
+  /**
+   * Lists the last {@code maxCount} of the messages that {@code query} selects. The second pass
+   * reads the source again only if they exceed {@code maxKeptCount}.
+   */
+  WritingOrderPager(Source source, MessageQuery query, int maxCount, long maxKeptCount) {
+    this.maxKeptCount = maxKeptCount;
     this.maxCount = maxCount;
     this.source = source;
     this.query = query;
@@ -46,23 +55,37 @@ final class WritingOrderPager implements MessageListing {
 
   @Override
   public JsonNode readPage() throws IOException {
+    if (!started) {
+      started = true;
+      runFirstPass();
+    }
     if (secondPass == null) {
-      MessagePager firstPass = new MessagePager(source, query);
-      JsonNode firstPage = firstPass.readPage();
-      unreleasedCount = noteOvertaken(firstPage);
-      if (!firstPass.hasNextPage()) {
-        return releaseMessages(firstPage, true);
+      JsonNode page = keptPages.remove();
+      return releaseMessages(page, keptPages.isEmpty());
+    }
+    JsonNode page = secondPass.readPage();
+    return releaseMessages(page, !secondPass.hasNextPage());
+  }
+
+  private void runFirstPass() throws IOException {
+    MessagePager firstPass = new MessagePager(source, query);
+    JsonNode firstPage = firstPass.readPage();
+    unreleasedCount = noteOvertaken(firstPage);
+    keptPages.add(firstPage);
+    while (firstPass.hasNextPage()) {
+      JsonNode page = firstPass.readPage();
+      unreleasedCount += noteOvertaken(page);
+      keptPages.add(page);
+      if (unreleasedCount > maxKeptCount) {
+        keptPages.clear();
       }
-      while (firstPass.hasNextPage()) {
-        unreleasedCount += noteOvertaken(firstPass.readPage());
-      }
+    }
+    if (keptPages.isEmpty()) {
       long start = MessagePager.getSequenceNumber(firstPage, 0) - 1;
       secondPass =
           new MessagePager(
               source, MessageQuery.selectAfter(query.contactName(), start, unreleasedCount));
     }
-    JsonNode page = secondPass.readPage();
-    return releaseMessages(page, !secondPass.hasNextPage());
   }
 
   private int noteOvertaken(JsonNode page) {

@@ -74,7 +74,7 @@ class MessagePagerTest {
     MessageQuery query = MessageQuery.selectNewest(null, limit);
 
     List<JsonNode> messages = new ArrayList<>();
-    for (MessageListing pager = new WritingOrderPager(source, query, limit);
+    for (MessageListing pager = new WritingOrderPager(source, query, limit, 2600);
         pager.hasNextPage(); ) {
       pager.readPage().forEach(messages::add);
     }
