@@ -75,6 +75,9 @@ final class Channel {
   /** The acknowledgments last sent, newest first. They are repeated in spare padding. */
   int[] recentReceipts = Packet.NO_IDS;
 
+  /** How many of those are for a list's messages and have not been sent. They start no timer. */
+  int unsentListReceiptCount;
+
   /** When {@link #pendingMessages} next needs a scan for re-sends. */
   long resendDueSeconds;
 

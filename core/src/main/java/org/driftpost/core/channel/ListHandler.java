@@ -39,7 +39,7 @@ final class ListHandler implements PacketHandler {
     packet.teamTag = 0;
     Outcome outcome = messages.handlePacket(chain, packet);
     if (outcome == Outcome.APPLIED) {
-      Receipts.addRecent(owner, new int[] {(int) packet.messageId});
+      Receipts.addListReceipt(owner, packet.messageId);
     }
     return outcome;
   }

@@ -56,7 +56,7 @@ final class Receipts {
 
   /** Returns the packet bytes that all pending acknowledgments and refusals need. */
   static int getPendingBytes(Channel channel) {
-    return Packet.getIdListBytes(channel.pendingReceipts.size())
+    return Packet.getIdListBytes(channel.pendingReceipts.size() + channel.unsentListReceiptCount)
         + Packet.getIdListBytes(channel.pendingRefusals.length);
   }
 
@@ -81,6 +81,15 @@ final class Receipts {
       ids[i] = (int) entry.messageId;
     }
     packet.acknowledgments = truncate(addRecent(channel, ids), capacity);
+    if (capacity > ids.length) {
+      channel.unsentListReceiptCount = 0;
+    }
+  }
+
+  /** Makes the next packet to a list's owner acknowledge {@code messageId}. */
+  static void addListReceipt(Channel owner, long messageId) {
+    addRecent(owner, new int[] {(int) messageId});
+    owner.unsentListReceiptCount = Math.min(MAX_RECENT_COUNT, owner.unsentListReceiptCount + 1);
   }
 
   /** Remembers {@code ids} as sent, and returns them followed by the earlier ones. */

@@ -100,6 +100,24 @@ class GroupTest extends EndpointPairFixture {
         .containsExactly(SentMessage.State.SENT, 4, 9);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listReceiptRidesInAMessageThatHasNoPadding(boolean direct) {
+    createList(1);
+    long id = alice.send("list", "hello");
+    TestEndpoint member = members.get(0);
+    member.fetch(alice.takeEnvelopes());
+    if (direct) {
+      alice.send("member0", "gives the member a turn");
+      TestEndpoint.exchangeDirectly(alice, member);
+    } else {
+      member.send("alice", "x".repeat(12));
+      alice.fetch(member.takeEnvelopes());
+    }
+    assertThat(alice.getMessenger().findSentMessage(id).state())
+        .isEqualTo(SentMessage.State.DELIVERED);
+  }
+
   @Test
   void memberCannotForgeAListMessageOrUseUpItsAddress() {
     createList(4);
