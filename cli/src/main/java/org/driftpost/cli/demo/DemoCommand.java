@@ -14,9 +14,9 @@ import picocli.CommandLine.Spec;
 /** {@code driftpost demo}. */
 @Command(
     name = "demo",
-    description = "Run 6 phones and 3 relay boxes locally, and carry a message across 3 zones.")
+    description = "Run 6 phones and 3 relays locally, and carry a message across 3 zones.")
 public final class DemoCommand implements Callable<Integer> {
-  // Claims and copy counts are partly random, so one trip does not always suffice.
+  // Weights and delays are partly random, so one trip does not always suffice.
   private static final int MAX_ROUND_TRIPS = 6;
 
   @Spec private CommandSpec spec;

@@ -1,5 +1,7 @@
 package org.driftpost.cli.demo;
 
+import org.driftpost.core.keys.KeyAuthority;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +45,8 @@ final class DemoNetwork implements AutoCloseable {
   }
 
   private final Path directory = Files.createTempDirectory("driftpost-demo-");
-  private final NetworkFile network = createNetwork();
+  private final byte[] signingKey = new SecureRandomSource().nextBytes(KEY_BYTES);
+private final NetworkFile network = createNetwork(signingKey);
   private final Map<String, DaemonProcess> daemons = new LinkedHashMap<>();
   private boolean closed;
 
@@ -76,7 +79,14 @@ final class DemoNetwork implements AutoCloseable {
         role,
         role == Role.RELAY ? InitCommand.RELAY_STORAGE_BYTES : InitCommand.PHONE_STORAGE_BYTES,
         network,
-        node -> node.setPosition(home.getPosition()));
+        node -> {
+node.setPosition(home.getPosition());
+node.setStationary(true);
+if (role == Role.PHONE) {
+// The centre adjoins both other zones, so its code has every key that the driver needs.
+node.enroll(new KeyAuthority(signingKey, network).issueVillageCode(Village.CENTRE.getPosition()));
+}
+});
     daemons.put(name, new DaemonProcess(dataDirectory, directory.resolve(name + ".log")));
   }
 
@@ -89,13 +99,12 @@ final class DemoNetwork implements AutoCloseable {
     PrivateFiles.deleteTree(directory);
   }
 
-  private static NetworkFile createNetwork() {
-    SecureRandomSource random = new SecureRandomSource();
+  private static NetworkFile createNetwork(byte[] signingKey) {
     NetworkBuilder builder =
-        new NetworkBuilder(random.nextBytes(KEY_BYTES), random.nextBytes(KEY_BYTES))
+        new NetworkBuilder(signingKey, new SecureRandomSource().nextBytes(KEY_BYTES))
             .setProjection(PROJECTION)
-            // The default holds receipts and some handoffs back for hours.
-            .set(Setting.PRIVACY_DELAY_SECONDS, 0);
+            // The default holds receipts and vaccines back for hours. At 0 no relay would be blind.
+            .set(Setting.PRIVACY_DELAY_SECONDS, 1);
     for (Village village : Village.values()) {
       builder.addRelay(new RelaySite(village.name(), village.getPosition(), WORKERS_PER_VILLAGE));
     }

@@ -29,12 +29,12 @@ final class DemoScript {
           new Device(SENDER, Role.PHONE, Village.WEST),
           new Device("farmer", Role.PHONE, Village.WEST),
           new Device(DRIVER, Role.PHONE, Village.WEST),
-          new Device("west-box", Role.RELAY, Village.WEST),
+          new Device("west-relay", Role.RELAY, Village.WEST),
           new Device("teacher", Role.PHONE, Village.CENTRE),
           new Device("trader", Role.PHONE, Village.EAST),
           new Device(RECIPIENT, Role.PHONE, Village.EAST),
-          new Device("east-box", Role.RELAY, Village.EAST),
-          new Device("centre-box", Role.RELAY, Village.CENTRE));
+          new Device("east-relay", Role.RELAY, Village.EAST),
+          new Device("centre-relay", Role.RELAY, Village.CENTRE));
 
   private final DemoNetwork network;
   private PrintWriter out;
@@ -56,7 +56,7 @@ final class DemoScript {
       DaemonProcess daemon = network.getDaemon(device.name());
       out.printf(
           Locale.ROOT,
-          "  %-10s  %s  zone %d  pid %-7d  udp://%s%n",
+          "  %-12s  %s  zone %d  pid %-7d  udp://%s%n",
           device.name(),
           device.role().name().toLowerCase(Locale.ROOT),
           network.getZone(device.home()),
@@ -83,17 +83,17 @@ final class DemoScript {
   boolean runRoundTrip() throws IOException {
     setDestination(Village.EAST);
     meet(SENDER, "farmer");
-    meet("farmer", "west-box");
+    meet("farmer", "west-relay");
     meet("farmer", DRIVER);
     meet(SENDER, DRIVER);
     moveDriver(Village.CENTRE);
-    meet(DRIVER, "centre-box");
+    meet(DRIVER, "centre-relay");
     meet(DRIVER, "teacher");
     moveDriver(Village.EAST);
     meet(DRIVER, "trader");
-    meet(DRIVER, "east-box");
-    meet("trader", "east-box");
-    meet(RECIPIENT, "east-box");
+    meet(DRIVER, "east-relay");
+    meet("trader", "east-relay");
+    meet(RECIPIENT, "east-relay");
     setDestination(Village.WEST);
     meet(RECIPIENT, "trader");
     meet("trader", DRIVER);
@@ -102,8 +102,8 @@ final class DemoScript {
     meet(DRIVER, "teacher");
     moveDriver(Village.WEST);
     meet(DRIVER, "farmer");
-    meet("farmer", "west-box");
-    meet(SENDER, "west-box");
+    meet("farmer", "west-relay");
+    meet(SENDER, "west-relay");
     meet(SENDER, DRIVER);
     return confirmed;
   }

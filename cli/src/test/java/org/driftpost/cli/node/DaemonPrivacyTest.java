@@ -1,5 +1,7 @@
 package org.driftpost.cli.node;
 
+import java.nio.file.Files;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,17 +26,28 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Captures what the daemon processes of a busy phone and an empty phone send to a relay box and to
+ * Captures what the daemon processes of a busy phone and an empty phone send to a relay and to
  * each other. scripts/check-planted-leaks shows that each test can fail.
  */
 class DaemonPrivacyTest {
   private static final int ENCOUNTER_COUNT = 16;
-  private static final int MAX_SPRAY_ENCOUNTER_COUNT = 12;
+  
   private static final String WEST = "--position=0,0";
   private static final String EAST = "--position=0,1";
 
+/** The phones lack this zone's key, so their links are worker links, and they upload nothing. */
+private static final String AWAY = "0,3";
+
+private static final String RELAY_ROWS = """
+name,latitude,longitude,workers,adjoining
+west,0,0,200,east (5)
+east,0,1,200,beyond (5)
+beyond,0,2,200,away (5)
+away,0,3,200
+""";
+
   enum EncounterKind {
-    DIALS_BOX,
+    DIALS_RELAY,
     DIALS_PHONE,
     ANSWERS_PHONE
   }
@@ -71,19 +84,22 @@ class DaemonPrivacyTest {
 
   @BeforeAll
   static void captureEncounters() throws IOException {
-    networkOption = "--network=" + TestNode.writeNetwork(root, "--set=random_claim_share=0");
+    Path spreadsheet = Files.writeString(root.resolve("relays.csv"), RELAY_ROWS);
+TestNode.Result created = TestNode.execute("network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"));
+assertThat(created.exitStatus()).as(created.err()).isZero();
+networkOption = "--network=" + root.resolve("net/network.dpn");
     Phone busy = startPhone("busy");
     Phone empty = startPhone("empty");
     addContactsAndMessages(busy);
-    sprayCopies(busy);
+    moveAway();
 
-    TestNode box = TestNode.create(root, "box", networkOption, WEST, "--role=relay");
+    TestNode relay = TestNode.create(root, "relay", networkOption, "--position=" + AWAY, "--role=relay");
     for (int i = 0; i < ENCOUNTER_COUNT; i++) {
-      try (Daemon boxDaemon = box.startDaemon()) {
+      try (Daemon relayDaemon = relay.startDaemon()) {
         // The first visitor of a daemon is served more slowly, so the phones alternate.
         for (Phone phone : i % 2 == 0 ? List.of(busy, empty) : List.of(empty, busy)) {
-          CapturingForwarder forwarder = forwardEncounter(phone, boxDaemon.getListenAddress());
-          phone.addCapture(EncounterKind.DIALS_BOX, forwarder.getDialerCapture());
+          CapturingForwarder forwarder = forwardEncounter(phone, relayDaemon.getListenAddress());
+          phone.addCapture(EncounterKind.DIALS_RELAY, forwarder.getDialerCapture());
         }
       }
     }
@@ -92,7 +108,8 @@ class DaemonPrivacyTest {
     for (Phone phone : PHONES) {
       phone.process.close();
       phone.process = phone.node.startProcess();
-    }
+}
+moveAway();
     for (int i = 0; i < ENCOUNTER_COUNT; i++) {
       capturePhoneEncounter(empty, busy);
       capturePhoneEncounter(busy, empty);
@@ -127,7 +144,7 @@ class DaemonPrivacyTest {
   void sourcePortIsNeitherFixedNorSequential() {
     for (Phone phone : PHONES) {
       List<Capture> captures =
-          phone.listCaptures(EncounterKind.DIALS_BOX, EncounterKind.DIALS_PHONE);
+          phone.listCaptures(EncounterKind.DIALS_RELAY, EncounterKind.DIALS_PHONE);
       assertThat(CaptureStatistics.isConstantOrCounter(captures, Capture::port, 65_536)).isFalse();
     }
   }
@@ -169,17 +186,14 @@ class DaemonPrivacyTest {
         .isEmpty();
   }
 
-  /** The settings are the defaults, except that no decoy claim takes the envelopes in transit. */
+  
   private static Phone startPhone(String name) throws IOException {
     Phone phone = new Phone(TestNode.create(root, name, networkOption, WEST));
     PHONES.add(phone);
     return phone;
   }
 
-  /**
-   * Stays within what padding is meant to hide: fewer than 96 channels, and at most 32 envelopes
-   * for the current zone, in all size classes equally.
-   */
+  /** The envelopes are the phone's own, and so private. */
   private static void addContactsAndMessages(Phone phone) throws IOException {
     phone.process.getStatus();
     phone.node.connectTo(TestNode.create(root, "near", networkOption, WEST));
@@ -194,22 +208,11 @@ class DaemonPrivacyTest {
     }
   }
 
-  /** Lets the phone meet new phones until it has no more copies to give, which lengths show. */
-  private static void sprayCopies(Phone phone) throws IOException {
-    long previousBytes = -1;
-    for (int i = 0; countHandoffBytes(phone) != previousBytes; i++) {
-      assertThat(i).as("encounters with handoffs").isLessThan(MAX_SPRAY_ENCOUNTER_COUNT);
-      previousBytes = countHandoffBytes(phone);
-      try (Daemon peer = TestNode.create(root, "peer" + i, networkOption, WEST).startDaemon()) {
-        phone.allCaptures.add(forwardEncounter(phone, peer.getListenAddress()).getDialerCapture());
-      }
+  private static void moveAway() throws IOException {
+    for (Phone phone : PHONES) {
+      phone.process.getStatus();
+      phone.node.run("position", "set", AWAY);
     }
-    assertThat(previousBytes).isPositive();
-  }
-
-  private static long countHandoffBytes(Phone phone) throws IOException {
-    JsonNode counters = phone.process.getStatus().path("counters");
-    return counters.required("spray_bytes").asLong() + counters.required("transit_bytes").asLong();
   }
 
   private static void capturePhoneEncounter(Phone dialer, Phone target) throws IOException {
