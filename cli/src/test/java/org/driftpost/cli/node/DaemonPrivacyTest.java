@@ -134,8 +134,9 @@ moveAway();
   @Test
   void noShortByteStringRecursInManyEncounters() {
     for (Phone phone : PHONES) {
-      assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 2))
-          .isLessThan(ENCOUNTER_COUNT);
+      long limit = CaptureStatistics.computeRecurrenceLimit(phone.allCaptures, 2);
+assertThat(limit).isLessThan(phone.allCaptures.size());
+assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 2)).isLessThan(limit);
     }
   }
 

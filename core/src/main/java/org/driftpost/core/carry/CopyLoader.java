@@ -115,7 +115,7 @@ public final class CopyLoader {
 
   private void loadItem(byte[] content, int offset, int location, int attributes) {
     boolean known = attributes != CacheState.UNKNOWN;
-    int flags = known ? CacheState.getFlags(attributes) : 0;
+    int flags = known ? CacheState.getFlags(attributes) & ~CopyIndex.COUNTED : 0;
     CopyIndex index;
     int slot = CopyIndex.ABSENT;
     if (CacheItem.isWrapped(content[offset])) {

@@ -18,6 +18,7 @@ public final class Fuzzer {
       new TreeMap<>(
           Map.of(
               "link", LinkFuzzTarget::new,
+"cache", CacheFuzzTarget::new,
               "encounter", EncounterFuzzTarget::new,
               "envelope", EnvelopeFuzzTarget::new,
               "announcement", AnnouncementFuzzTarget::new,

@@ -1,5 +1,7 @@
 package org.driftpost.core.policy;
 
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -80,7 +82,16 @@ class WorkerLinkInvariantTest {
         .isDeepEqualTo(expected.frames.toArray(new byte[0][]));
   }
 
-  /** The control: without the end of the stay, the probes detect each history. */
+  /** The admission value shows only between a nearly full label and its first eviction. */
+@Test
+void earlierEvictionsChangeNoClaimWhileTheLocalLabelFills() {
+Run expected = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, null).fillGradually();
+Run actual = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, History.FULL_STORE).fillGradually();
+
+assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
+}
+
+/** The control: without the end of the stay, the probes detect each history. */
   @ParameterizedTest
   @EnumSource
   void peersOfThisStayChangeTheFrames(History history) {
@@ -188,13 +199,25 @@ class WorkerLinkInvariantTest {
           : String.format("%.80s, expected %.80s", records.get(index), other.records.get(index));
     }
 
-    /** Collects what the phone sends on a series of worker links. */
-    Run probePhone() {
+    Run fillGradually() {
+      startComparison();
+      for (; linkNumber < 50; linkNumber++) {
+        createStranger(TestLink.WIFI).sendCopies(createEnvelopes(20), 0.25f).visit(phone);
+      }
+      return this;
+    }
+
+    private void startComparison() {
       records.clear();
       // The first run of the due tasks draws a random number, whether or not a peer causes it.
       phone.node.runDueTasks();
       phone.random.setSeed(2);
       network.random.setSeed(3);
+    }
+
+    /** Collects what the phone sends on a series of worker links. */
+    Run probePhone() {
+      startComparison();
       List<byte[]> firstHalf = markers.subList(0, MARKER_COUNT / 2);
       List<byte[]> secondHalf = markers.subList(MARKER_COUNT / 2, MARKER_COUNT);
       List<Supplier<ScriptedPeer>> probes =

@@ -1,0 +1,61 @@
+package org.driftpost.core.carry;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The index equals a map through random additions, changes and removals. */
+class CopyIndexPropertyTest {
+  private record Entry(int location, int length, int zone, int expiryHour, int hint, int backoff) {}
+
+  /** The multiplier 1 gives all these small addresses one home in the table, and the same tag. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1, 0x9e3779b97f4a7c15L})
+  void indexEqualsAMap(long tableSeed) {
+    SplittableRandom random = new SplittableRandom(tableSeed);
+    CopyIndex index = new CopyIndex(tableSeed);
+    Map<Long, Entry> expected = new HashMap<>();
+    for (int step = 0; step < 20_000; step++) {
+      long address = random.nextLong(-150, 150);
+      int slot = index.find(address);
+      assertThat(slot != CopyIndex.ABSENT).isEqualTo(expected.containsKey(address));
+      boolean shrinking = step / 2500 % 2 == 1;
+      if (slot != CopyIndex.ABSENT && (shrinking || random.nextInt(4) == 0)) {
+        index.remove(slot);
+        expected.remove(address);
+      } else if (slot == CopyIndex.ABSENT && !shrinking) {
+        expected.put(address, addEntry(index, address, random));
+      }
+      if (step % 100 == 0) {
+        index.trimToSize();
+        assertThat(readEntries(index)).isEqualTo(expected);
+        assertThat(index.getCacheBytes())
+            .isEqualTo(expected.values().stream().mapToLong(entry -> entry.length + CacheState.ENTRY_BYTES).sum());
+        assertThat(index.findByZone(3).size()).isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
+      }
+    }
+  }
+
+  private static Entry addEntry(CopyIndex index, long address, SplittableRandom random) {
+    Entry entry = new Entry(random.nextInt(Integer.MAX_VALUE), random.nextInt(1, CacheItem.MAX_BYTES + 1), random.nextInt(6),
+        random.nextInt(1 << 21), random.nextInt(256), random.nextInt(8));
+    int slot = index.add(address, entry.location, entry.length, entry.zone, entry.expiryHour, 0);
+    index.setHint(slot, entry.hint);
+    index.setBackoff(slot, entry.backoff);
+    index.setFlag(slot, CopyIndex.FROM_RELAY, random.nextBoolean());
+    return entry;
+  }
+
+  private static Map<Long, Entry> readEntries(CopyIndex index) {
+    Map<Long, Entry> entries = new HashMap<>();
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      assertThat(index.find(index.getAddress(slot))).isEqualTo(slot);
+      entries.put(index.getAddress(slot), new Entry(index.getLocation(slot), index.getLength(slot), index.getZone(slot),
+          index.getExpiryHour(slot), index.getHint(slot), index.getBackoff(slot)));
+    }
+    return entries;
+  }
+}
