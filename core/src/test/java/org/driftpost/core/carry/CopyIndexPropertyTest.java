@@ -34,7 +34,7 @@ class CopyIndexPropertyTest {
         assertThat(readEntries(index)).isEqualTo(expected);
         assertThat(index.getCacheBytes())
             .isEqualTo(expected.values().stream().mapToLong(entry -> entry.length + CacheState.ENTRY_BYTES).sum());
-        assertThat(index.findByZone(3).size()).isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
+        assertThat(index.findByZone(3, false).size()).isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
       }
     }
   }

@@ -147,7 +147,8 @@ assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
     }
 
     private void leaveHome(Journey journey) {
-      if (journey == Journey.WITH_A_RESTART_BEFORE_LEAVING) {
+      // The restart saves the labels, and the crash leaves them as they were then.
+if (journey == Journey.WITH_A_RESTART_BEFORE_LEAVING || journey == Journey.WITH_A_CRASH_ON_ARRIVAL) {
         phone.restart();
       }
       moveTo(1);
