@@ -81,3 +81,24 @@ They also probe damaged nodes, and exempt a duplicate only if the clocks' error 
 With those checks, 100,000 runs had 12 failures. One was the discarded segment copy
 (`store-segment-log.md`). Two were a restore that finished in `receive` without a commit, so that a crash
 repeated it later and refused newer messages. Nine were stated limits that the new checks did not model.
+
+## With link classes and cache copies
+
+Porting the simulator and writing the differential test found these faults. A run now takes about three
+times as long, mostly for signatures and the fixes before each link.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Vaccine check, 1 seed in 2,500 | A direct delivery named an index of the early chain, and the recipient vaccinated that index of the final chain: a later message would have been deleted and shown as delivered | Name only envelopes of the offered chain |
+| Cache damage, 18 in 1,500 | An item with a damaged first byte was sent, and the peer ended each such link | Check the length on reading; verify before compacting |
+| Private travel, 5 in 1,500 | A power loss brought the deleted cache files back | Sync the directory before the new zone is staged |
+| Reading | A failed commit kept the new fix with the old zone; a failed deletion left the cap's account; segment numbers were reused under an old state file | Each fixed in place |
+| Differential test | Private counted copies shrank the space of the local label | Cap the local budget by what is guaranteed |
+| Differential test | A drained airtime budget outlasted a stay that lapsed | Reset it then too |
+
+Two weaknesses remain. While a phone has no fix, its airtime budget is not reset, or the owner's limit
+would never apply, so a peer that drains it can recognize the phone elsewhere. And a gap of 30 minutes
+between two fixes in one zone ends the stay only if an encounter falls in it.
+
+No handoff gives away a last copy any more, so the planted bug that adjusted one was replaced by an
+adjustment beyond the bound.

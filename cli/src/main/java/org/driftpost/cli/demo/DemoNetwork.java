@@ -1,7 +1,5 @@
 package org.driftpost.cli.demo;
 
-import org.driftpost.core.keys.KeyAuthority;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.cli.node.InitCommand;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
@@ -46,7 +45,7 @@ final class DemoNetwork implements AutoCloseable {
 
   private final Path directory = Files.createTempDirectory("driftpost-demo-");
   private final byte[] signingKey = new SecureRandomSource().nextBytes(KEY_BYTES);
-private final NetworkFile network = createNetwork(signingKey);
+  private final NetworkFile network = createNetwork(signingKey);
   private final Map<String, DaemonProcess> daemons = new LinkedHashMap<>();
   private boolean closed;
 
@@ -80,13 +79,15 @@ private final NetworkFile network = createNetwork(signingKey);
         role == Role.RELAY ? InitCommand.RELAY_STORAGE_BYTES : InitCommand.PHONE_STORAGE_BYTES,
         network,
         node -> {
-node.setPosition(home.getPosition());
-node.setStationary(true);
-if (role == Role.PHONE) {
-// The centre adjoins both other zones, so its code has every key that the driver needs.
-node.enroll(new KeyAuthority(signingKey, network).issueVillageCode(Village.CENTRE.getPosition()));
-}
-});
+          node.setPosition(home.getPosition());
+          node.setStationary(true);
+          if (role == Role.PHONE) {
+            // The centre adjoins both other zones, so its code has every key that the driver needs.
+            node.enroll(
+                new KeyAuthority(signingKey, network)
+                    .issueVillageCode(Village.CENTRE.getPosition()));
+          }
+        });
     daemons.put(name, new DaemonProcess(dataDirectory, directory.resolve(name + ".log")));
   }
 

@@ -29,25 +29,29 @@ final class CaptureStatistics {
   }
 
   /** Returns the recurrences that some string of random captures reaches with probability 10^-5. */
-static long computeRecurrenceLimit(List<Capture> captures, int length) {
-double stringCount = Math.pow(256, length);
-// By count: the probability that exactly so many captures have a given string.
-double[] probabilities = new double[captures.size() + 1];
-probabilities[0] = 1;
-for (Capture capture : captures) {
-double share = capture.collectSubstrings(length).size() / stringCount;
-for (int count = captures.size(); count >= 0; count--) {
-probabilities[count] = probabilities[count] * (1 - share) + (count == 0 ? 0 : probabilities[count - 1] * share);
-}
-}
-int limit = probabilities.length;
-for (double tail = probabilities[limit - 1]; tail * stringCount < 1e-5; tail += probabilities[limit - 1]) {
-limit--;
-}
-return limit;
-}
+  static long computeRecurrenceLimit(List<Capture> captures, int length) {
+    double stringCount = Math.pow(256, length);
+    // By count: the probability that exactly so many captures have a given string.
+    double[] probabilities = new double[captures.size() + 1];
+    probabilities[0] = 1;
+    for (Capture capture : captures) {
+      double share = capture.collectSubstrings(length).size() / stringCount;
+      for (int count = captures.size(); count >= 0; count--) {
+        probabilities[count] =
+            probabilities[count] * (1 - share)
+                + (count == 0 ? 0 : probabilities[count - 1] * share);
+      }
+    }
+    int limit = probabilities.length;
+    for (double tail = probabilities[limit - 1];
+        tail * stringCount < 1e-5;
+        tail += probabilities[limit - 1]) {
+      limit--;
+    }
+    return limit;
+  }
 
-/** Returns, by name, each byte that all captures have, counted from either end of a datagram. */
+  /** Returns, by name, each byte that all captures have, counted from either end of a datagram. */
   static Map<String, ToIntFunction<Capture>> listCommonBytes(List<Capture> captures) {
     Map<String, ToIntFunction<Capture>> fields = new LinkedHashMap<>();
     for (int i = 0; i < findMinimum(captures, capture -> capture.datagrams().size()); i++) {

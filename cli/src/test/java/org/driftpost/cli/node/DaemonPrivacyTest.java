@@ -1,12 +1,10 @@
 package org.driftpost.cli.node;
 
-import java.nio.file.Files;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -26,19 +24,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Captures what the daemon processes of a busy phone and an empty phone send to a relay and to
- * each other. scripts/check-planted-leaks shows that each test can fail.
+ * Captures what the daemon processes of a busy phone and an empty phone send to a relay and to each
+ * other. scripts/check-planted-leaks shows that each test can fail.
  */
 class DaemonPrivacyTest {
   private static final int ENCOUNTER_COUNT = 16;
-  
+
   private static final String WEST = "--position=0,0";
   private static final String EAST = "--position=0,1";
 
-/** The phones lack this zone's key, so their links are worker links, and they upload nothing. */
-private static final String AWAY = "0,3";
+  /** The phones lack this zone's key, so their links are worker links, and they upload nothing. */
+  private static final String AWAY = "0,3";
 
-private static final String RELAY_ROWS = """
+  private static final String RELAY_ROWS =
+"""
 name,latitude,longitude,workers,adjoining
 west,0,0,200,east (5)
 east,0,1,200,beyond (5)
@@ -85,15 +84,18 @@ away,0,3,200
   @BeforeAll
   static void captureEncounters() throws IOException {
     Path spreadsheet = Files.writeString(root.resolve("relays.csv"), RELAY_ROWS);
-TestNode.Result created = TestNode.execute("network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"));
-assertThat(created.exitStatus()).as(created.err()).isZero();
-networkOption = "--network=" + root.resolve("net/network.dpn");
+    TestNode.Result created =
+        TestNode.execute(
+            "network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"));
+    assertThat(created.exitStatus()).as(created.err()).isZero();
+    networkOption = "--network=" + root.resolve("net/network.dpn");
     Phone busy = startPhone("busy");
     Phone empty = startPhone("empty");
     addContactsAndMessages(busy);
     moveAway();
 
-    TestNode relay = TestNode.create(root, "relay", networkOption, "--position=" + AWAY, "--role=relay");
+    TestNode relay =
+        TestNode.create(root, "relay", networkOption, "--position=" + AWAY, "--role=relay");
     for (int i = 0; i < ENCOUNTER_COUNT; i++) {
       try (Daemon relayDaemon = relay.startDaemon()) {
         // The first visitor of a daemon is served more slowly, so the phones alternate.
@@ -108,8 +110,8 @@ networkOption = "--network=" + root.resolve("net/network.dpn");
     for (Phone phone : PHONES) {
       phone.process.close();
       phone.process = phone.node.startProcess();
-}
-moveAway();
+    }
+    moveAway();
     for (int i = 0; i < ENCOUNTER_COUNT; i++) {
       capturePhoneEncounter(empty, busy);
       capturePhoneEncounter(busy, empty);
@@ -135,8 +137,8 @@ moveAway();
   void noShortByteStringRecursInManyEncounters() {
     for (Phone phone : PHONES) {
       long limit = CaptureStatistics.computeRecurrenceLimit(phone.allCaptures, 2);
-assertThat(limit).isLessThan(phone.allCaptures.size());
-assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 2)).isLessThan(limit);
+      assertThat(limit).isLessThan(phone.allCaptures.size());
+      assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 2)).isLessThan(limit);
     }
   }
 
@@ -187,7 +189,6 @@ assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 2)).isLessTh
         .isEmpty();
   }
 
-  
   private static Phone startPhone(String name) throws IOException {
     Phone phone = new Phone(TestNode.create(root, name, networkOption, WEST));
     PHONES.add(phone);

@@ -49,13 +49,17 @@ public final class BulkPathBenchmark {
       TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), run);
       TestDevice sender = senderRole == Role.RELAY ? network.addRelay(0) : network.addPhone(0);
       TestDevice receiver = network.addPhone(0);
-      List<byte[]> envelopes = network.createEnvelopes(ENVELOPE_COUNT, SIZE_CLASS, network.getZone(0));
+      List<byte[]> envelopes =
+          network.createEnvelopes(ENVELOPE_COUNT, SIZE_CLASS, network.getZone(0));
       if (senderRole == Role.RELAY) {
         ScriptedUploader.upload(network, 0, sender, envelopes);
       } else {
         network.createPeer(0, 0).sendCopies(envelopes, 1).visit(sender);
       }
-      long[] nanos = exchangeFrames(sender.node.startEncounter(TestLink.WIFI), receiver.node.startEncounter(TestLink.WIFI));
+      long[] nanos =
+          exchangeFrames(
+              sender.node.startEncounter(TestLink.WIFI),
+              receiver.node.startEncounter(TestLink.WIFI));
       Arrays.setAll(bestNanos, side -> Math.min(bestNanos[side], nanos[side]));
       storedCount = receiver.node.getStatus().envelopeCount();
     }
@@ -97,13 +101,18 @@ public final class BulkPathBenchmark {
     byte[] sealed = Siv.seal(key, none, new byte[ENVELOPE_BYTES]);
     long[] addresses = new SplittableRandom(1).longs(ENVELOPE_COUNT).toArray();
     AddressPrf prf = new AddressPrf(key);
-    measurePrimitive("frame AEAD", () -> {
-      for (int i = 0; i < ENVELOPE_COUNT * ENVELOPE_BYTES / frame.length; i++) {
-        ChaChaPoly.seal(key, i, none, frame, frame.length);
-      }
-    });
-    measurePrimitive("unwrap", () -> IntStream.range(0, ENVELOPE_COUNT).forEach(i -> Siv.open(key, none, sealed)));
-    measurePrimitive("address hash", () -> prf.apply(addresses, 0, ENVELOPE_COUNT, new long[ENVELOPE_COUNT], 0));
+    measurePrimitive(
+        "frame AEAD",
+        () -> {
+          for (int i = 0; i < ENVELOPE_COUNT * ENVELOPE_BYTES / frame.length; i++) {
+            ChaChaPoly.seal(key, i, none, frame, frame.length);
+          }
+        });
+    measurePrimitive(
+        "unwrap",
+        () -> IntStream.range(0, ENVELOPE_COUNT).forEach(i -> Siv.open(key, none, sealed)));
+    measurePrimitive(
+        "address hash", () -> prf.apply(addresses, 0, ENVELOPE_COUNT, new long[ENVELOPE_COUNT], 0));
     measurePrimitive("index insertion", () -> createIndex(addresses));
     byte[] log = new byte[ENVELOPE_COUNT * ENVELOPE_BYTES];
     measurePrimitive("log copy and checksum", () -> new CRC32().update(log.clone()));
@@ -127,7 +136,11 @@ public final class BulkPathBenchmark {
       indexes.add(createIndex(random.longs(random.nextInt(10_000, 40_000)).toArray()));
     }
     double bytes = measureLiveHeapBytes() - bytesBefore;
-    System.out.printf(Locale.ROOT, "%-30s %6.1f bytes%n", "index memory", bytes / indexes.stream().mapToInt(CopyIndex::getSize).sum());
+    System.out.printf(
+        Locale.ROOT,
+        "%-30s %6.1f bytes%n",
+        "index memory",
+        bytes / indexes.stream().mapToInt(CopyIndex::getSize).sum());
   }
 
   private static CopyIndex createIndex(long[] addresses) {
@@ -144,6 +157,11 @@ public final class BulkPathBenchmark {
   }
 
   private static void printTime(String name, long nanos, int envelopeCount) {
-    System.out.printf(Locale.ROOT, "%-30s %6.3f us for each of %d envelopes%n", name, nanos / 1000.0 / envelopeCount, envelopeCount);
+    System.out.printf(
+        Locale.ROOT,
+        "%-30s %6.3f us for each of %d envelopes%n",
+        name,
+        nanos / 1000.0 / envelopeCount,
+        envelopeCount);
   }
 }

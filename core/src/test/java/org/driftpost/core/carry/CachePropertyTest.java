@@ -1,5 +1,7 @@
 package org.driftpost.core.carry;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,7 +21,6 @@ import org.driftpost.core.testing.TestNetwork;
 import org.driftpost.core.time.NodeClock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * The cache log, its saved state and the loader against a map. Without a fault they equal it. A
@@ -72,8 +73,10 @@ class CachePropertyTest {
 
   /** Evicts at random down to the budget, as a policy must, and then the copy has to fit. */
   private void addCopy() {
-    byte[] envelope = network.createEnvelope(random.nextInt(Envelope.SIZE_CLASS_COUNT), random.nextInt(2));
-    while (store.getCacheBytes(Label.LOCAL) + store.getCacheBytes(Label.PRIVATE) + envelope.length > store.getCacheBudgetBytes()) {
+    byte[] envelope =
+        network.createEnvelope(random.nextInt(Envelope.SIZE_CLASS_COUNT), random.nextInt(2));
+    while (store.getCacheBytes(Label.LOCAL) + store.getCacheBytes(Label.PRIVATE) + envelope.length
+        > store.getCacheBudgetBytes()) {
       CopyIndex index = store.getCopies(Label.VALUES.get(random.nextInt(2)));
       if (index.getSize() > 0) {
         int slot = random.nextInt(index.getSize());
@@ -130,7 +133,10 @@ class CachePropertyTest {
     }
     loadStore();
     expected = readCopies();
-    expected.forEach((address, copy) -> assertThat(copy.label == Label.PRIVATE || addressesOfThisStay.contains(address)).isTrue());
+    expected.forEach(
+        (address, copy) ->
+            assertThat(copy.label == Label.PRIVATE || addressesOfThisStay.contains(address))
+                .isTrue());
   }
 
   private String drawCacheFile() {
@@ -145,8 +151,13 @@ class CachePropertyTest {
     storage.enforceCapacity(CAPACITY_BYTES);
     NodeClock clock = new NodeClock(network.clock, records);
     clock.update();
-    store = CopyLoader.load(new CopyLoader.Sources(storage, records, clock, network.file.getZoneMap()),
-        new Platform(disk, network.clock, random, NodeListener.NONE), new Counters(), stayId, false);
+    store =
+        CopyLoader.load(
+            new CopyLoader.Sources(storage, records, clock, network.file.getZoneMap()),
+            new Platform(disk, network.clock, random, NodeListener.NONE),
+            new Counters(),
+            stayId,
+            false);
   }
 
   /** Also checks every payload. */
@@ -158,7 +169,7 @@ class CachePropertyTest {
       for (int slot = 0; slot < index.getSize(); slot++) {
         long address = index.getAddress(slot);
         int length = store.read(index, slot, buffer, 0);
-assertThat(Arrays.copyOf(buffer, length)).isEqualTo(envelopes.get(address));
+        assertThat(Arrays.copyOf(buffer, length)).isEqualTo(envelopes.get(address));
         copies.put(address, new Copy(label, index.getWeightCode(slot), index.getHint(slot)));
       }
     }

@@ -1,11 +1,12 @@
 package org.driftpost.core.carry;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The index equals a map through random additions, changes and removals. */
 class CopyIndexPropertyTest {
@@ -33,15 +34,25 @@ class CopyIndexPropertyTest {
         index.trimToSize();
         assertThat(readEntries(index)).isEqualTo(expected);
         assertThat(index.getCacheBytes())
-            .isEqualTo(expected.values().stream().mapToLong(entry -> entry.length + CacheState.ENTRY_BYTES).sum());
-        assertThat(index.findByZone(3, false).size()).isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
+            .isEqualTo(
+                expected.values().stream()
+                    .mapToLong(entry -> entry.length + CacheState.ENTRY_BYTES)
+                    .sum());
+        assertThat(index.findByZone(3, false).size())
+            .isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
       }
     }
   }
 
   private static Entry addEntry(CopyIndex index, long address, SplittableRandom random) {
-    Entry entry = new Entry(random.nextInt(Integer.MAX_VALUE), random.nextInt(1, CacheItem.MAX_BYTES + 1), random.nextInt(6),
-        random.nextInt(1 << 21), random.nextInt(256), random.nextInt(8));
+    Entry entry =
+        new Entry(
+            random.nextInt(Integer.MAX_VALUE),
+            random.nextInt(1, CacheItem.MAX_BYTES + 1),
+            random.nextInt(6),
+            random.nextInt(1 << 21),
+            random.nextInt(256),
+            random.nextInt(8));
     int slot = index.add(address, entry.location, entry.length, entry.zone, entry.expiryHour, 0);
     index.setHint(slot, entry.hint);
     index.setBackoff(slot, entry.backoff);
@@ -53,8 +64,15 @@ class CopyIndexPropertyTest {
     Map<Long, Entry> entries = new HashMap<>();
     for (int slot = 0; slot < index.getSize(); slot++) {
       assertThat(index.find(index.getAddress(slot))).isEqualTo(slot);
-      entries.put(index.getAddress(slot), new Entry(index.getLocation(slot), index.getLength(slot), index.getZone(slot),
-          index.getExpiryHour(slot), index.getHint(slot), index.getBackoff(slot)));
+      entries.put(
+          index.getAddress(slot),
+          new Entry(
+              index.getLocation(slot),
+              index.getLength(slot),
+              index.getZone(slot),
+              index.getExpiryHour(slot),
+              index.getHint(slot),
+              index.getBackoff(slot)));
     }
     return entries;
   }

@@ -1,5 +1,7 @@
 package org.driftpost.core.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -11,7 +13,6 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Gives the chunks, with valid checksums, to a phone and to a blind relay as cache files: the first
@@ -30,7 +31,11 @@ final class CacheFuzzTarget implements FuzzTarget {
     TestDevice phone = devices.addPhone(0);
     TestDevice relay = devices.addRelay(0);
     List<byte[]> envelopes = devices.createEnvelopes(6, 0, 0);
-    devices.createPeer(0, 0).sendCopies(envelopes, 1).sendVaccines(envelopes.subList(0, 2)).visit(phone);
+    devices
+        .createPeer(0, 0)
+        .sendCopies(envelopes, 1)
+        .sendVaccines(envelopes.subList(0, 2))
+        .visit(phone);
     ScriptedUploader.upload(devices, 0, relay, envelopes);
     return List.of(createSeed(phone), createSeed(relay));
   }
@@ -43,7 +48,8 @@ final class CacheFuzzTarget implements FuzzTarget {
       device.node.close();
       for (int i = 0; i < Math.min(MAX_FILE_COUNT, chunks.size()); i++) {
         byte[] content = appendChecksum(chunks.get(i), i > 0);
-        device.storage.append(i == 0 ? STATE_NAME : getSegmentName(i - 1), content, 0, content.length);
+        device.storage.append(
+            i == 0 ? STATE_NAME : getSegmentName(i - 1), content, 0, content.length);
       }
       device.restartAfterProcessKill();
       TestDevice peer = devices.addPhone(0);
@@ -56,10 +62,13 @@ final class CacheFuzzTarget implements FuzzTarget {
   private static byte[] createSeed(TestDevice device) throws IOException {
     device.node.close();
     return FuzzTarget.joinChunks(
-        List.of(readFile(device, STATE_NAME, Integer.BYTES), readFile(device, getSegmentName(0), 1 + Integer.BYTES)));
+        List.of(
+            readFile(device, STATE_NAME, Integer.BYTES),
+            readFile(device, getSegmentName(0), 1 + Integer.BYTES)));
   }
 
-  private static byte[] readFile(TestDevice device, String name, int checksumBytes) throws IOException {
+  private static byte[] readFile(TestDevice device, String name, int checksumBytes)
+      throws IOException {
     byte[] content = new byte[(int) device.storage.getSize(name) - checksumBytes];
     device.storage.read(name, 0, content, 0, content.length);
     return content;
@@ -68,7 +77,8 @@ final class CacheFuzzTarget implements FuzzTarget {
   private static byte[] appendChecksum(byte[] content, boolean segment) {
     CRC32 checksum = new CRC32();
     checksum.update(content);
-    ByteBuffer file = ByteBuffer.allocate(content.length + Integer.BYTES + (segment ? 1 : 0)).put(content);
+    ByteBuffer file =
+        ByteBuffer.allocate(content.length + Integer.BYTES + (segment ? 1 : 0)).put(content);
     return (segment ? file.put(CHECKSUM_KIND) : file).putInt((int) checksum.getValue()).array();
   }
 

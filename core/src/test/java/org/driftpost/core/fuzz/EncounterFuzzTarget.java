@@ -1,13 +1,5 @@
 package org.driftpost.core.fuzz;
 
-import org.driftpost.core.policy.Policies;
-
-import org.driftpost.core.keys.KeyAuthority;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.testing.ScriptedUploader;
-import org.driftpost.core.testing.TestLink;
-import org.driftpost.core.testing.TestNetwork;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -19,40 +11,48 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
+import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.Policies;
 import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.SettableClock;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
 
 /**
  * Sends the chunks as records to a real node that holds envelopes. The first chunk selects the
- * design, the roles and the link, and an empty chunk lets time pass. The seeds are recordings of a real
- * peer, whose handshake the target repeats so that their salts stay valid.
+ * design, the roles and the link, and an empty chunk lets time pass. The seeds are recordings of a
+ * real peer, whose handshake the target repeats so that their salts stay valid.
  */
 final class EncounterFuzzTarget implements FuzzTarget {
   private static final LinkProperties LINK = new LinkProperties(1200, 20_000);
   private static final LinkProperties SLOW_LINK = new LinkProperties(1200, 2700);
-private static final long HANDSHAKE_SEED = 5;
+  private static final long HANDSHAKE_SEED = 5;
   private static final int MAX_FRAME_COUNT = 20_000;
 
-  private record Fixture(NetworkFile network, LinkProperties link, MemoryStorage target, MemoryStorage peer) {}
+  private record Fixture(
+      NetworkFile network, LinkProperties link, MemoryStorage target, MemoryStorage peer) {}
 
   private final List<Fixture> fixtures = new ArrayList<>();
   private final byte[] frame = new byte[LINK.mtuBytes()];
 
   EncounterFuzzTarget() {
     for (Design design : Design.values()) {
-      NetworkFile network = createBuilder().setDesign(design).set(Setting.PRIVACY_DELAY_SECONDS, 0).build();
+      NetworkFile network =
+          createBuilder().setDesign(design).set(Setting.PRIVACY_DELAY_SECONDS, 0).build();
       for (Role role : Role.values()) {
         addFixture(network, LINK, role, Role.PHONE);
       }
@@ -66,11 +66,17 @@ private static final long HANDSHAKE_SEED = 5;
   }
 
   private static NetworkBuilder createBuilder() {
-    return NetworkFixtures.createBuilder(List.of(NetworkFixtures.createSite(0, 0, 200), NetworkFixtures.createSite(9000, 0, 200)));
+    return NetworkFixtures.createBuilder(
+        List.of(NetworkFixtures.createSite(0, 0, 200), NetworkFixtures.createSite(9000, 0, 200)));
   }
 
   private void addFixture(NetworkFile network, LinkProperties link, Role role, Role peerRole) {
-    fixtures.add(new Fixture(network, link, createStorage(network, role, true), createStorage(network, peerRole, false)));
+    fixtures.add(
+        new Fixture(
+            network,
+            link,
+            createStorage(network, role, true),
+            createStorage(network, peerRole, false)));
   }
 
   /** Gives a phone cache copies, and the peer vaccines for some of the target's. */
@@ -78,9 +84,15 @@ private static final long HANDSHAKE_SEED = 5;
     TestNetwork peers = new TestNetwork(network, NetworkFixtures.SIGNING_KEY, 1);
     List<byte[]> envelopes = peers.createEnvelopes(6, 0, peers.getZone(0));
     List<byte[]> held = isTarget ? envelopes.subList(0, 4) : envelopes.subList(2, 6);
-    Encounter peer = role == Role.RELAY ? new ScriptedUploader(peers, 0, held.iterator())
-        : peers.createPeer(0, 0).sendCopies(held, 4).sendVaccines(isTarget ? List.of() : held.subList(0, 1));
-    new TestLink(peers.clock, TestLink.WIFI, peer, node.startEncounter(TestLink.WIFI)).runAndClose(MAX_FRAME_COUNT);
+    Encounter peer =
+        role == Role.RELAY
+            ? new ScriptedUploader(peers, 0, held.iterator())
+            : peers
+                .createPeer(0, 0)
+                .sendCopies(held, 4)
+                .sendVaccines(isTarget ? List.of() : held.subList(0, 1));
+    new TestLink(peers.clock, TestLink.WIFI, peer, node.startEncounter(TestLink.WIFI))
+        .runAndClose(MAX_FRAME_COUNT);
   }
 
   private static MemoryStorage createStorage(NetworkFile network, Role role, boolean isTarget) {
@@ -90,14 +102,16 @@ private static final long HANDSHAKE_SEED = 5;
             storage, new SettableClock(), new SeededRandom(isTarget ? 1 : 2), NodeListener.NONE);
     try (Node node = Node.create(platform, role, 1_000_000, network)) {
       boolean enrolled = !network.areKeysDerived();
-if (enrolled && role == Role.PHONE) {
-node.enroll(new KeyAuthority(NetworkFixtures.SIGNING_KEY, network).issueVillageCode(new Position(0, 0)));
-}
-node.setPosition(new Position(0, 0));
-if (enrolled) {
-addCopies(node, network, role, isTarget);
-}
-for (int i = 0; i < 3; i++) {
+      if (enrolled && role == Role.PHONE) {
+        node.enroll(
+            new KeyAuthority(NetworkFixtures.SIGNING_KEY, network)
+                .issueVillageCode(new Position(0, 0)));
+      }
+      node.setPosition(new Position(0, 0));
+      if (enrolled) {
+        addCopies(node, network, role, isTarget);
+      }
+      for (int i = 0; i < 3; i++) {
         // Only the first channel is between the two nodes.
         byte[] secret = NetworkFixtures.createKey(isTarget ? i : -i);
         node.getMessenger().importChannel("contact" + i, secret, isTarget, i / 2);
@@ -128,7 +142,8 @@ for (int i = 0; i < 3; i++) {
       random[0] = new SeededRandom(HANDSHAKE_SEED);
       Node target =
           openNode(fixture.target().copy(), clock, new SeededRandom(4), NodeListener.NONE);
-      Encounter accepted = target.acceptEncounter(fixture.link(), frame, encounter.pollTransmit(frame));
+      Encounter accepted =
+          target.acceptEncounter(fixture.link(), frame, encounter.pollTransmit(frame));
       exchangeFrames(accepted, encounter::pollTransmit, encounter::handleFrame);
       seeds.add(FuzzTarget.joinChunks(records));
     }
@@ -151,7 +166,9 @@ for (int i = 0; i < 3; i++) {
     Node node = openNode(storage, clock, new SeededRandom(4), NodeListener.NONE);
     RecordQueue records = new RecordQueue();
     byte[] networkKey = fixture.network().getNetworkKeys(clock.getWallMillis() / 1000).get(0);
-    Link link = new Link(true, networkKey, fixture.link(), clock, new SeededRandom(HANDSHAKE_SEED), records);
+    Link link =
+        new Link(
+            true, networkKey, fixture.link(), clock, new SeededRandom(HANDSHAKE_SEED), records);
     Encounter encounter = node.acceptEncounter(fixture.link(), frame, link.pollTransmit(frame));
     for (byte[] chunk : FuzzTarget.splitChunks(input).stream().skip(1).toList()) {
       if (chunk.length == 0) {
@@ -193,8 +210,9 @@ for (int i = 0; i < 3; i++) {
   private static List<String> listEnvelopes(Node node) {
     List<String> envelopes = new ArrayList<>();
     // A blind relay knows no zone.
-boolean blind = Policies.isBlindRelay(node.getNetwork(), node.getStatus().role());
-node.forEachEnvelope((address, zone, count) -> envelopes.add(address + " " + (blind ? 0 : zone) + " " + count));
+    boolean blind = Policies.isBlindRelay(node.getNetwork(), node.getStatus().role());
+    node.forEachEnvelope(
+        (address, zone, count) -> envelopes.add(address + " " + (blind ? 0 : zone) + " " + count));
     return envelopes.stream().sorted().toList();
   }
 

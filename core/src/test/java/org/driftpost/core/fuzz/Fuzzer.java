@@ -17,14 +17,22 @@ public final class Fuzzer {
   static final Map<String, Supplier<FuzzTarget>> TARGETS =
       new TreeMap<>(
           Map.of(
-              "link", LinkFuzzTarget::new,
-"cache", CacheFuzzTarget::new,
-              "encounter", EncounterFuzzTarget::new,
-              "envelope", EnvelopeFuzzTarget::new,
-              "announcement", AnnouncementFuzzTarget::new,
-              "invitation", InvitationFuzzTarget::new,
-              "network", NetworkFuzzTarget::new,
-              "store", StoreFuzzTarget::new));
+              "link",
+              LinkFuzzTarget::new,
+              "cache",
+              CacheFuzzTarget::new,
+              "encounter",
+              EncounterFuzzTarget::new,
+              "envelope",
+              EnvelopeFuzzTarget::new,
+              "announcement",
+              AnnouncementFuzzTarget::new,
+              "invitation",
+              InvitationFuzzTarget::new,
+              "network",
+              NetworkFuzzTarget::new,
+              "store",
+              StoreFuzzTarget::new));
 
   private static FuzzTarget target;
 

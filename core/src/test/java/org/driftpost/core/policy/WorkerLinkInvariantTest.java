@@ -1,7 +1,5 @@
 package org.driftpost.core.policy;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,6 +19,7 @@ import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -83,15 +82,16 @@ class WorkerLinkInvariantTest {
   }
 
   /** The admission value shows only between a nearly full label and its first eviction. */
-@Test
-void earlierEvictionsChangeNoClaimWhileTheLocalLabelFills() {
-Run expected = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, null).fillGradually();
-Run actual = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, History.FULL_STORE).fillGradually();
+  @Test
+  void earlierEvictionsChangeNoClaimWhileTheLocalLabelFills() {
+    Run expected = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, null).fillGradually();
+    Run actual =
+        new Run(false).travel(Journey.TO_THE_NEXT_ZONE, History.FULL_STORE).fillGradually();
 
-assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
-}
+    assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
+  }
 
-/** The control: without the end of the stay, the probes detect each history. */
+  /** The control: without the end of the stay, the probes detect each history. */
   @ParameterizedTest
   @EnumSource
   void peersOfThisStayChangeTheFrames(History history) {
@@ -148,7 +148,8 @@ assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
 
     private void leaveHome(Journey journey) {
       // The restart saves the labels, and the crash leaves them as they were then.
-if (journey == Journey.WITH_A_RESTART_BEFORE_LEAVING || journey == Journey.WITH_A_CRASH_ON_ARRIVAL) {
+      if (journey == Journey.WITH_A_RESTART_BEFORE_LEAVING
+          || journey == Journey.WITH_A_CRASH_ON_ARRIVAL) {
         phone.restart();
       }
       moveTo(1);

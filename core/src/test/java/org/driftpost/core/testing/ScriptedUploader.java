@@ -33,6 +33,7 @@ public final class ScriptedUploader extends LinkAdapter implements Link.Handler 
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private boolean signing = true;
   private boolean downloading;
+  private boolean ended;
   private int streamedCount;
 
   public ScriptedUploader(TestNetwork network, int site, Iterator<byte[]> envelopes) {
@@ -103,7 +104,11 @@ public final class ScriptedUploader extends LinkAdapter implements Link.Handler 
 
   @Override
   public byte[] pollRecord() {
-    if (!records.isEmpty() || !envelopes.hasNext()) {
+    if (records.isEmpty() && !envelopes.hasNext() && !ended) {
+      ended = true;
+      records.add(new byte[] {RecordKind.END});
+    }
+    if (!records.isEmpty() || ended) {
       return records.poll();
     }
     List<byte[]> items = new ArrayList<>();
