@@ -135,7 +135,7 @@ public final class CopyLoader {
     } else {
       index = store.getCopies(getLabel(attributes));
       if (!index.contains(Envelope.getAddress(content, offset))) {
-        flags &= sameStay ? flags : ~CopyIndex.AT_RELAY;
+        flags &= ~CopyIndex.AUTHORED & (sameStay ? flags : ~CopyIndex.AT_RELAY);
         // A copy of unknown origin may be a relay's marker.
         flags |= known ? 0 : CopyIndex.FROM_RELAY;
         slot = store.indexEnvelope(index, content, offset, location, flags);

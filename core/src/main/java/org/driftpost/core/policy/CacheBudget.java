@@ -83,7 +83,8 @@ final class CacheBudget {
 
   void handleStayEnded() {
     evictedValue = 0;
-    limitVaccines(Label.PRIVATE, copies.getCacheBudgetBytes());
+    // The actual budget probes the disk, and a full one must not make a fix fail.
+    limitVaccines(Label.PRIVATE, copies.getNominalBudgetBytes());
   }
 
   private long getLocalBudgetBytes() {

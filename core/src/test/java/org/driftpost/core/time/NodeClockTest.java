@@ -3,6 +3,7 @@ package org.driftpost.core.time;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
@@ -29,6 +30,28 @@ class NodeClockTest {
     setWallSeconds(START_SECONDS + 20 * DAY_SECONDS);
     assertThat(clock.isTrusted()).isTrue();
     assertThat(clock.getNowSeconds()).isEqualTo(START_SECONDS + 20 * DAY_SECONDS);
+  }
+
+  @Test
+  void clockIsCorrectableAfterDamageAndABootAtTheEpoch() throws IOException {
+    MemoryStorage damaged = new MemoryStorage();
+    RecordStore records = RecordStore.create(damaged, 100_000, NodeListener.NONE);
+    for (int i = 0; i < 3; i++) {
+      records.insert(RecordType.CHANNEL, new byte[1000], 0, 1000, 0);
+      records.commit();
+    }
+    String segment = damaged.listFiles().get(0);
+    damaged.corruptByte(segment, (int) damaged.getSize(segment) / 2);
+    assertThat(RecordStore.open(damaged.copy(), NodeListener.NONE).isRollbackPossible()).isTrue();
+
+    for (long wallSeconds : new long[] {1, START_SECONDS + 365 * DAY_SECONDS, START_SECONDS}) {
+      records = RecordStore.open(damaged, NodeListener.NONE);
+      clock = new NodeClock(new SettableClock(wallSeconds * 1000), records);
+      clock.update();
+      records.commit();
+    }
+
+    assertThat(clock.isTrusted()).isTrue();
   }
 
   @Test

@@ -31,11 +31,6 @@ class SimulatorTest {
   }
 
   @Test
-  void clockIsCorrectableAfterDamageAndABootAtTheEpoch() throws InterruptedException {
-    assertThat(Simulator.runSeeds(429_325, 429_325, 1, null).failures()).isEmpty();
-  }
-
-  @Test
   void seedDeterminesEveryEvent() throws InterruptedException {
     List<String> firstLog = new ArrayList<>();
     List<String> secondLog = new ArrayList<>();
