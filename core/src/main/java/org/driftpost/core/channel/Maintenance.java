@@ -73,12 +73,8 @@ final class Maintenance {
     if (identity.restorePending && store.records.hasDiskSpace()) {
       finishRestore();
     }
-    releaseHeldMessages();
-  }
-
-  /** Commits, so that no cursor passes a list number that a crash could give to another message. */
-  void releaseHeldMessages() {
     if (inbox.releaseHeld()) {
+      // No cursor may pass a list number that a crash could give to another message.
       store.commitNow();
     }
   }

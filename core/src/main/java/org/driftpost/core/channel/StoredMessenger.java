@@ -284,7 +284,7 @@ final class StoredMessenger implements Messenger {
 
   @Override
   public List<ReceivedMessage> listInbox(MessageQuery query) {
-    refreshInbox();
+
     Predicate<Channel> filter = channels.createNameFilter(query.contactName());
     return inbox.entries.listMessages(
         query,
@@ -316,14 +316,14 @@ final class StoredMessenger implements Messenger {
 
   @Override
   public Conversation.Listing listConversations(long sinceRevision) {
-    refreshInbox();
+    clock.update();
     return conversations.listConversations(sinceRevision);
   }
 
   @Override
   public Conversation.Page listConversation(
       long contactId, @Nullable String cursor, boolean forward, int maxCount) {
-    refreshInbox();
+    clock.update();
     return conversations.listItems(
         channels.getIncludingRemoved(contactId), cursor, forward, maxCount);
   }
@@ -347,13 +347,13 @@ final class StoredMessenger implements Messenger {
 
   @Override
   public int getUnreadCount() {
-    refreshInbox();
+
     return inbox.entries.select(StoredMessenger::isUnread).size();
   }
 
   @Override
   public @Nullable ReceivedMessage findNewestUnread() {
-    refreshInbox();
+
     List<ReceivedMessage> newest =
         inbox.entries.listMessages(
             MessageQuery.selectNewest(null, 1),
@@ -443,11 +443,6 @@ final class StoredMessenger implements Messenger {
   private void refresh() {
     clock.update();
     maintenance.catchUp();
-  }
-
-  private void refreshInbox() {
-    clock.update();
-    maintenance.releaseHeldMessages();
   }
 
   private void requireReady() {

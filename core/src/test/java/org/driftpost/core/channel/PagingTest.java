@@ -97,4 +97,20 @@ class PagingTest extends EndpointPairFixture {
     int start = query.forward() ? 0 : matches.length - count;
     return Arrays.copyOfRange(matches, start, start + count);
   }
+
+  @Test
+  void listingWritesNothingWhenAHeldMessageIsDue() {
+    TestEndpoint carol = new TestEndpoint(new SettableClock(), NETWORK, 3);
+    TestEndpoint.importChannel(carol, "carol", bob, "bob");
+    carol.clock.advanceSeconds(HOUR_SECONDS);
+    carol.send("bob", "held");
+    bob.fetch(carol.takeEnvelopes());
+    clock.advanceSeconds(HOUR_SECONDS);
+    long writtenBytes = bob.storage.getWrittenBytes();
+    bob.getMessenger().listInbox(null, 1);
+    bob.getMessenger().listConversations(0);
+    assertThat(bob.storage.getWrittenBytes()).isEqualTo(writtenBytes);
+    bob.runDueTasks();
+    assertThat(bob.getMessenger().listInbox(null, 1)).hasSize(1);
+  }
 }
