@@ -1,5 +1,6 @@
 package org.driftpost.cli.compatibility;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.node.InProcessLink.runEncounter;
 
@@ -9,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.channel.Messenger;
+import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.storage.PrivateFiles;
 
 /**
@@ -17,6 +20,9 @@ import org.driftpost.host.storage.PrivateFiles;
  */
 public final class FixtureGenerator {
   static final List<String> NODE_NAMES = List.of("plain-phone", "encrypted-phone", "relay");
+
+  /** The text of the message that has not arrived. Released fixtures hold it. */
+  static final String PENDING_TEXT = "in the relay box";
 
   private static final String RELAYS =
       """
@@ -36,7 +42,14 @@ public final class FixtureGenerator {
         FixtureNode encrypted = new FixtureNode(root.resolve("encrypted-phone"), wallMillis);
         FixtureNode carrier = new FixtureNode(root.resolve("carrier"), wallMillis);
         FixtureNode relay = new FixtureNode(root.resolve("relay"), wallMillis)) {
+      for (FixtureNode phone : List.of(plain, encrypted, carrier)) {
+        StatedPosition.setPosition(phone.node, -3.37, 36.68);
+      }
+      createGroups(plain, carrier);
       exchangeMessages(plain, encrypted, carrier, relay);
+      Files.writeString(
+          root.resolve("invitation.txt"), plain.node.getMessenger().createInvitation("invited"));
+      Files.writeString(root.resolve("one-time.code"), plain.node.createOneTimeCode().toText());
     }
     for (String name : NODE_NAMES) {
       try (FixtureNode node = new FixtureNode(root.resolve(name), wallMillis)) {
@@ -64,19 +77,37 @@ public final class FixtureGenerator {
     Files.writeString(root.resolve("passphrase.txt"), FixtureNode.PASSPHRASE + "\n");
     Path operator = root.resolve("operator");
     Path relays = Files.writeString(root.resolve("relays.csv"), RELAYS);
+    String passphrase = getPassphraseOption(root);
+    String directory = "--network-dir=" + operator;
     runOperatorCommand(
-        "network", "create", relays.toString(), "--out=" + operator, "--set=max_resends=1");
-    runOperatorCommand("relay", "provision", "--all", "--network-dir=" + operator);
+        "network",
+        "create",
+        relays.toString(),
+        "--out=" + operator,
+        "--set=max_resends=1",
+        passphrase);
+    runOperatorCommand("relay", "provision", "--all", directory, passphrase);
+    runOperatorCommand(
+        "network",
+        "enroll",
+        "--courier=bus",
+        "--route",
+        "Market",
+        "Ford",
+        "--out=" + root.resolve("courier.code"),
+        directory,
+        passphrase);
+    Path code = root.resolve("village.code");
+    runOperatorCommand("network", "enroll", "Market", "--out=" + code, directory, passphrase);
     new TestNode(root.resolve("relay"))
         .run("relay", "install", operator.resolve("bundles/market.bundle").toString());
-    String network = "--network=" + operator.resolve("network.dpn");
-    String position = "--position=-3.37,36.68";
-    TestNode.create(root, "plain-phone", network, position);
-    TestNode.create(root, "carrier", network, position);
-    TestNode.create(root, "encrypted-phone", network, position, getPassphraseOption(root));
+    String enrollment = "--enrollment=" + code;
+    TestNode.create(root, "plain-phone", enrollment, "--no-encrypt");
+    TestNode.create(root, "carrier", enrollment, "--no-encrypt");
+    TestNode.create(root, "encrypted-phone", enrollment, passphrase);
   }
 
-  /** Leaves contacts and messages in every state, and one message waiting in the relay box. */
+  /** Leaves contacts and messages in every state, and one message waiting at the relay. */
   private static void exchangeMessages(
       FixtureNode plain, FixtureNode encrypted, FixtureNode carrier, FixtureNode relay) {
     encrypted
@@ -91,16 +122,34 @@ public final class FixtureGenerator {
     runEncounter(plain.node, encrypted.node);
     runEncounter(plain.node, relay.node);
 
-    encrypted.sendText("plain", "in the relay box");
+    encrypted.sendText("plain", PENDING_TEXT);
     runEncounter(encrypted.node, carrier.node);
     runEncounter(carrier.node, relay.node);
 
-    plain.node.getMessenger().createInvitation("invited");
-    plain
+    Messenger messenger = plain.node.getMessenger();
+    messenger.setDraft(plain.getContactId("encrypted"), "draft".getBytes(UTF_8));
+    messenger.acceptInvitation("connecting", carrier.node.getMessenger().createInvitation("other"));
+    plain.sendText("connecting", "queued");
+  }
+
+  /** Gives {@code plain} a team of its own and a list of {@code carrier}. */
+  private static void createGroups(FixtureNode plain, FixtureNode carrier) {
+    carrier
         .node
         .getMessenger()
-        .acceptInvitation("connecting", carrier.node.getMessenger().createInvitation("plain"));
-    plain.sendText("connecting", "queued");
+        .acceptInvitation("plain", plain.node.getMessenger().createInvitation("member"));
+    runEncounter(plain.node, carrier.node);
+    plain.node.getMessenger().createGroup("team", List.of("member"), false);
+    carrier.node.getMessenger().createGroup("list", List.of("plain"), true);
+    runEncounter(plain.node, carrier.node);
+    carrier.node.getMessenger().confirmContact(carrier.getContactId("team"));
+    plain.node.getMessenger().confirmContact(plain.getContactId("list"));
+    runEncounter(plain.node, carrier.node);
+    plain.sendText("team", "to the team");
+    carrier.sendText("team", "from the team");
+    carrier.sendText("list", "announcement");
+    runEncounter(plain.node, carrier.node);
+    assertThat(plain.receiveTexts()).containsExactlyInAnyOrder("from the team", "announcement");
   }
 
   /** A restore marker is valid in no copy, and the node recreates the other files. */

@@ -13,18 +13,25 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
+import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.Messenger;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecureRandomSource;
 import org.driftpost.host.storage.StoreFiles;
+import org.driftpost.host.storage.StoredNode;
 
 /** A data directory, opened at a fixed time and not as a restore, so that nothing is dropped. */
 final class FixtureNode implements Closeable {
   static final String PASSPHRASE = "fixture passphrase \u00e9";
+
+  private static final long PHONE_STORAGE_BYTES = 1_000_000;
 
   private record FixedClock(long wallMillis) implements Clock {
     @Override
@@ -62,12 +69,36 @@ final class FixtureNode implements Closeable {
 
   /** Opens a node of the release in {@code root}, a minute after it was written. */
   static FixtureNode openCopy(Path root, String name) throws IOException {
-    long wallMillis = Long.parseLong(Files.readString(root.resolve("wall-millis.txt")).strip());
-    return new FixtureNode(root.resolve(name), wallMillis + 60_000);
+    return new FixtureNode(root.resolve(name), readOpeningMillis(root));
+  }
+
+  /** Creates a phone from {@code code}, at the time of {@link #openCopy}. */
+  static FixtureNode create(Path root, String name, EnrollmentCode code) throws IOException {
+    StoredNode.create(
+        root.resolve(name),
+        null,
+        new FixedClock(readOpeningMillis(root)),
+        Role.PHONE,
+        PHONE_STORAGE_BYTES,
+        code.getNetwork(),
+        node -> node.enroll(code));
+    return openCopy(root, name);
+  }
+
+  private static long readOpeningMillis(Path root) throws IOException {
+    return Long.parseLong(Files.readString(root.resolve("wall-millis.txt")).strip()) + 60_000;
   }
 
   void sendText(String name, String text) {
     node.getMessenger().send(name, text.getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, text);
+  }
+
+  long getContactId(String name) {
+    return node.getMessenger().listContacts().stream()
+        .filter(contact -> contact.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .id();
   }
 
   List<String> receiveTexts() {
@@ -123,7 +154,32 @@ final class FixtureNode implements Closeable {
                         message.expirySeconds())));
     node.forEachEnvelope(
         (address, zone, count) -> lines.add(formatLine("envelope", address, zone, count)));
+    lines.addAll(describeOptionalContent(status.enrollment()));
     Collections.sort(lines);
+    return lines;
+  }
+
+  /** Returns the lines for what a store of release 0.1.0 cannot hold. */
+  private List<String> describeOptionalContent(EnrollmentStatus enrollment) {
+    List<String> lines = new ArrayList<>();
+    if (enrollment.state() == EnrollmentStatus.State.ENROLLED) {
+      lines.add(
+          formatLine(
+              "enrollment", enrollment.village(), enrollment.zone(), enrollment.keyGeneration()));
+    }
+    Messenger messenger = node.getMessenger();
+    for (Contact contact : messenger.listContacts()) {
+      Contact.Group group = contact.group();
+      if (group != null) {
+        lines.add(
+            formatLine(
+                "group", contact.name(), group.announceOnly(), group.owned(), group.memberIds()));
+      }
+      byte[] draft = messenger.getDraft(contact.id());
+      if (draft.length > 0) {
+        lines.add(formatLine("draft", contact.name(), new String(draft, UTF_8)));
+      }
+    }
     return lines;
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.cli.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.compatibility.FixtureGenerator.getPassphraseOption;
 import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
+import static org.driftpost.cli.node.InProcessLink.runEncounter;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
+import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +29,10 @@ class StoredDataTest {
     }
   }
 
+  static List<Path> listReleasesWithEnrollment() throws IOException {
+    return listReleases().stream().filter(release -> !release.endsWith("0.1.0")).toList();
+  }
+
   @ParameterizedTest
   @MethodSource("listReleases")
   void nodesOpenWithAllTheirContent(Path release) throws IOException {
@@ -35,6 +42,44 @@ class StoredDataTest {
         assertThat(node.describeContent())
             .isEqualTo(Files.readAllLines(root.resolve(name + ".txt")));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithEnrollment")
+  void codesEnrollAndTheInvitationConnects(Path release) throws IOException {
+    FixtureNode.copyRelease(release, root);
+    List<String> names = List.of("village", "courier", "one-time");
+    try (FixtureNode issuer = FixtureNode.openCopy(root, "plain-phone")) {
+      for (String name : names) {
+        EnrollmentCode code = EnrollmentCode.parse(Files.readString(root.resolve(name + ".code")));
+        try (FixtureNode phone = FixtureNode.create(root, name, code)) {
+          runEncounter(issuer.node, phone.node);
+          EnrollmentStatus enrollment = phone.node.getStatus().enrollment();
+          assertThat(enrollment.state()).as(name).isEqualTo(EnrollmentStatus.State.ENROLLED);
+          assertThat(enrollment.village()).as(name).isEqualTo("Market");
+          assertThat(enrollment.courier()).as(name).isEqualTo(name.equals("courier"));
+        }
+      }
+      try (FixtureNode phone = FixtureNode.openCopy(root, "village")) {
+        String invitation = Files.readString(root.resolve("invitation.txt"));
+        phone.node.getMessenger().acceptInvitation("plain", invitation);
+        phone.sendText("plain", "accepted");
+        runEncounter(issuer.node, phone.node);
+        assertThat(issuer.receiveTexts()).contains("accepted");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithEnrollment")
+  void relayDeliversFromItsCache(Path release) throws IOException {
+    FixtureNode.copyRelease(release, root);
+    try (FixtureNode relay = FixtureNode.openCopy(root, "relay");
+        FixtureNode phone = FixtureNode.openCopy(root, "plain-phone")) {
+      assertThat(phone.receiveTexts()).containsExactly("unread");
+      runEncounter(phone.node, relay.node);
+      assertThat(phone.receiveTexts()).containsExactly(FixtureGenerator.PENDING_TEXT);
     }
   }
 
@@ -50,7 +95,7 @@ class StoredDataTest {
     assertThat(phone.listField("name", "contact", "list", passphrase)).containsExactly("plain");
     assertThat(phone.listField("from", "inbox", passphrase)).containsExactly("plain");
     assertThat(phone.listField("text", "outbox", passphrase))
-        .containsExactly("handed out", "unread", "in the relay box");
+        .containsExactly("handed out", "unread", FixtureGenerator.PENDING_TEXT);
   }
 
   @ParameterizedTest
@@ -62,13 +107,14 @@ class StoredDataTest {
     assertThat(original.getZoneMap().getZoneCount()).isEqualTo(2);
     assertThat(original.getInt(Setting.MAX_RESENDS)).isEqualTo(1);
     String directory = "--network-dir=" + root.resolve("operator");
+    String passphrase = getPassphraseOption(root);
     new TestNode(root.resolve("ford"))
         .run("relay", "install", root.resolve("operator/bundles/ford.bundle").toString());
 
-    assertThat(runOperatorCommand("network", "health", directory))
+    assertThat(runOperatorCommand("network", "health", directory, passphrase))
         .contains("Market", "Ford")
         .doesNotContain("unprovisioned");
-    runOperatorCommand("network", "update", "--set=max_resends=3", directory);
+    runOperatorCommand("network", "update", "--set=max_resends=3", directory, passphrase);
 
     try (FixtureNode relay = FixtureNode.openCopy(root, "relay")) {
       relay.node.updateNetwork(NetworkFile.decode(Files.readAllBytes(networkPath)));
