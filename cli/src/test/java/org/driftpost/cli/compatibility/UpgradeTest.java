@@ -1,10 +1,15 @@
 package org.driftpost.cli.compatibility;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.driftpost.cli.compatibility.FixtureGenerator.runOperatorCommand;
 import static org.driftpost.cli.node.InProcessLink.runEncounter;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +17,14 @@ import org.driftpost.cli.node.TestNode;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.api.StatedPosition;
+import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.DirectoryLock;
+import org.driftpost.host.storage.SecretSource;
+import org.driftpost.operator.directory.NetworkDirectory;
+import org.driftpost.operator.directory.OperatorNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,7 +67,7 @@ class UpgradeTest {
 
       // The sender seals its pending message again, in the current envelope format.
       runEncounter(first.node, second.node);
-      assertThat(first.receiveTexts()).containsExactly("in the relay box");
+      assertThat(first.receiveTexts()).containsExactly(FixtureGenerator.PENDING_TEXT);
       second.sendText("plain", "unread");
       second.sendText("plain", "new");
       runEncounter(first.node, second.node);
@@ -81,6 +93,54 @@ class UpgradeTest {
           NetworkFile.decode(Files.readAllBytes(root.resolve("operator/network.dpn"))));
       assertThat(relay.node.getNetwork().getKeySchedule().getNewestNumber()).isEqualTo(1);
       assertThat(relay.node.getStatus().enrollment().state()).isEqualTo(State.ENROLLED);
+    }
+  }
+
+  @Test
+  void repeatedCommandEnrollsTheOperatorsNodeAfterAFailure() throws IOException {
+    TestNode node = new TestNode(root.resolve("operator/node"));
+    OperatorNode failingNode =
+        (route, parameters) -> {
+          if (route == Route.ENROLL_NODE) {
+            throw new IOException("injected failure");
+          }
+          try (NodeClient client =
+              new NodeClient(DataDirectory.find(node.directory()), SecretSource.NONE)) {
+            return client.execute(route, parameters);
+          }
+        };
+    try (NetworkDirectory directory =
+        NetworkDirectory.open(root.resolve("operator"), SecretSource.NONE, failingNode)) {
+      assertThatIOException().isThrownBy(directory::upgradeIfNeeded);
+    }
+
+    runOperatorCommand("network", "enroll", "--all", directoryOption);
+
+    assertThat(node.run("status"))
+        .contains("version 2", "enrolled in Market")
+        .doesNotContain("position set");
+  }
+
+  @Test
+  void commandNamesADaemonOfTheEarlierRelease() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    byte[] response = "{\"error\":\"unknown path\"}".getBytes(UTF_8);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(404, response.length);
+          exchange.getResponseBody().write(response);
+          exchange.close();
+        });
+    server.start();
+    TestNode phone = new TestNode(root.resolve("plain-phone"));
+    DataDirectory directory = DataDirectory.find(phone.directory());
+    try (DirectoryLock unused = directory.tryLock()) {
+      directory.writeApiAddress("http://127.0.0.1:" + server.getAddress().getPort());
+      phone.checkFailure(1, "earlier release; restart it", "network", "invite");
+    } finally {
+      server.stop(0);
     }
   }
 

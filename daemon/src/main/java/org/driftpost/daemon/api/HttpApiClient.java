@@ -13,6 +13,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.StringJoiner;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
@@ -75,6 +76,11 @@ final class HttpApiClient {
       return route.isBinary() ? new BinaryNode(body) : Json.getMapper().readTree(body);
     }
     JsonNode error = Json.getMapper().readTree(body);
+    // Only the errors of release 0.1.0 have no code.
+    if (statusCode == HttpURLConnection.HTTP_NOT_FOUND && !error.has("code")) {
+      throw new RefusedException(
+          "the running daemon is of an earlier release; restart it, and repeat the command");
+    }
     throw new ApiError(
         statusCode,
         error.path("code").asText(),

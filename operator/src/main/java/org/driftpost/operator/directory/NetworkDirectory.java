@@ -98,7 +98,9 @@ public final class NetworkDirectory implements Closeable {
       throw new RefusedException(path + " is in use by another command");
     }
     try {
-      return new NetworkDirectory(path, lock, secretSource, node);
+      NetworkDirectory directory = new NetworkDirectory(path, lock, secretSource, node);
+      directory.finishPublication();
+      return directory;
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -155,25 +157,39 @@ public final class NetworkDirectory implements Closeable {
   public void publishChange(NetworkChange change) throws IOException {
     boolean officeChanged = !change.next().office().equals(state.office());
     saveState(change.next());
-    writeDerivedFiles(path, state);
-    // The code holds the file, and stays valid when the office's own village has been revoked.
-    RelayEntry office = state.getRelay(state.office());
-    node.execute(
-        Route.ENROLL_NODE,
-        Json.createObject().put("code", state.issueVillageCode(office).toText()));
-    if (officeChanged) {
-      node.execute(
-          Route.SET_POSITION,
-          Json.createObject()
-              .put("latitude", office.row().latitude())
-              .put("longitude", office.row().longitude()));
-    }
+    installNetwork(officeChanged);
     List<String> contactNames = node.execute(Route.LIST_CONTACTS).findValuesAsText("name");
     for (Provision provision : change.listRevokedProvisions()) {
       if (contactNames.contains(provision.toContactName())) {
         node.execute(
             Route.REMOVE_CONTACT, Json.createObject().put("name", provision.toContactName()));
       }
+    }
+  }
+
+  /** Installs an update that a failed command committed, which would otherwise never spread. */
+  private void finishPublication() throws IOException {
+    if (!state.needsUpgrade()
+        && node.execute(Route.GET_STATUS).path("network_serial_number").asInt()
+            < state.network().getSerialNumber()) {
+      installNetwork(true);
+    }
+  }
+
+  /** With {@code setPosition}, the node also moves to the office. */
+  private void installNetwork(boolean setPosition) throws IOException {
+    writeDerivedFiles(path, state);
+    // The code holds the file, and stays valid when the office's own village has been revoked.
+    RelayEntry office = state.getRelay(state.office());
+    node.execute(
+        Route.ENROLL_NODE,
+        Json.createObject().put("code", state.issueVillageCode(office).toText()));
+    if (setPosition) {
+      node.execute(
+          Route.SET_POSITION,
+          Json.createObject()
+              .put("latitude", office.row().latitude())
+              .put("longitude", office.row().longitude()));
     }
   }
 
