@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.FaultRow;
+import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.RowReader;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,7 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
     return new Event.EncounterSlice(
         encounterCount++,
         slice.startSeconds,
-        takeAirtimeMillis(slice),
+        scaleAirtime(takeAirtimeMillis(slice), row.link()),
         row.nodeA(),
         row.nodeB(),
         row.link(),
@@ -139,6 +140,12 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
       }
     }
     open.add(slice);
+  }
+
+  /** The first second is for the handshake and the other costs that do not grow with the load. */
+  private int scaleAirtime(int airtimeMillis, LinkType link) {
+    double share = settings.devices().airtimeShares().getOrDefault(link, 1.0);
+    return Math.min(airtimeMillis, 1_000 + (int) (share * airtimeMillis));
   }
 
   /** Returns the part of {@code slice} that passes before its contact's first frame. */

@@ -3,10 +3,12 @@ package org.driftpost.replay.forecast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
 import org.driftpost.replay.report.Figures;
+import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
 import org.driftpost.replay.scenario.highlands.MapSpec;
@@ -31,10 +33,22 @@ public record Assumptions(
   static final long RELAY_STORAGE_BYTES = 8_000_000;
 
   /** A device's keys, channels and network file, which do not shrink with the load. */
-  private static final long FIXED_STORAGE_BYTES = 200_000;
+  private static final long FIXED_STORAGE_BYTES = 20_000;
+
+  /** A village's part of the network file. */
+  private static final long STORAGE_BYTES_PER_VILLAGE = 100;
+
+  /** A phone's encounters that remain after {@link #computeGapHours}. */
+  private static final double THINNED_ENCOUNTER_SHARE = 0.25;
+
+  private static final long MIN_STORAGE_BYTES = 100_000;
 
   /** Up to this many trips a day, every traveller is simulated, since each one matters. */
   private static final double UNSAMPLED_DAILY_TRIPS = 20;
+
+  Assumptions withDoubleLoad() {
+    return new Assumptions(2 * dailyMessages, phoneStorageBytes, radio, quick, seed);
+  }
 
   /** Returns the share of the workers that get a simulated phone. */
   double computePhoneShare(Deployment deployment) {
@@ -57,9 +71,22 @@ public record Assumptions(
   }
 
   long scaleStorage(long storageBytes, Deployment deployment) {
-    return Math.min(
-        storageBytes,
-        FIXED_STORAGE_BYTES + (long) (computeMessageShare(deployment) * storageBytes));
+    long fixedBytes =
+        FIXED_STORAGE_BYTES + STORAGE_BYTES_PER_VILLAGE * deployment.layout().getRows().size();
+    long scaledBytes = fixedBytes + (long) (computeMessageShare(deployment) * storageBytes);
+    return Math.min(storageBytes, Math.max(MIN_STORAGE_BYTES, scaledBytes));
+  }
+
+  /** Keeps the airtime for each simulated message near that of the whole network. */
+  Map<LinkType, Double> computeAirtimeShares(Deployment deployment) {
+    double share = computeMessageShare(deployment);
+    return Map.of(
+        LinkType.RADIO,
+        Math.min(1, share / THINNED_ENCOUNTER_SHARE),
+        LinkType.WIFI,
+        share,
+        LinkType.INTERNET,
+        share);
   }
 
   /**
@@ -126,7 +153,8 @@ public record Assumptions(
                 "People travel between villages only on the routes, as often as the spreadsheet says, counting both directions. They return by the same way, on foot up to "
                     + MapGenerator.MAX_WALK_METRES / 1_000
                     + " km and otherwise by vehicle. A courier drives its route and back every day.",
-                "The range is from half of those trips to twice as many.",
+                "The low figure has half of those trips and twice the messages. The high one has twice the trips.",
+                "Plan with the low figure. On a synthetic mountain region, the expected figure of a quick forecast was 14 points above a full replay.",
                 "Workers live in hamlets around their relay, work in teams by day, and come to the relay on some days. Their radios are on about half of the day, and three relays in ten have no power at night.",
                 String.format(
                     Locale.ROOT,
@@ -152,7 +180,7 @@ public record Assumptions(
       sentences.add(
           String.format(
               Locale.ROOT,
-              "To save time, %.0f%% of the workers and %.1f%% of the messages are simulated, with storage reduced like the messages, and two phones meet at most once in %d hours. The links are as fast as ever, which flatters a slow radio.",
+              "To save time, %.0f%% of the workers and %.1f%% of the messages are simulated, with storage and airtime reduced like the messages, and two phones meet at most once in %d hours. ",
               100 * computePhoneShare(deployment),
               100 * computeMessageShare(deployment),
               computeGapHours(deployment)));

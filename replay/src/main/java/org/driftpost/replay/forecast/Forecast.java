@@ -56,11 +56,11 @@ public final class Forecast {
       throws IOException, InterruptedException {
     Files.createDirectories(outputDirectory);
     Map<String, JsonNode> runs = new LinkedHashMap<>();
-    ObjectNode expected = runReplay(current, 1);
-    runs.put("low", runReplay(current, LOW_TRIP_FACTOR));
-    runs.put("high", runReplay(current, HIGH_TRIP_FACTOR));
+    ObjectNode expected = runReplay(current, assumptions, 1);
+    runs.put("low", runReplay(current, assumptions.withDoubleLoad(), LOW_TRIP_FACTOR));
+    runs.put("high", runReplay(current, assumptions, HIGH_TRIP_FACTOR));
     if (changed != null) {
-      runs.put("what_if", runReplay(changed, 1));
+      runs.put("what_if", runReplay(changed, assumptions, 1));
     }
     ObjectNode report =
         expected
@@ -71,8 +71,7 @@ public final class Forecast {
                 "delivery",
                 "flooding_bound",
                 "delivery_by_village",
-                "routes",
-                "phone_airtime_s_per_day");
+                "routes");
     assumptions.describe(current).forEach(report.putArray("assumptions")::add);
     long violationCount = expected.path("promise_violations").asLong();
     ArrayNode violations = report.putArray("violations").addAll(expected.withArray("violations"));
@@ -92,19 +91,20 @@ public final class Forecast {
     return ForecastPage.listSentences(report);
   }
 
-  private ObjectNode runReplay(Deployment deployment, double tripFactor)
+  private ObjectNode runReplay(Deployment deployment, Assumptions assumed, double tripFactor)
       throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(outputDirectory, "scenario");
     try {
-      MapGenerator.generate(
-          assumptions.createMap(deployment, tripFactor), assumptions.seed(), directory);
+      MapGenerator.generate(assumed.createMap(deployment, tripFactor), assumed.seed(), directory);
       Scenario generated = Scenario.load(directory);
       int firstRelay = generated.getNodeCount() - deployment.layout().getRows().size();
-      Scenario scenario = addLinks(generated, deployment, firstRelay);
+      Scenario scenario = addLinks(generated, deployment, assumed, firstRelay);
       RunSettings settings =
-          RunSettings.create(scenario, deployment.createReplayNetwork(), assumptions.seed())
+          RunSettings.create(scenario, deployment.createReplayNetwork(), assumed.seed())
               .withoutRestarts()
-              .withDevices(DeviceOptions.DEFAULT.withCourierShare(deployment.courierShare()));
+              .withDevices(
+                  DeviceOptions.DEFAULT.withSampling(
+                      deployment.courierShare(), assumed.computeAirtimeShares(deployment)));
       ReplayResult result =
           createReplay(finishedRunCount++ * MapGenerator.DURATION_SECONDS)
               .run(scenario, settings, EncounterHook.NONE);
@@ -131,8 +131,9 @@ public final class Forecast {
     }
   }
 
-  private Scenario addLinks(Scenario scenario, Deployment deployment, int firstRelay) {
-    RadioPreset radio = assumptions.radio();
+  private static Scenario addLinks(
+      Scenario scenario, Deployment deployment, Assumptions assumed, int firstRelay) {
+    RadioPreset radio = assumed.radio();
     Scenario linked = radio == null ? scenario : scenario.withRadio(radio);
     List<Integer> relays =
         deployment.listGatewayVillages().stream().map(village -> firstRelay + village).toList();
@@ -140,7 +141,7 @@ public final class Forecast {
         ? linked
         : linked.withGateways(
             relays,
-            assumptions.scaleStorage(Scenario.GATEWAY_STORAGE_BYTES, deployment),
+            assumed.scaleStorage(Scenario.GATEWAY_STORAGE_BYTES, deployment),
             Scenario.GATEWAY_DAILY_BYTES);
   }
 

@@ -52,7 +52,7 @@ final class ForecastPage {
   static List<String> listSentences(JsonNode report) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
-        "About %s of messages should arrive within three days: %s if people travel half as much as the spreadsheet says, and %s if twice as much."
+        "If the spreadsheet is right, about %s of messages could arrive within three days, in a range from %s to %s; plan with the low figure."
             .formatted(
                 formatPercent(report.at("/delivery/all/within_ttl")),
                 formatPercent(report.at("/low/delivery/all/within_ttl")),
@@ -72,7 +72,7 @@ final class ForecastPage {
     }
     if (report.has("what_if")) {
       sentences.add(
-          "With your changes, about %s should arrive."
+          "With your changes, about %s could arrive."
               .formatted(formatPercent(report.at("/what_if/delivery/all/within_ttl"))));
     }
     if (report.path("promise_violations").asLong() > 0) {
@@ -168,7 +168,7 @@ final class ForecastPage {
   }
 
   private List<String> createHeader(String first, String second) {
-    return List.of(first, second, "Expected", "Half the trips", "Twice the trips", "With changes")
+    return List.of(first, second, "Expected", "Low", "High", "With changes")
         .subList(0, 2 + runPointers.size());
   }
 
