@@ -44,5 +44,7 @@ copies). The payload is on disk.
 | Live heap of a full 8 MB relay with 32 streams, its peers and its disk | 61 MB | A stream lists only what it will send, and no slots | 41 MB |
 | Wi-Fi seconds a day under an owner's limit of 4, against 174 without it | 115 | At the limit, budget 625 bytes/s instead of an eighth of the link | 8.9 |
 
+With the final constants (commit 93e8393) the first case gives 100 / 91.7 / 96.9.
+
 In 10 s of Wi-Fi, records of wrapped items fill 96% of the link, and records of copies between phones 93%
 (`ThroughputTest`, on a link without latency).
