@@ -56,3 +56,13 @@ replace two envelopes, in four rounds of 2,000:
 `DaemonBenchmark` could not resolve that gain under this load: the p99 of an idle box's send was 14.6, 11.8 and 12.3 ms before, and 15.5, 9.2
 and 16.1 ms after; during encounters 14.8, 9.6 and 9.3 ms before, and 12.3, 11.2 and 11.6 ms after. It stays because it adds no compaction and takes four
 syncs out of those sends. A sync takes 0.6 ms here; slower storage was not measured.
+
+## The order of writing
+
+A cursor must follow the order of delivery, or a late message falls behind it. Released clients take the next cursor from a page's first or last message, so
+a request with `limit`, `before` or `after` keeps that order, and only a whole listing or `order=writing` is sorted. Sorting the newest N *deliveries* was
+wrong: after 4 8 5 6 7 2 3 1, `inbox --limit 3` would show 1 2 3. It now takes each contact's last written messages.
+
+Sorting 100,000 parsed messages does not fit in 64 MB, so a first pass notes only the overtaken keys, and a second holds messages back. That made the whole
+inbox the worst gap of the benchmark: 39 ms in the library against 1,186 ms for the command, at 20,000 messages. Keeping the first pass's pages when they fit
+in an eighth of the heap changed four alternating runs of `inbox` (no class data archive) from 1.72, 1.26, 1.27 and 1.67 s to 1.06, 1.00, 0.89 and 1.28 s.

@@ -75,3 +75,13 @@ are errors, as P1 requires, and the API page describes both.
 
 A run with a calm phase of 10 s reported 203 violations, all on one node that was killed 0.6 s into it. The forwarders pass on no ICMP errors, so
 its peers would have waited for the link's timeout of about 10 s. No kill now starts in the calm phase, and the tool refuses one under 15 s.
+
+## With enrollment, vaccines and cache copies
+
+- Enrolled phones in different zones do not link, and 612 messages stayed undelivered until the calm phase gathered all phones in one zone.
+- The check that `receive` waits for a message's creation time went with that rule. So did the exemptions for a repeat and for a silent loss after a restore.
+- With skewed clocks, 5 messages written up to 10 s after a restore came back as refused, since the recipient can only bound the sender's lead. The checker
+  accepts a refusal until the sender has learned of the restore. One run before the new router had 1 restore, and one after it 2; both pass these checks.
+- The cap now applies to each label, and the log has only their sum, so the check for one cap on all nodes is gone.
+- One `false_vaccine` was the checker's fault: a seal that was lost before its commit leaves its address to a later packet. It now counts only committed seals.
+- Two `daemon` violations (status 129) came from a run whose shell had exited: the paused daemons of an orphaned process group get SIGHUP.

@@ -236,13 +236,13 @@ class MessageTest(CheckerTestCase):
     def test_vaccine_after_delivery_passes(self):
         self.send_message()
         self.deliver_message()
-        self.alice.add_audit_logs("sealed e 1\nremoved VACCINATED e 21000\n")
+        self.alice.add_audit_logs("sealed e 1\ncommit\nremoved VACCINATED e 21000\n")
         self.assert_violations()
 
     def test_vaccine_before_delivery_fails(self):
         self.send_message()
         self.deliver_message()
-        self.alice.add_audit_logs("sealed e 1\nremoved VACCINATED e 19000\n")
+        self.alice.add_audit_logs("sealed e 1\ncommit\nremoved VACCINATED e 19000\n")
         self.assert_violations("false_vaccine")
 
     def test_second_id_for_one_key_fails(self):

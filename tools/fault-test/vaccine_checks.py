@@ -12,9 +12,14 @@ class VaccineChecker:
         self._first_removals = {}
 
     def read_log(self, node_name, text):
+        staged_ids = {}
         for kind, *fields in map(str.split, text.split("\n")[:-1]):
             if kind == "sealed":
-                self._message_ids[fields[0]] = fields[1]
+                staged_ids[fields[0]] = fields[1]
+            elif kind in ("commit", "open"):
+                # The address of a seal that was lost before its commit is used again.
+                self._message_ids.update(staged_ids if kind == "commit" else {})
+                staged_ids = {}
             elif kind == "removed" and fields[0] == "VACCINATED":
                 self._report.figures["copies_vaccinated"] += 1
                 removal = (int(fields[2]) / 1000, node_name)

@@ -29,6 +29,7 @@ record BenchmarkPhone(int contactCount, int messageCount, int relayCount) {
   static final Position POSITION = PROJECTION.toPosition(1, 1);
   private static final long STORAGE_BYTES = 64_000_000;
   private static final int WRITING_CONTACT_COUNT = 40;
+  private static final int MAX_ROUND_COUNT = 50;
   private static final int MESSAGES_PER_REPLY = 20;
 
   NetworkFile createNetwork() {
@@ -86,10 +87,15 @@ record BenchmarkPhone(int contactCount, int messageCount, int relayCount) {
           sendText(phone.getMessenger(), "c" + contact);
         }
       }
-      InProcessLink.runEncounter(phone, peer);
+      // One round delivers only a part of so many messages.
+      for (int round = 0;
+          round < MAX_ROUND_COUNT
+              && phone.getMessenger().getUnreadCount()
+                  < (contact + 1) * (messageCount / WRITING_CONTACT_COUNT);
+          round++) {
+        InProcessLink.runEncounter(phone, peer);
+      }
     }
-    // One round may leave a few of a contact's messages undelivered.
-    InProcessLink.runEncounter(phone, peer);
     int deliveredCount = phone.getMessenger().listInbox(null, Integer.MAX_VALUE).size();
     if (deliveredCount != messageCount) {
       throw new IllegalStateException(
