@@ -114,12 +114,13 @@ public final class Enroller {
     return issuer.issueCode(reserveSpace);
   }
 
-  TicketIssuer getIssuer() {
-    return issuer;
+  /** Returns this phone's code, sealed to the claimant, or null unless {@code claim} is valid. */
+  public byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
+    return issuer.answerClaim(handshakeHash, claim);
   }
 
   /** Returns the claim of the pending ticket for one link, or null without one. */
-  byte @Nullable [] createClaim(byte[] handshakeHash) {
+  public byte @Nullable [] createClaim(byte[] handshakeHash) {
     Ticket ticket = keyring.getPendingTicket(nowSeconds.getAsLong());
     return ticket == null
         ? null
@@ -127,7 +128,7 @@ public final class Enroller {
   }
 
   /** Returns the code in the issuer's reply, or null if the ticket has expired meanwhile. */
-  @Nullable EnrollmentCode openReply(byte[] reply) {
+  public @Nullable EnrollmentCode openReply(byte[] reply) {
     Ticket ticket = keyring.getPendingTicket(nowSeconds.getAsLong());
     if (ticket == null) {
       return null;

@@ -1,4 +1,4 @@
-package org.driftpost.core.keys;
+package org.driftpost.core.extension;
 
 import static org.bouncycastle.util.Arrays.prepend;
 
@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.driftpost.core.encounter.Extension;
+import org.driftpost.core.keys.Enroller;
+import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -76,7 +78,7 @@ public final class EnrollmentTransfer implements Extension.Factory {
       if (kind == CLAIM && !claimHandled) {
         claimHandled = true;
         byte[] claim = Arrays.copyOfRange(buffer, offset + 1, offset + length);
-        reply = enroller.getIssuer().answerClaim(handshakeHash, claim);
+        reply = enroller.answerClaim(handshakeHash, claim);
       } else if ((kind == CHUNK || kind == LAST_CHUNK) && receivedReply != null) {
         if (receivedReply.size() > EnrollmentCode.MAX_TEXT_LENGTH) {
           throw new MalformedDataException(
