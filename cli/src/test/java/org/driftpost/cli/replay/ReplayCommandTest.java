@@ -165,10 +165,17 @@ class ReplayCommandTest {
 
   /** Kills one of the worker processes that the replay in this JVM has started. */
   private static void killWorker() {
-    List<ProcessHandle> workers = ProcessHandle.current().children().toList();
+    // The page tests' chromedriver is also a child of this JVM.
+    List<ProcessHandle> workers =
+        ProcessHandle.current().children().filter(ReplayCommandTest::isWorker).toList();
     assertThat(workers).hasSize(3);
     workers.get(0).destroyForcibly();
     workers.get(0).onExit().join();
+  }
+
+  /** Linux truncates the arguments of a long class path, so this checks only the executable. */
+  private static boolean isWorker(ProcessHandle process) {
+    return process.info().command().equals(ProcessHandle.current().info().command());
   }
 
   private static int runReplay(Path output, Consumer<String> noticeListener, String... options) {

@@ -1,5 +1,6 @@
 package org.driftpost.daemon.serial;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
@@ -12,12 +13,14 @@ import java.util.Arrays;
 final class Programs {
   private Programs() {}
 
-  /** Skips the test unless {@code name} is on the PATH. */
+  /** Skips the test unless {@code name} is on the PATH, or fails it if {@code CI} is true. */
   static void assumeInstalled(String name) {
-    assumeTrue(
+    boolean installed =
         Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, name))),
-        name + " is not installed");
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory, name)));
+    String message = name + " is not installed";
+    assertTrue(installed || !"true".equals(System.getenv("CI")), message);
+    assumeTrue(installed, message);
   }
 
   /** Connects a new pseudo-terminal at {@code device} to another address of socat. */
