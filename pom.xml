@@ -26,6 +26,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM for every 4 cores, and at least one: a test may start daemons or a browser. -->
+    <forkCount>0.25C</forkCount>
     <jmh.version>1.37</jmh.version>
   </properties>
 
