@@ -23,7 +23,7 @@ from daemon import build_command, run_command  # noqa: E402
 
 JAR = os.environ.get("DRIFTPOST_JAR", ROOT / "cli/target/driftpost.jar")
 RELAYS_CSV = ROOT / "docs/examples/relays.csv"
-# The positions of two boxes of RELAYS_CSV, which are in adjoining zones.
+# The positions of two relays of RELAYS_CSV, which are in adjoining zones.
 FORD, MARKET = (-3.33, 36.74), (-3.37, 36.68)
 TIMEOUT_SECONDS = 30
 

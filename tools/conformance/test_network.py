@@ -1,4 +1,4 @@
-"""The network file, its transfer, and a relay box with its store."""
+"""The network file, its transfer, and a relay with its store."""
 
 import random
 
