@@ -2,20 +2,80 @@
 
 ## Problem
 
-A defence that is measured with a weak attack looks good. Each attack had to reach a control, and to be
-written from the wire format rather than from the defences' assumptions.
+A defence that is measured with a weak attack looks good. Each attack has to reach a control, and is written from the wire format,
+not from the defences' assumptions. The first attacks (at 5b57290) opened one link per visit, and missed both of the probes that
+broke that protocol: a second link that shows who requests twice, and a merge that shows who holds a planted envelope.
 
-## Scoring
+## Design
 
-The attacks produce about a hundred features for each candidate, and gradient-boosted trees with a softmax
-loss weigh them. Fixed weights would have to be tuned again after each change of a defence; the trees
-refit themselves, and their split gains name the leak.
+A lying relay replaces its node. It spends the visit's airtime on links to the phone, one after another, and on a Wi-Fi visit it also
+uses the radio. Nothing but those links' plaintext reaches the features.
 
-The published figures are fitted on another seed (`--adversary-fit`), which doubles the replays. Without that option, and
-on this page, the attacks are fitted on an earlier period (`sender_recipient`: on other zones) of the same run. No feature identifies a phone, and the
-shuffled-label score checks for overlap between the two sets.
+| Attack | Keys | How |
+|---|---|---|
+| Empty inventory | none | The phone uploads all that is worth it. The histogram over size class and expiry, less the block's mean, is a fingerprint. A slow link shows the 180 most valuable copies. |
+| Repeated announcement | none on a slow link; the zone's on any | Announces the zone's envelopes on two links and never replies. What is requested twice is no decoy. |
+| Vaccine inventory | none | Lists the zone's envelopes, to see who first has each vaccine. |
+| Header markers | none, or the worker key | Streams real items, or plants new ones, with a few random outer headers. |
+| Echo, suppression | none | Streams a phone its own uploads: half of the header cells, or for a target all of them and the relay's whole cache. |
+| Plain envelopes | none | The relay's own envelopes, in the rarest size class, on four links. |
+| Cookie | worker key | Hands off 8 of 192 known envelopes with count 1 and the least weight, so that they are neither evicted nor offered. The answer to an offer reads them back: this protocol's merge oracle. |
+| Tracer | worker key | Three heavy envelopes, which other phones then announce or offer. |
+| Heavy copies, handoffs, claims | worker key | Claims to be a gateway, and takes the 64 heaviest copies. |
+| Envelope with its vaccine | the zone's | A recipient keeps its local copy, while others delete theirs. |
 
-## Rounds
+The attacks with the worker key are tried without it too, so a phone that answered an unproved peer would show in the figures.
+
+Gradient-boosted trees with a softmax loss weigh the features. Fixed weights would need tuning after each change of a defence.
+
+Relays pool their logs only after the run. Live sharing would make the result depend on the order of the engine's threads. The cookie
+and the tracers avoid the need, since every relay can compute their addresses. `sender_recipient` is weaker for it: a relay announces only
+what it has seen itself.
+
+A cookie or header code goes to every phone, so that one run serves all metrics. That has a price: markers hide each other. With plain envelopes for
+every phone, the rarest size class rose from 1% to 21% of all uploads and marked nobody. So only a third of the phones are targets.
+
+## What leaked, with `relay` keys
+
+All cross-validated, one run each, with 2,000 phones of `valleys` (seed 1, cut to 2 or 3 days) unless stated. "Wi-Fi" is that scenario with 85% of
+the relay visits moved to Wi-Fi and phones of 2 MB, like `highlands`, which has too few travellers at a small scale (111 trials at 0.03).
+
+| Protocol | Scenario | `active_tracking` | Without records |
+|---|---|---|---|
+| fff42ff: streamed copies are uploaded | `highlands` 0.03 | 0.73 | 0.45 |
+| 080acae: they are not | as generated | 0.149 | 0.120 |
+| 080acae | Wi-Fi | 0.314 | 0.113 |
+| 080acae, ignoring a streamed copy of a private envelope | Wi-Fi | 0.295 | 0.113 |
+
+One group of features at a time, in the third row: the histogram and its total 0.274, the echo 0.183, counts 0.148, streamed markers 0.120.
+The echo worked because a streamed copy replaced the private one, and was then never uploaded. c683e11 closed that, and limited plain
+envelopes per phone instead of per link.
+
+Wrong guess: markers were expected to be the main leak. It is the phone's own load, which an empty inventory makes it show: 5,000 uploads on Wi-Fi.
+Fixes, from the last row's 0.295, against a floor of 0.163:
+
+| Fix | How measured | `active_tracking` |
+|---|---|---|
+| A random quarter of the uploads | histograms rewritten in the log; counts unchanged | 0.275 |
+| No expiry in the outer header | the same | 0.252 |
+| Three size classes | the same | 0.237 |
+| One size class | the same | 0.209 |
+| No expiry and three size classes | the same | 0.199 |
+| No expiry and one size class | the same | 0.164 |
+| At most 2,500 uploads per link | replayed | 0.253 |
+| At most 1,000 uploads per link | replayed | 0.208 |
+
+None was adopted: each costs airtime or delivery, which was not measured, and none meets the floor. A limit must also hold per stay and site,
+since a relay can list what it got and open another link. Untried: both a limit of a few hundred and a header without the expiry.
+
+`sender_recipient` in the sender's zone (0.021 against 0.013) comes from who is the first to upload the most envelopes, which marks the busy phones:
+those features alone give 0.019, and links through single envelopes 0.014.
+
+## The attacks on 5b57290
+
+These were fitted on an earlier period (`sender_recipient`: on other zones) of the same run.
+
+### Rounds
 
 All on `valleys` at scale 0.05, seed 1, cut to 3 days; 1,807 scored tracking trials, chance 0.025, interval
 about ±0.02. Routing changed between some rows, so only neighbouring rows with the same defence compare exactly.
@@ -57,7 +117,7 @@ The passive attacks, on the same scenario:
 | Zoned | 0.036 to 0.040 | 0.007 to 0.012 |
 | Times, positions and visit counts alone | 0.041 | 0.006 |
 
-## At scale 0.2
+### At scale 0.2
 
 More training trials made the attacks stronger: on seed 7, `relay_tracking` is 0.074, `active_tracking` 0.40
 and `sender_recipient` 2.3 times chance. The small scenario had suggested that the passive attack learns nothing
@@ -68,7 +128,7 @@ beyond timing, which was wrong.
 - `sender_recipient`: 53% of the gain is the candidate's largest request, which grows with its channel count.
   The attack mostly guesses the zone's busiest phone; links through envelopes give under 10%.
 
-## Against the second defences
+### Against the second defences
 
 [privacy-defences.md](privacy-defences.md) has the defences, and the scenarios of these figures.
 
