@@ -203,7 +203,7 @@ public final class Node implements AutoCloseable {
 
   /** Optional, for a host that is about to wait: compacts a full store before the next send. */
   public void handleIdle() {
-    loaded.records.prepareRoom();
+    loaded.records.prepareSpace();
   }
 
   public NetworkFile getNetwork() {

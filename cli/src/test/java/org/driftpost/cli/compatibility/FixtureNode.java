@@ -23,6 +23,7 @@ import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.SecureRandomSource;
 import org.driftpost.host.storage.StoreFiles;
 import org.driftpost.host.storage.StoredNode;
@@ -49,7 +50,8 @@ final class FixtureNode implements Closeable {
   private final StoreFiles store;
 
   FixtureNode(Path path, long wallMillis) throws IOException {
-    store = DataDirectory.find(path).openStore(() -> PASSPHRASE.getBytes(UTF_8));
+    store =
+        DataDirectory.find(path).openStore(KeyWrapper.fromSecret(() -> PASSPHRASE.getBytes(UTF_8)));
     node =
         Node.open(
             new Platform(

@@ -1,12 +1,9 @@
 package org.driftpost.core.keys;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySet;
@@ -21,9 +18,7 @@ public final class KeyAuthority {
 
   /** {@code signingKey} is the one from which {@code NetworkBuilder} made {@code network}. */
   public KeyAuthority(byte[] signingKey, NetworkFile network) {
-    if (!Arrays.equals(Ed25519.generatePublicKey(signingKey), network.getSignerKey())) {
-      throw new RefusedException("the signing key does not belong to this network file");
-    }
+    network.checkSigningKey(signingKey);
     secrets = new OperatorSecrets(signingKey);
     this.network = network;
   }
@@ -45,11 +40,6 @@ public final class KeyAuthority {
   public EnrollmentCode issueVillageCode(Position home) {
     int site = network.getZoneMap().findSite(home);
     return issueCode(new KeyHolder(site, KeyHolder.Kind.VILLAGE, Collections.singletonList(home)));
-  }
-
-  /** Returns the code of the first village of {@code zone}. */
-  public EnrollmentCode issueZoneCode(int zone) {
-    return issueVillageCode(getFirstSite(zone));
   }
 
   /** Returns a code with the keys of exactly {@code zones}, of which the first is the home zone. */

@@ -22,7 +22,7 @@ public final class Link {
     /** Receives the peer's next record. The buffer is valid only during the call. */
     void handleRecord(byte[] buffer, int offset, int length);
 
-    /** Returns the next record to send, or null. Called only when a frame has room for it. */
+    /** Returns the next record to send, or null. Called only when a frame has space for it. */
     byte @Nullable [] pollRecord();
   }
 

@@ -90,7 +90,7 @@ final class ReceiveWindow {
     probed = false;
   }
 
-  /** Writes only the first byte, for a frame without room for more. The rest remains due. */
+  /** Writes only the first byte, for a frame without space for more. The rest remains due. */
   void writeCumulativeAck(byte[] plaintext) {
     plaintext[0] = (byte) (nextSequence & ACK_MASK);
   }

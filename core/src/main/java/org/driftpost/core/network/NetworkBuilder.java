@@ -1,13 +1,11 @@
 package org.driftpost.core.network;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +41,7 @@ public final class NetworkBuilder {
    * revocations. The zones stay as they are unless relays are added, in which case add them all.
    */
   public static NetworkBuilder startUpdate(byte[] signingKey, NetworkFile previous) {
-    if (!Arrays.equals(Ed25519.generatePublicKey(signingKey), previous.getSignerKey())) {
-      throw new RefusedException("the signing key does not belong to this network file");
-    }
+    previous.checkSigningKey(signingKey);
     NetworkContent content = previous.getContent();
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;

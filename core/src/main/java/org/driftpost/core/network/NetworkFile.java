@@ -11,6 +11,7 @@ import java.util.WeakHashMap;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.model.RefusedException;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
@@ -138,6 +139,13 @@ public final class NetworkFile {
   /** Returns the operator's Ed25519 public key, which identifies the network. */
   public byte[] getSignerKey() {
     return signerKey.clone();
+  }
+
+  /** Throws {@link RefusedException} unless {@code signingKey} signed this file. */
+  public void checkSigningKey(byte[] signingKey) {
+    if (!Arrays.equals(Ed25519.generatePublicKey(signingKey), signerKey)) {
+      throw new RefusedException("the signing key does not belong to this network file");
+    }
   }
 
   /**

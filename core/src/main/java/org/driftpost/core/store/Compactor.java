@@ -7,10 +7,15 @@ import java.util.List;
 
 /** Deletes segments after copying what is still needed. It sees committed records only. */
 final class Compactor {
-  /** Bounds the latency that compaction adds to a commit while there is room under the cap. */
+  /**
+   * Bounds the latency that compaction adds to a commit while there is free space under the cap.
+   */
   private static final int MAX_SEGMENTS_PER_COMMIT = 3;
 
-  /** The room that an idle store prepares, in bytes: enough for a send with its channel record. */
+  /**
+   * The free space that an idle store prepares, in bytes: enough for a send with its channel
+   * record.
+   */
   private static final int PREPARED_COMMIT_BYTES = 4000;
 
   private final SpaceBudget budget;
@@ -39,12 +44,12 @@ final class Compactor {
     this.rollbackPending = rollbackPending;
   }
 
-  /** Compacts until a commit of {@code commitBytes} leaves room for the next compaction. */
-  void makeRoom(long commitBytes, int largestRecordBytes) throws IOException {
+  /** Compacts until a commit of {@code commitBytes} leaves space for the next compaction. */
+  void makeSpace(long commitBytes, int largestRecordBytes) throws IOException {
     int remainingAttempts = 4 * segments.getAll().size() + 4;
-    while (!hasRoom(commitBytes, largestRecordBytes)) {
+    while (!hasSpace(commitBytes, largestRecordBytes)) {
       if (remainingAttempts-- == 0) {
-        throw new IOException("Compaction found no room for " + commitBytes + " bytes");
+        throw new IOException("Compaction found no free space for " + commitBytes + " bytes");
       }
       if (reserve.getSizeBytes() > 0) {
         reserve.delete();
@@ -55,20 +60,20 @@ final class Compactor {
   }
 
   /** Compacts one segment if a small commit would otherwise have to. */
-  void prepareRoom() throws IOException {
-    if (reserve.getSizeBytes() == 0 && !hasRoom(PREPARED_COMMIT_BYTES, 0)) {
+  void prepareSpace() throws IOException {
+    if (reserve.getSizeBytes() == 0 && !hasSpace(PREPARED_COMMIT_BYTES, 0)) {
       compactSegment(selectSegment());
     }
   }
 
   /**
-   * Brings the reserve file to its full size, unless the log needs that room under the cap. Returns
-   * false if the disk is too full for it even after compaction.
+   * Brings the reserve file to its full size, unless the log needs that space under the cap.
+   * Returns false if the disk is too full for it even after compaction.
    */
   boolean restoreReserve() throws IOException {
     int targetBytes = 2 * budget.getSegmentBytes(index.getChargedBytes());
     if (reserve.getSizeBytes() >= targetBytes
-        || !hasRoom(targetBytes + budget.commitReserveBytes, 0)
+        || !hasSpace(targetBytes + budget.commitReserveBytes, 0)
         || reserve.growTo(targetBytes)) {
       return true;
     }
@@ -110,7 +115,7 @@ final class Compactor {
     index.resetProtectedIds();
   }
 
-  private boolean hasRoom(long commitBytes, int largestRecordBytes) {
+  private boolean hasSpace(long commitBytes, int largestRecordBytes) {
     int copyBytes = Math.max(budget.maxSegmentBytes, largestRecordBytes);
     List<Segment> all = segments.getAll();
     for (int i = 0; i < all.size(); i++) {

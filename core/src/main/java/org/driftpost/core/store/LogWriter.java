@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter {
   private static final byte[] NO_BYTES = new byte[0];
 
-  /** Room for a commit marker, its seal and an end marker, in bytes. */
+  /** Space for a commit marker, its seal and an end marker, in bytes. */
   private static final int TRAILER_BYTES = 3 * MARKER_BYTES;
 
   private final CRC32 crc = new CRC32();

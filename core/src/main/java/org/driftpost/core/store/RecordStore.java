@@ -144,7 +144,7 @@ public final class RecordStore {
 
   /**
    * Returns whether bodies that count {@code recordBytes}, and a few small ones, can join the next
-   * commit. A staged removal frees no room for them, because its record is on disk until then.
+   * commit. A staged removal frees no space for them, because its record is on disk until then.
    */
   public boolean canStage(int recordBytes) {
     return table.canStage(recordBytes);
@@ -234,8 +234,8 @@ public final class RecordStore {
   }
 
   /** Compacts a full store now, so that the next small commit need not. Changes no record. */
-  public void prepareRoom() {
-    log.prepareRoom();
+  public void prepareSpace() {
+    log.prepareSpace();
   }
 
   /** Sets an action that may stage changes before each commit that changes more than envelopes. */
@@ -247,7 +247,7 @@ public final class RecordStore {
     return table.getLiveBytes();
   }
 
-  /** Returns the most that live records may occupy: the cap less the room for compaction. */
+  /** Returns the most that live records may occupy: the cap less the space for compaction. */
   public long getLiveLimitBytes() {
     return log.budget.liveLimitBytes;
   }

@@ -47,7 +47,7 @@ final class RecordTable {
     if (id > EntryFormat.MAX_ID) {
       throw new RefusedException("The store is full: it holds " + id + " records");
     }
-    checkRoom(type.code, body.length, 0, 0);
+    checkSpace(type.code, body.length, 0, 0);
     if ((type == RecordType.ENVELOPE || type == RecordType.OUTBOX) && !log.hasDiskSpace()) {
       throw new RefusedException("The disk is full");
     }
@@ -62,7 +62,7 @@ final class RecordTable {
   void replace(int id, byte[] body) {
     int typeCode = getTypeCode(id);
     int oldBytes = budget.getChargedBytes(typeCode, getLength(id));
-    checkRoom(typeCode, body.length, oldBytes, findStagedBody(id) == null ? 0 : oldBytes);
+    checkSpace(typeCode, body.length, oldBytes, findStagedBody(id) == null ? 0 : oldBytes);
     stageBody(stageBodyRemoval(id), body);
   }
 
@@ -160,7 +160,7 @@ final class RecordTable {
     return change;
   }
 
-  private void checkRoom(int typeCode, int length, int freedLiveBytes, int freedStagedBytes) {
+  private void checkSpace(int typeCode, int length, int freedLiveBytes, int freedStagedBytes) {
     if (length > EntryFormat.MAX_BODY_BYTES) {
       throw new RefusedException(
           "A record of " + length + " bytes exceeds the limit of " + EntryFormat.MAX_BODY_BYTES);

@@ -91,7 +91,7 @@ final class SegmentLog {
   void commit(StagedChanges changes) {
     try {
       long entryBytes = changes.getEntryBytes(budget, index);
-      compactor.makeRoom(entryBytes, changes.getLargestRecordBytes(budget));
+      compactor.makeSpace(entryBytes, changes.getLargestRecordBytes(budget));
       writer.beginCommit(entryBytes);
       changes.writeTo(writer, index);
       writer.endCommit(0, false);
@@ -103,11 +103,11 @@ final class SegmentLog {
   }
 
   /** Does nothing twice between two commits, so an idle store writes nothing. */
-  void prepareRoom() {
+  void prepareSpace() {
     if (committedSincePreparation && failure == null) {
       committedSincePreparation = false;
       try {
-        compactor.prepareRoom();
+        compactor.prepareSpace();
       } catch (IOException e) {
         throw recordFailure(e);
       }

@@ -15,7 +15,7 @@ final class SpaceBudget {
   private static final int PREFERRED_SEGMENT_BYTES = 64 * 1024;
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
 
-  /** Room for a send or a delivery with its channel record, in the smallest store. */
+  /** Space for a send or a delivery with its channel record, in the smallest store. */
   private static final int MIN_COMMIT_BYTES = 8000;
 
   /** An upper bound on the markers that one compaction leaves in the log, in bytes. */
@@ -73,7 +73,7 @@ final class SpaceBudget {
 
   /**
    * Returns the bytes that a record counts against the live limit. They include one state or
-   * removal entry, so that those never fail, and the room to move a record larger than a segment.
+   * removal entry, so that those never fail, and the space to move a record larger than a segment.
    */
   int getChargedBytes(int typeCode, int bodyLength) {
     int storedBytes = getStoredBytes(typeCode, bodyLength);

@@ -124,7 +124,10 @@ class NetworkTransferTest {
   /** A phone is enrolled in zone 0. */
   private NetworkTransfer createTransfer(NetworkFile network, Role role, int currentZone) {
     EnrollmentCode code =
-        role == Role.PHONE ? new KeyAuthority(SIGNING_KEY, first).issueZoneCode(0) : null;
+        role == Role.PHONE
+            ? new KeyAuthority(SIGNING_KEY, first)
+                .issueVillageCode(first.getZoneMap().getSites(0).get(0))
+            : null;
     Keyring keyring = TestEnrollment.loadKeyring(network, code, role);
     return new NetworkTransfer(
         keyring,

@@ -45,7 +45,10 @@ final class NetworkFuzzTarget implements FuzzTarget {
             removeSignature(network.encode()),
             removeSignature(update),
             credential.encode(),
-            decodeCode(new KeyAuthority(SIGNING_KEY, network).issueZoneCode(1).toText()));
+            decodeCode(
+                new KeyAuthority(SIGNING_KEY, network)
+                    .issueVillageCode(new Position(5, 5))
+                    .toText()));
     assertThat(appendSignature(seeds.get(1))).isEqualTo(update);
     return seeds;
   }

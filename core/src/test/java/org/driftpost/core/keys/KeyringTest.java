@@ -44,7 +44,8 @@ class KeyringTest {
     assertThat(keyring.isCourier()).isFalse();
     assertThat(keyring.getWorkerKeys(NOW))
         .containsExactlyElementsOf(
-            loadKeyring(network, authority.issueZoneCode(4), Role.PHONE).getWorkerKeys(NOW))
+            loadKeyring(network, authority.issueVillageCode(getPosition(4)), Role.PHONE)
+                .getWorkerKeys(NOW))
         .hasSize(1);
   }
 
@@ -147,7 +148,7 @@ class KeyringTest {
     TestDevice phone =
         new TestDevice(network, Role.PHONE, 1_000_000, new SettableClock(), 1, NodeListener.NONE);
     assertThat(phone.node.getStatus().enrollment().state()).isEqualTo(State.MISSING);
-    String text = createAuthority(update).issueZoneCode(3).toText();
+    String text = createAuthority(update).issueVillageCode(getPosition(3)).toText();
     phone.node.enroll(
         EnrollmentCode.parse("\uFEFFFord\r\n" + text.replaceAll("(.{72})", "$1\r\n")));
     phone.restartAfterPowerLoss();

@@ -37,16 +37,16 @@ class RecordStoreTest {
   }
 
   @Test
-  void preparedRoomSparesSmallCommitsOfAFullStoreTheCompaction() {
+  void preparedSpaceSparesSmallCommitsOfAFullStoreTheCompaction() {
     int envelopeCount = fillWithEnvelopes();
     Random random = new Random(1);
     int preparationCount = 0;
     for (int i = 0; i < 3000; i++) {
       long startSyncCount = storage.getSyncCount();
-      store.prepareRoom();
+      store.prepareSpace();
       long preparedSyncCount = storage.getSyncCount();
       preparationCount += preparedSyncCount > startSyncCount ? 1 : 0;
-      store.prepareRoom();
+      store.prepareSpace();
       assertThat(storage.getSyncCount())
           .as("a second call writes nothing")
           .isEqualTo(preparedSyncCount);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operating system's clocks. The owner can override the wall clock until the next boot, so a
- * box without a real-time clock needs no privilege to be set. Not thread-safe.
+ * relay without a real-time clock needs no privilege to be set. Not thread-safe.
  */
 public final class HostClock implements Clock {
   private static final Path UPTIME_FILE = Path.of("/proc/uptime");

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the airtime of every sliding hour within a limit, across restarts and crashes. Airtime is
- * saved before it is spent. Downtime counts as no time at all, since a box's wall clock may be
+ * saved before it is spent. Downtime counts as no time at all, since a relay's wall clock may be
  * wrong. Not thread-safe.
  */
 final class AirtimeLedger {

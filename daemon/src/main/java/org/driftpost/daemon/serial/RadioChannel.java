@@ -79,7 +79,7 @@ final class RadioChannel {
     long beaconMillis = modulation.getAirtimeMillis(RadioBeacon.FRAME_BYTES);
     beaconIntervalMillis =
         Math.toIntExact(Math.max(MIN_BEACON_INTERVAL_MILLIS, intervalPerAirtime * beaconMillis));
-    // The first beacon is early, but random, since a power cut restarts all boxes together.
+    // The first beacon is early, but random, since a power cut restarts all relays together.
     beaconDueMillis = nowMillis + random.nextInt(8 * frameMillis);
   }
 

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
 import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
@@ -62,19 +61,12 @@ public final class DataDirectory {
     return Files.exists(path.resolve(STORE_NAME)) ? new DataDirectory(path) : null;
   }
 
-  /** Creates a directory, encrypted under {@code secret} if it is given. */
-  public static DataDirectory create(Path path, byte @Nullable [] secret, Initializer initializer)
-      throws IOException {
-    return createWithKeyWrapper(
-        path, secret == null ? null : KeyWrapper.fromSecret(() -> secret), initializer);
-  }
-
   /**
    * Creates a directory, encrypted if {@code wrapper} is given. The store appears by a rename, so
    * an interruption leaves no half-made node.
    */
-  static DataDirectory createWithKeyWrapper(
-      Path path, @Nullable KeyWrapper wrapper, Initializer initializer) throws IOException {
+  static DataDirectory create(Path path, @Nullable KeyWrapper wrapper, Initializer initializer)
+      throws IOException {
     PrivateFiles.createDirectory(path);
     DataDirectory directory = new DataDirectory(path);
     Path staging = path.resolve(STAGING_NAME);
@@ -121,11 +113,7 @@ public final class DataDirectory {
   }
 
   /** Opens the store. The caller holds the lock. */
-  public StoreFiles openStore(SecretSource secretSource) throws IOException {
-    return openStoreWithKeyWrapper(KeyWrapper.fromSecret(secretSource));
-  }
-
-  StoreFiles openStoreWithKeyWrapper(KeyWrapper wrapper) throws IOException {
+  public StoreFiles openStore(KeyWrapper wrapper) throws IOException {
     return StoreFiles.open(getStorePath(), wrapper);
   }
 
@@ -166,8 +154,7 @@ public final class DataDirectory {
   }
 
   private void createApiToken() throws IOException {
-    byte[] token = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(token);
+    byte[] token = new SecureRandomSource().nextBytes(TOKEN_BYTES);
     byte[] line = (Hex.toHexString(token) + "\n").getBytes(ISO_8859_1);
     PrivateFiles.replaceFile(path.resolve(TOKEN_NAME), line);
   }

@@ -1,7 +1,6 @@
 package org.driftpost.host.storage;
 
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -57,9 +56,7 @@ public final class PassphraseCipher {
 
   /** Derives a key under a new salt. */
   static PassphraseCipher create(byte[] secret) {
-    byte[] salt = new byte[SALT_BYTES];
-    new SecureRandom().nextBytes(salt);
-    return new PassphraseCipher(secret, salt);
+    return new PassphraseCipher(secret, new SecureRandomSource().nextBytes(SALT_BYTES));
   }
 
   /** Derives the key under the salt of {@code sealed}. */
@@ -77,8 +74,7 @@ public final class PassphraseCipher {
   }
 
   byte[] encrypt(byte[] plaintext) {
-    byte[] header = new byte[HEADER_BYTES];
-    new SecureRandom().nextBytes(header);
+    byte[] header = new SecureRandomSource().nextBytes(HEADER_BYTES);
     header[0] = VERSION;
     System.arraycopy(salt, 0, header, 1, SALT_BYTES);
     byte[] sealed = Arrays.copyOf(header, HEADER_BYTES + plaintext.length + TAG_BYTES);

@@ -1,9 +1,8 @@
 package org.driftpost.host.storage;
 
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.Arrays;
-import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ record StoreKeys(byte[] logKey, byte[] cacheKey, byte @Nullable [] previousLogKe
     }
     return new StoreKeys(
         getKey(bytes, 0),
-        bytes.length > KEY_BYTES ? getKey(bytes, 1) : hashKey(bytes),
+        bytes.length > KEY_BYTES ? getKey(bytes, 1) : Sha256.hash(bytes),
         bytes.length > 2 * KEY_BYTES ? getKey(bytes, 2) : null);
   }
 
@@ -54,17 +53,7 @@ record StoreKeys(byte[] logKey, byte[] cacheKey, byte @Nullable [] previousLogKe
     return Arrays.copyOfRange(bytes, index * KEY_BYTES, (index + 1) * KEY_BYTES);
   }
 
-  private static byte[] hashKey(byte[] key) {
-    SHA256Digest digest = new SHA256Digest();
-    digest.update(key, 0, key.length);
-    byte[] hash = new byte[KEY_BYTES];
-    digest.doFinal(hash, 0);
-    return hash;
-  }
-
   private static byte[] generateKey() {
-    byte[] key = new byte[KEY_BYTES];
-    new SecureRandom().nextBytes(key);
-    return key;
+    return new SecureRandomSource().nextBytes(KEY_BYTES);
   }
 }

@@ -50,7 +50,7 @@ public final class StoredNode implements Closeable {
       NetworkFile network,
       Consumer<Node> setUp)
       throws IOException {
-    return DataDirectory.createWithKeyWrapper(
+    return DataDirectory.create(
         path,
         wrapper,
         storage -> {
@@ -64,7 +64,7 @@ public final class StoredNode implements Closeable {
   /** Creates a data directory from a backup, and tells the node that its state is old. */
   public static DataDirectory restore(
       Path path, @Nullable KeyWrapper wrapper, Clock clock, Backup backup) throws IOException {
-    return DataDirectory.createWithKeyWrapper(
+    return DataDirectory.create(
         path,
         wrapper,
         storage -> {
@@ -85,7 +85,7 @@ public final class StoredNode implements Closeable {
     }
     StoreFiles store = null;
     try {
-      store = directory.openStoreWithKeyWrapper(wrapper);
+      store = directory.openStore(wrapper);
       return new StoredNode(lock, store, clock, listener);
     } catch (IOException | RuntimeException e) {
       try (lock) {

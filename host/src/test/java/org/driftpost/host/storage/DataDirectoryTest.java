@@ -37,7 +37,7 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.create(path, null, failing)).hasMessage("disk full");
     assertThatThrownBy(() -> DataDirectory.find(path)).isInstanceOf(RefusedException.class);
 
-    try (StoreFiles store = createDirectory().openStore(SecretSource.NONE)) {
+    try (StoreFiles store = createDirectory().openStore(KeyWrapper.fromSecret(SecretSource.NONE))) {
       assertThat(store.getStorage().listFiles()).containsExactly("segment");
     }
   }
@@ -71,7 +71,9 @@ class DataDirectoryTest {
   }
 
   private boolean isRestored(String name) throws IOException {
-    try (StoreFiles store = DataDirectory.find(root.resolve(name)).openStore(SecretSource.NONE)) {
+    try (StoreFiles store =
+        DataDirectory.find(root.resolve(name))
+            .openStore(KeyWrapper.fromSecret(SecretSource.NONE))) {
       return store.isRestored();
     }
   }

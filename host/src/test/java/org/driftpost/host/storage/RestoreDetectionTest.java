@@ -107,7 +107,8 @@ class RestoreDetectionTest {
   }
 
   private StoreFiles openStore(String name) throws IOException {
-    return DataDirectory.find(root.resolve(name)).openStore(SecretSource.NONE);
+    return DataDirectory.find(root.resolve(name))
+        .openStore(KeyWrapper.fromSecret(SecretSource.NONE));
   }
 
   private boolean isOldState(String name) throws IOException {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
 import org.driftpost.core.crypto.Ed25519;
@@ -19,6 +18,7 @@ import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
+import org.driftpost.host.storage.SecureRandomSource;
 import org.driftpost.operator.directory.RelayEntry.Provision;
 import org.driftpost.operator.map.ZonePage;
 import org.driftpost.operator.plan.RelayLayout;
@@ -33,8 +33,6 @@ public final class NetworkDirectory implements Closeable {
   public static final String NETWORK_FILE_NAME = "network.dpn";
   public static final String MAP_NAME = "zones.html";
   public static final String NODE_NAME = "node";
-
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path path;
   private final DirectoryLock lock;
@@ -74,9 +72,7 @@ public final class NetworkDirectory implements Closeable {
   }
 
   static byte[] generateKey() {
-    byte[] key = new byte[Ed25519.KEY_BYTES];
-    RANDOM.nextBytes(key);
-    return key;
+    return new SecureRandomSource().nextBytes(Ed25519.KEY_BYTES);
   }
 
   /** Writes the files of a new network, once its node exists. {@code secret} encrypts the keys. */
