@@ -31,7 +31,7 @@ public final class Link {
   private final LinkProperties properties;
   private final LinkHandshake handshake;
   private final LinkTimers timers;
-  private @Nullable Transport transport;
+  private @Nullable ReliableStream transport;
   private boolean probeDue;
   private boolean closed;
 
@@ -72,7 +72,7 @@ public final class Link {
     timers.handleReceive(clock.getMonotonicMillis());
     // Message 1 can be replayed, so only a transport frame proves to a responder that it has a
     // peer.
-    Transport current = transport == null ? establishTransport(cipher) : transport;
+    ReliableStream current = transport == null ? establishTransport(cipher) : transport;
     closed =
         !current.handlePlaintext(plaintext, cipher.getLargestReceivedNumber() > previousLargest);
     probeDue &= current.isAwaitingAck();
@@ -93,8 +93,8 @@ public final class Link {
     return true;
   }
 
-  private Transport establishTransport(FrameCipher cipher) {
-    Transport established = new Transport(cipher, properties, handler);
+  private ReliableStream establishTransport(FrameCipher cipher) {
+    ReliableStream established = new ReliableStream(cipher, properties, handler);
     transport = established;
     handler.handleEstablished(handshake.getHandshakeHash(), handshake.isInitiator());
     return established;

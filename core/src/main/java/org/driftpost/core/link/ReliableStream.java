@@ -4,7 +4,7 @@ import static org.driftpost.core.link.FrameFormat.ACK_REQUEST;
 import static org.driftpost.core.link.FrameFormat.SEQUENCE_MASK;
 
 /** An established link's frames: an acknowledgment, then at most one segment of the stream. */
-final class Transport {
+final class ReliableStream {
   /** A fast link's window must refill while it drains, or each window costs an idle round trip. */
   private static final int FAST_ACK_INTERVAL_SEGMENTS = 8;
 
@@ -15,14 +15,14 @@ final class Transport {
   private final int maxPlaintextBytes;
   private final RecordWriter writer;
   private final SendWindow sendWindow = new SendWindow();
-  private final ReceiveWindow receiveWindow;
+  private final ReorderBuffer receiveWindow;
 
-  Transport(FrameCipher cipher, LinkProperties properties, Link.Handler handler) {
+  ReliableStream(FrameCipher cipher, LinkProperties properties, Link.Handler handler) {
     this.cipher = cipher;
     maxPlaintextBytes = properties.mtuBytes() - FrameCipher.OVERHEAD_BYTES;
     fast = properties.bytesPerSecond() >= FAST_BYTES_PER_SECOND;
     writer = new RecordWriter(handler);
-    receiveWindow = new ReceiveWindow(new RecordReader(handler));
+    receiveWindow = new ReorderBuffer(new RecordSplitter(handler));
   }
 
   /**

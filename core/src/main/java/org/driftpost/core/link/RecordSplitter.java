@@ -3,7 +3,7 @@ package org.driftpost.core.link;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the received stream into records. Only a record that spans segments is copied. */
-final class RecordReader {
+final class RecordSplitter {
   private static final int NONE = -1;
 
   private final Link.Handler handler;
@@ -11,7 +11,7 @@ final class RecordReader {
   private byte @Nullable [] partialRecord;
   private int filledBytes;
 
-  RecordReader(Link.Handler handler) {
+  RecordSplitter(Link.Handler handler) {
     this.handler = handler;
   }
 

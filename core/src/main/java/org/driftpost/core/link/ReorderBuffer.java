@@ -9,14 +9,14 @@ import static org.driftpost.core.link.FrameFormat.getSlot;
 import java.util.Arrays;
 
 /** Puts segments in order, and decides when an acknowledgment is worth a frame of its own. */
-final class ReceiveWindow {
+final class ReorderBuffer {
   /** Segments between unrequested acknowledgments: half a window, so the sender never stalls. */
   private static final int ACK_INTERVAL_SEGMENTS = WINDOW_SEGMENTS / 2;
 
   /** The same while a gap holds back records, which the end of the encounter would waste. */
   private static final int GAP_ACK_INTERVAL_SEGMENTS = 4;
 
-  private final RecordReader reader;
+  private final RecordSplitter reader;
   private final byte[][] segments = new byte[WINDOW_SEGMENTS][];
   private long nextSequence;
 
@@ -27,7 +27,7 @@ final class ReceiveWindow {
   private boolean ackDue;
   private boolean probed;
 
-  ReceiveWindow(RecordReader reader) {
+  ReorderBuffer(RecordSplitter reader) {
     this.reader = reader;
   }
 
