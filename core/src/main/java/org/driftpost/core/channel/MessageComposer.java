@@ -87,7 +87,7 @@ final class MessageComposer {
     Channel channel = original.channel;
     checkWritable(channel);
     byte[] text = original.readText(store);
-    outbox.requireSpace(1, text.length);
+    outbox.requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
     entry.idempotencyHash = Outbox.hashKey(key);
     entry.stream = original.stream;

@@ -99,6 +99,15 @@ final class Outbox {
 
   /** Frees space for messages with {@code bodyLength} bytes in all, or refuses. */
   void requireSpace(int messageCount, int bodyLength) {
+    requireSpace(messageCount, bodyLength, true);
+  }
+
+  /** The new message takes over a retained original's share, so a full outbox accepts it. */
+  void requireResendSpace(OutboxEntry original, int bodyLength) {
+    requireSpace(1, bodyLength, !isRetained(original));
+  }
+
+  private void requireSpace(int messageCount, int bodyLength, boolean enforceQuota) {
     int bytes =
         messageCount
                 * RecordStore.getRecordBytes(
@@ -107,18 +116,18 @@ final class Outbox {
     long quotaBytes = getQuotaBytes();
     if (usedBytes + bytes > quotaBytes) {
       long targetBytes = quotaBytes - bytes - quotaBytes / FREED_QUOTA_DIVISOR;
-      for (OutboxEntry entry : entries.select(candidate -> !isPending(candidate))) {
+      for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
         if (usedBytes > targetBytes) {
           remove(entry);
         }
       }
     }
-    if (usedBytes + bytes > quotaBytes) {
+    if (enforceQuota && usedBytes + bytes > quotaBytes) {
       throw new RefusedException(
           "store_full",
           "the store is full: "
-              + entries.select(this::isPending).size()
-              + " messages await a receipt and fill the outbox's "
+              + entries.select(this::isRetained).size()
+              + " messages await a receipt or a resend, and fill the outbox's "
               + quotaBytes
               + " bytes");
     }
@@ -254,7 +263,7 @@ final class Outbox {
 
   /** Stages the removal of the messages past the retention, and of notices that have ended. */
   void removeOld(long storedBeforeSeconds) {
-    for (OutboxEntry entry : entries.select(candidate -> !isPending(candidate))) {
+    for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
       if (entry.getStoredSeconds() < storedBeforeSeconds || !entry.isListed()) {
         remove(entry);
         identity.requestErasure();
@@ -282,7 +291,7 @@ final class Outbox {
   /** Returns the share of the quota that cannot be freed for a new message. */
   double getPendingShare() {
     long pendingBytes = 0;
-    for (OutboxEntry entry : entries.select(this::isPending)) {
+    for (OutboxEntry entry : entries.select(this::isRetained)) {
       pendingBytes += store.getRecordBytes(entry.recordId);
     }
     return (double) pendingBytes / getQuotaBytes();
@@ -291,6 +300,14 @@ final class Outbox {
   /** A wall clock that is ahead must not end a message for good. */
   boolean isPending(OutboxEntry entry) {
     return entry.isPending(clock.getConfirmedWallSeconds());
+  }
+
+  /** A refused message stays until it expires, because its entry is the only report of the loss. */
+  private boolean isRetained(OutboxEntry entry) {
+    return isPending(entry)
+        || (entry.isListed()
+            && entry.isRefused()
+            && entry.getExpirySeconds() > clock.getConfirmedWallSeconds());
   }
 
   SentMessage readMessage(OutboxEntry entry) {
@@ -323,7 +340,7 @@ final class Outbox {
     if (session.getState() == Session.State.INVITED) {
       return SentMessage.QueuedReason.NOT_CONNECTED;
     }
-    return store.records.hasDiskSpace()
+    return store.records.hasDiskSpaceWithoutCompaction()
             && (session.sendChain != null || entry.channel.group != null)
         ? SentMessage.QueuedReason.NO_PEER
         : SentMessage.QueuedReason.STORE_FULL;

@@ -68,14 +68,17 @@ final class Compactor {
 
   /**
    * Brings the reserve file to its full size, unless the log needs that space under the cap.
-   * Returns false if the disk is too full for it even after compaction.
+   * Returns false if the disk is too full for it, after a compaction if {@code mayCompact} is set.
    */
-  boolean restoreReserve() throws IOException {
+  boolean restoreReserve(boolean mayCompact) throws IOException {
     int targetBytes = 2 * budget.getSegmentBytes(index.getChargedBytes());
     if (reserve.getSizeBytes() >= targetBytes
         || !hasSpace(targetBytes + budget.commitReserveBytes, 0)
         || reserve.growTo(targetBytes)) {
       return true;
+    }
+    if (!mayCompact) {
+      return false;
     }
     compactToward(
         index.getChargedBytes() * 11 / 10 + budget.minSegmentBytes / 2, segments.getAll().size());

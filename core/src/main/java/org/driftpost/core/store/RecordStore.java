@@ -152,7 +152,12 @@ public final class RecordStore {
 
   /** Returns false if the disk is so full that what is left must be kept for removals. */
   public boolean hasDiskSpace() {
-    return log.hasDiskSpace();
+    return log.hasDiskSpace(true);
+  }
+
+  /** As {@link #hasDiskSpace}, for queries: a compaction can fail on a full disk. */
+  public boolean hasDiskSpaceWithoutCompaction() {
+    return log.hasDiskSpace(false);
   }
 
   /** Replaces the body and keeps the state. Refuses in the same cases as {@link #insert}. */

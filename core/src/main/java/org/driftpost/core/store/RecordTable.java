@@ -48,7 +48,7 @@ final class RecordTable {
       throw new RefusedException("The store is full: it holds " + id + " records");
     }
     checkSpace(type.code, body.length, 0, 0);
-    if ((type == RecordType.ENVELOPE || type == RecordType.OUTBOX) && !log.hasDiskSpace()) {
+    if ((type == RecordType.ENVELOPE || type == RecordType.OUTBOX) && !log.hasDiskSpace(true)) {
       throw new RefusedException("The disk is full");
     }
     Change change = stageChange(id, type.code);

@@ -135,10 +135,10 @@ final class SegmentLog {
     }
   }
 
-  boolean hasDiskSpace() {
+  boolean hasDiskSpace(boolean mayCompact) {
     checkNotFailed();
     try {
-      return !storage.canRunOutOfSpace() || compactor.restoreReserve();
+      return !storage.canRunOutOfSpace() || compactor.restoreReserve(mayCompact);
     } catch (IOException e) {
       throw recordFailure(e);
     }

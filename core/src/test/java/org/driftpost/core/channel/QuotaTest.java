@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;
 
 class QuotaTest extends EndpointPairFixture {
@@ -23,6 +24,46 @@ class QuotaTest extends EndpointPairFixture {
     exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(bob.deliveredIds).hasSize(storedCount).isNotEmpty();
     assertChannelWorks();
+  }
+
+  @Test
+  void fullOutboxKeepsRefusedMessagesAndCanResendThem() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    assertRefused("store_full", () -> sendMany(alice, 10_000));
+    int storedCount = alice.getOutboxStates().size();
+    alice.takeEnvelopes();
+    bob.restore(bob.storage);
+    exchangeEnvelopes(2 * RECEIPT_HOURS);
+
+    assertRefused("store_full", () -> sendMany(alice, 1));
+
+    assertThat(alice.getOutboxStates())
+        .hasSize(storedCount)
+        .containsOnly(SentMessage.State.REFUSED);
+    assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("bob").id()))
+        .isEqualTo(storedCount);
+    exchangeEnvelopes(RECEIPT_HOURS);
+    assertThat(bob.receiveTexts()).hasSize(storedCount);
+  }
+
+  @Test
+  void outboxIsListedOnADiskTooFullToCompact() {
+    importChannel();
+    sendMany(alice, 100);
+    // Replaced bodies make a compaction worthwhile.
+    byte[] body = new byte[1000];
+    int recordId = alice.store.insert(RecordType.ENVELOPE, body, 0, body.length, 0);
+    for (int i = 0; i < 100; i++) {
+      alice.store.replace(recordId, body);
+      alice.store.commit();
+    }
+    alice.storage.setLimitBytes(alice.storage.getTotalBytes());
+
+    assertThat(alice.getMessenger().listOutbox(null, Integer.MAX_VALUE))
+        .hasSize(100)
+        .extracting(SentMessage::queuedReason)
+        .containsOnly(SentMessage.QueuedReason.STORE_FULL);
   }
 
   @Test
