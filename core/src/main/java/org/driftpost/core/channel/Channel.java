@@ -72,11 +72,14 @@ final class Channel {
   /** Inbox entries whose acknowledgment has not been sent. */
   final List<InboxEntry> pendingReceipts = new ArrayList<>(0);
 
+  /** The same for this contact's lists. They start no timer. Removed entries are dropped lazily. */
+  final List<InboxEntry> pendingListReceipts = new ArrayList<>(0);
+
+  /** The latest list entries whose acknowledgment was sealed in an envelope, oldest first. */
+  final List<InboxEntry> sealedListReceipts = new ArrayList<>(0);
+
   /** The acknowledgments last sent, newest first. They are repeated in spare padding. */
   int[] recentReceipts = Packet.NO_IDS;
-
-  /** How many of those are for a list's messages and have not been sent. They start no timer. */
-  int unsentListReceiptCount;
 
   /** When {@link #pendingMessages} next needs a scan for re-sends. */
   long resendDueSeconds;

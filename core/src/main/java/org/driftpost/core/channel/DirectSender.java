@@ -234,11 +234,13 @@ final class DirectSender {
       return false;
     }
     if (offer.isCurrent() && plaintext.position() == 0 && store.reserveSpace(0)) {
+      Receipts.requeueListReceipts(channel);
       int preferredBytes =
           packets.getPreferredBytes(channel, packet, true)
               + packet.getStatusBytes()
               + (offer.session.keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
       packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
+      channel.sealedListReceipts.clear();
       if (packet.keyShare != null) {
         channels.save(channel);
       }

@@ -49,10 +49,10 @@ public final class Endpoint {
 
     channels = new Channels(store, random, listener);
     Identity identity = new Identity(store, random, create, channels);
+    Group.loadAll(store, channels);
     Inbox inbox = new Inbox(store, clock, identity, channels);
     outbox = new Outbox(store, clock, carrier, identity, channels);
     Drafts drafts = new Drafts(store, identity, channels);
-    Group.loadAll(store, channels);
 
     Handshaker handshaker = new Handshaker(clock, random, identity, channels);
     KeyUpdater keyUpdater = new KeyUpdater(clock, random, identity, channels, handshaker);

@@ -71,9 +71,9 @@ final class Inbox {
     for (InboxEntry entry : loaded) {
       index(entry);
       if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
-        entry.channel.pendingReceipts.add(entry);
+        Receipts.addPending(channels, entry);
       } else if (entry.getExpirySeconds() > clock.getNowSeconds()) {
-        Receipts.addRecent(entry.channel, new int[] {(int) entry.messageId});
+        Receipts.addSent(channels, entry);
       }
     }
   }

@@ -37,10 +37,6 @@ final class ListHandler implements PacketHandler {
     packet.sealedSeconds = packet.createdSeconds;
     packet.recipientInstance = 0;
     packet.teamTag = 0;
-    Outcome outcome = messages.handlePacket(chain, packet);
-    if (outcome == Outcome.APPLIED) {
-      Receipts.addListReceipt(owner, packet.messageId);
-    }
-    return outcome;
+    return messages.handlePacket(chain, packet);
   }
 }

@@ -49,9 +49,7 @@ final class MessageHandler implements PacketHandler {
       }
     }
     channel.receiveOrder.markArrived(packet.stream, packet.sequence);
-    if (channel.group == null) {
-      receipts.requestAcknowledgment(entry);
-    }
+    receipts.requestAcknowledgment(entry);
     return Outcome.APPLIED;
   }
 

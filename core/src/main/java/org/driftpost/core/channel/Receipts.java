@@ -10,6 +10,8 @@ final class Receipts {
 
   private static final int MAX_RECENT_COUNT = 16;
 
+  private static final int MAX_SEALED_LIST_RECEIPT_COUNT = 63;
+
   /** Bounds the channel record. */
   private static final int MAX_PENDING_REFUSALS = 126;
 
@@ -25,11 +27,51 @@ final class Receipts {
 
   /** Stages that an acknowledgment of {@code entry} is pending. */
   void requestAcknowledgment(InboxEntry entry) {
-    schedule(entry.channel);
+    if (entry.channel.group == null) {
+      schedule(entry.channel);
+    }
     if (!entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
       entry.changeFlags(store, InboxEntry.RECEIPT_PENDING, 0);
-      entry.channel.pendingReceipts.add(entry);
+      addPending(channels, entry);
     }
+  }
+
+  /** Queues the acknowledgment of {@code entry} on its author's channel. */
+  static void addPending(Channels channels, InboxEntry entry) {
+    Channel author = findAuthor(channels, entry);
+    (entry.channel.group == null ? author.pendingReceipts : author.pendingListReceipts).add(entry);
+  }
+
+  /** Makes the sent acknowledgment of a loaded {@code entry} available for repetition. */
+  static void addSent(Channels channels, InboxEntry entry) {
+    Channel author = findAuthor(channels, entry);
+    addRecent(author, new int[] {(int) entry.messageId});
+    addSealedListReceipt(author, entry);
+  }
+
+  /**
+   * Queues the sealed list receipts again. Direct delivery withdraws the envelope that holds them,
+   * and no re-send of a list's message requests them a second time.
+   */
+  static void requeueListReceipts(Channel channel) {
+    channel.pendingListReceipts.addAll(channel.sealedListReceipts);
+    channel.sealedListReceipts.clear();
+  }
+
+  private static void addSealedListReceipt(Channel author, InboxEntry entry) {
+    if (entry.channel.group != null) {
+      author.sealedListReceipts.add(entry);
+      if (author.sealedListReceipts.size() > MAX_SEALED_LIST_RECEIPT_COUNT) {
+        author.sealedListReceipts.remove(0);
+      }
+    }
+  }
+
+  /** Returns the channel of a list's owner, if it exists, and otherwise the entry's channel. */
+  private static Channel findAuthor(Channels channels, InboxEntry entry) {
+    Group list = entry.channel.group;
+    Channel owner = list == null ? null : channels.find(list.ownerId);
+    return owner == null ? entry.channel : owner;
   }
 
   static boolean hasMaxRefusals(Channel channel) {
@@ -56,7 +98,8 @@ final class Receipts {
 
   /** Returns the packet bytes that all pending acknowledgments and refusals need. */
   static int getPendingBytes(Channel channel) {
-    return Packet.getIdListBytes(channel.pendingReceipts.size() + channel.unsentListReceiptCount)
+    return Packet.getIdListBytes(
+            channel.pendingReceipts.size() + channel.pendingListReceipts.size())
         + Packet.getIdListBytes(channel.pendingRefusals.length);
   }
 
@@ -73,27 +116,28 @@ final class Receipts {
           Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length);
     }
     int capacity = Packet.getIdCapacity(maxBytes - packet.getEncodedBytes());
-    List<InboxEntry> pending = channel.pendingReceipts;
-    int[] ids = new int[Math.min(capacity, pending.size())];
+    channel.pendingListReceipts.removeIf(entry -> entry.recordId < 0);
+    int[] ids = takePendingIds(channel, channel.pendingReceipts, capacity);
+    int[] listIds = takePendingIds(channel, channel.pendingListReceipts, capacity - ids.length);
+    packet.acknowledgments =
+        truncate(
+            addRecent(channel, org.bouncycastle.util.Arrays.concatenate(ids, listIds)), capacity);
+  }
+
+  /** Removes at most {@code maxCount} entries from {@code pending}, and stages them as sent. */
+  private int[] takePendingIds(Channel channel, List<InboxEntry> pending, int maxCount) {
+    int[] ids = new int[Math.min(maxCount, pending.size())];
     for (int i = 0; i < ids.length; i++) {
       InboxEntry entry = pending.remove(pending.size() - 1);
       entry.changeFlags(store, 0, InboxEntry.RECEIPT_PENDING);
+      addSealedListReceipt(channel, entry);
       ids[i] = (int) entry.messageId;
     }
-    packet.acknowledgments = truncate(addRecent(channel, ids), capacity);
-    if (capacity > ids.length) {
-      channel.unsentListReceiptCount = 0;
-    }
-  }
-
-  /** Makes the next packet to a list's owner acknowledge {@code messageId}. */
-  static void addListReceipt(Channel owner, long messageId) {
-    addRecent(owner, new int[] {(int) messageId});
-    owner.unsentListReceiptCount = Math.min(MAX_RECENT_COUNT, owner.unsentListReceiptCount + 1);
+    return ids;
   }
 
   /** Remembers {@code ids} as sent, and returns them followed by the earlier ones. */
-  static int[] addRecent(Channel channel, int[] ids) {
+  private static int[] addRecent(Channel channel, int[] ids) {
     int[] combined = org.bouncycastle.util.Arrays.concatenate(ids, channel.recentReceipts);
     channel.recentReceipts = truncate(combined, MAX_RECENT_COUNT);
     return combined;

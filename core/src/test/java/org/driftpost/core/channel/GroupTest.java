@@ -13,6 +13,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Teams and announcement lists. Alice creates the groups. */
@@ -116,6 +117,33 @@ class GroupTest extends EndpointPairFixture {
     }
     assertThat(alice.getMessenger().findSentMessage(id).state())
         .isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void everyListReceiptOfABacklogIsSent(boolean restart, boolean direct) {
+    createList(1);
+    TestEndpoint member = members.get(0);
+    List<Long> ids = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      ids.add(alice.send("list", "announcement " + i));
+      member.fetch(alice.takeEnvelopes());
+    }
+    if (restart) {
+      member.restart();
+    }
+    member.send("alice", "other traffic");
+    if (restart) {
+      member.restart();
+    }
+    if (direct) {
+      TestEndpoint.exchangeDirectly(member, alice);
+    } else {
+      alice.fetch(member.takeEnvelopes());
+    }
+    assertThat(ids)
+        .extracting(id -> alice.getMessenger().findSentMessage(id).state())
+        .containsOnly(SentMessage.State.DELIVERED);
   }
 
   @Test
