@@ -139,6 +139,14 @@ away,0,3,200
       long limit = CaptureStatistics.computeRecurrenceLimit(phone.allCaptures, 2);
       assertThat(limit).isLessThan(phone.allCaptures.size());
       assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 2)).isLessThan(limit);
+      // That limit exceeds ENCOUNTER_COUNT, so it misses an identifier in one kind of encounter.
+      for (List<Capture> captures : phone.capturesByKind.values()) {
+        assertThat(CaptureStatistics.countMaxRecurrences(captures, 2))
+            .isLessThan(
+                Math.min(ENCOUNTER_COUNT, CaptureStatistics.computeRecurrenceLimit(captures, 2)));
+      }
+      assertThat(CaptureStatistics.countMaxRecurrences(phone.allCaptures, 3))
+          .isLessThan(CaptureStatistics.computeRecurrenceLimit(phone.allCaptures, 3));
     }
   }
 

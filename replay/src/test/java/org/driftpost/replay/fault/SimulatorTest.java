@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
   /**
-   * These occur less than once in 600 runs, so only the long runs of docs/promises.md count them.
+   * Seeds 1 to 3,000 reach none of these. Two are exemptions, whose absence weakens no check, and
+   * {@code KeyUpdateTest} covers the confirmation of a restore.
    */
   private static final EnumSet<Statistic> RARE_STATISTICS =
       EnumSet.of(
