@@ -16,6 +16,7 @@ class Change:
     count: int
     step: str | None = None
     handoff_id: str | None = None
+    label_count: int | None = None
     given_count: int = 0
     removal: str | None = None
 
@@ -42,6 +43,8 @@ def parse_audit_log(text):
         elif kind == "step":
             change = staged[-1]
             change.step, change.handoff_id, change.given_count = *fields[:2], int(fields[2])
+        elif kind == "capped":
+            staged[-1].label_count = int(fields[0])
         elif kind == "removed" and fields[1] == counted_address:
             # The removal of a cache copy follows no count.
             staged[-1].removal = fields[0]
@@ -87,10 +90,10 @@ class HandoffChecker:
             self.report.add_violation("count", f"no node created envelope {address}")
 
     def _check_cap(self):
-        """The cap applies to each of a node's two labels, whose sum is logged."""
+        """The network's settings determine one cap, for each label of every node."""
         cap = min(self.capped_counts, default=MAX_COUNT_CAP)
         self.report.figures["count_cap"] = cap if self.capped_counts else 0
-        if not self.max_assigned_count <= cap <= MAX_COUNT_CAP:
+        if len(self.capped_counts) > 1 or not self.max_assigned_count <= cap <= MAX_COUNT_CAP:
             self.report.add_violation(
                 "count", f"caps of {self.capped_counts}, but a count of {self.max_assigned_count}"
             )
@@ -186,8 +189,10 @@ class NodeCounts:
 
     def _is_valid_outside_handoff(self, change, previous):
         if change.step == "CAP":
-            self._checker.capped_counts.add(change.count)
-            return previous > change.count
+            if change.label_count is None:
+                return False
+            self._checker.capped_counts.add(change.label_count)
+            return previous > change.count >= change.label_count
         self._checker.max_assigned_count = max(self._checker.max_assigned_count, change.count)
         is_new = change.address not in self._checker.authors
         self._checker.authors[change.address] = self._name

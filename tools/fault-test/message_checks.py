@@ -9,6 +9,8 @@ RESOLUTION_SECONDS = 1
 # The most that two machines' clocks may differ.
 CLOCK_SKEW_SECONDS = 0.25
 MAX_EXPIRY_MARGIN_SECONDS = 900
+# The lead of a sender's clock that a recipient allows for, in showing and in refusing a message.
+MAX_LEAD_SECONDS = 900
 
 
 @dataclasses.dataclass
@@ -154,6 +156,9 @@ class MessageChecker:
                 if len(message.handouts) > 1:
                     self._report.add_violation("duplicate", f"{message} was handed out again")
                 expiry = history.parse_node_time(entry["expires"])
+                release_time = history.parse_node_time(entry["created"]) - MAX_LEAD_SECONDS
+                if call.end < release_time - history.clock_error_seconds:
+                    self._report.add_violation("early", f"{message} was handed out at {call.end}")
                 if call.start > expiry + history.clock_error_seconds:
                     self._report.add_violation("late", f"{message} was handed out at {call.start}")
 
@@ -229,9 +234,9 @@ class MessageChecker:
         latest_refusal = max((restore.ready_time for restore in recipient.restores), default=0)
         latest_refusal += lead_seconds + RESOLUTION_SECONDS
         is_refusable = bool(recipient.restores) and message.attempts[0].start <= latest_refusal
-        if message.final_state == "refused" and not (
-            is_refusable or self._precedes_restore_notice(sender, recipient, message)
-        ):
+        if message.attempts[0].start <= latest_refusal + MAX_LEAD_SECONDS:
+            is_refusable |= self._precedes_restore_notice(sender, recipient, message)
+        if message.final_state == "refused" and not is_refusable:
             self._report.add_violation("false_refusal", f"{message} was refused without a cause")
         if message.delivery_time < math.inf:
             figures["messages_delivered"] += 1

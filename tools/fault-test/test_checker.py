@@ -149,6 +149,13 @@ class MessageTest(CheckerTestCase):
         self.refuse_message_after_restore(notice_time=8)
         self.assert_violations("false_refusal")
 
+    def test_refusal_of_send_over_15_minutes_after_restore_fails(self):
+        self.bob.add_restore(-901, -900)
+        self.alice.contact["restored"] = format_time(12)
+        self.send_message()
+        self.sent["state"] = "refused"
+        self.assert_violations("false_refusal")
+
     def test_unreported_loss_by_restore_of_recipient_fails(self):
         self.send_message()
         self.bob.add_restore(1, 15)
@@ -244,6 +251,33 @@ class MessageTest(CheckerTestCase):
         self.deliver_message()
         self.alice.add_audit_logs("sealed e 1\ncommit\nremoved VACCINATED e 19000\n")
         self.assert_violations("false_vaccine")
+
+    def test_vaccine_for_durable_seal_of_interrupted_commit_fails(self):
+        self.send_message()
+        self.deliver_message()
+        removal = "open\nloaded e 1\ncount e 0\nremoved VACCINATED e 19000\ncommit\n"
+        self.alice.add_audit_logs("open\nsealed e 1\ncount e 1\n", "", removal)
+        self.assert_violations("false_vaccine")
+
+    def test_vaccine_for_reused_address_of_lost_seal_passes(self):
+        self.send_message()
+        self.deliver_message()
+        removal = "open\nloaded e 1\ncount e 0\nremoved VACCINATED e 19000\ncommit\n"
+        reuse = "open\ncount e 1\ncommit\n"
+        self.alice.add_audit_logs("open\nsealed e 1\ncount e 1\n", reuse, removal)
+        self.assert_violations()
+
+    def test_handout_within_allowed_lead_passes(self):
+        self.alice.set_clock_offset(900)
+        self.send_message()
+        self.deliver_message()
+        self.assert_violations()
+
+    def test_handout_beyond_allowed_lead_fails(self):
+        self.alice.set_clock_offset(930)
+        self.send_message()
+        self.deliver_message()
+        self.assert_violations("early")
 
     def test_second_id_for_one_key_fails(self):
         self.send_message()
@@ -390,7 +424,7 @@ class HandoffTest(CheckerTestCase):
 
     def add_capped_handoff(self, cap):
         self.alice.add_audit_logs(GIVER_LOG.replace("e 16", "e 9").replace("e 8", "e 1"))
-        steps = f"count e {cap}\nstep CAP h 8\ncommit\n"
+        steps = f"count e {cap}\nstep CAP h 8\ncapped {cap}\ncommit\n"
         self.bob.add_audit_logs(RECEIVER_LOG.replace("e 9", "e 12") + steps)
 
     def test_cap_at_first_count_passes(self):
@@ -399,6 +433,19 @@ class HandoffTest(CheckerTestCase):
 
     def test_cap_below_first_count_fails(self):
         self.add_capped_handoff(8)
+        self.assert_violations("count")
+
+    def add_second_cap(self, label_count):
+        self.add_capped_handoff(9)
+        steps = "count e 14\nstep PROVISIONAL_ADD i 10\ncount e 11\nstep CAP i 10\n"
+        self.bob.add_audit_logs(f"open\nloaded e 9\n{steps}capped {label_count}\ncommit\n")
+
+    def test_cap_with_copies_under_second_label_passes(self):
+        self.add_second_cap(label_count=9)
+        self.assert_violations()
+
+    def test_cap_that_varies_fails(self):
+        self.add_second_cap(label_count=11)
         self.assert_violations("count")
 
     def test_unexplained_count_change_fails(self):

@@ -10,21 +10,29 @@ class VaccineChecker:
         self._report = report
         self._message_ids = {}
         self._first_removals = {}
+        # By node: the seals of an interrupted commit, which the next load may show to be durable.
+        self._interrupted_ids = {}
 
     def read_log(self, node_name, text):
         staged_ids = {}
+        interrupted_ids = self._interrupted_ids.setdefault(node_name, {})
         for kind, *fields in map(str.split, text.split("\n")[:-1]):
+            if kind not in ("version", "open", "loaded"):
+                # The address of a seal that was lost before its commit is used again.
+                interrupted_ids.clear()
             if kind == "sealed":
                 staged_ids[fields[0]] = fields[1]
+            elif kind == "loaded" and fields[0] in interrupted_ids:
+                self._message_ids[fields[0]] = interrupted_ids[fields[0]]
             elif kind in ("commit", "open"):
-                # The address of a seal that was lost before its commit is used again.
-                self._message_ids.update(staged_ids if kind == "commit" else {})
+                (self._message_ids if kind == "commit" else interrupted_ids).update(staged_ids)
                 staged_ids = {}
             elif kind == "removed" and fields[0] == "VACCINATED":
                 self._report.figures["copies_vaccinated"] += 1
                 removal = (int(fields[2]) / 1000, node_name)
                 first = self._first_removals.setdefault(fields[1], removal)
                 self._first_removals[fields[1]] = min(first, removal)
+        interrupted_ids.update(staged_ids)
 
     def check_vaccines(self, delivery_times):
         """delivery_times maps each delivered message's ID to the time of its delivery."""

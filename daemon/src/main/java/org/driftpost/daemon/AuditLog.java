@@ -59,6 +59,11 @@ final class AuditLog implements NodeListener, Closeable {
   }
 
   @Override
+  public void onCapApplied(int labelCount) {
+    writeLine("capped " + labelCount);
+  }
+
+  @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     writeLine(
         "removed " + reason + " " + Long.toHexString(address) + " " + System.currentTimeMillis());

@@ -112,6 +112,7 @@ public final class HandoffLedger {
       copies.remove(index, slot, reasonIfEmpty);
     } else if (count > countCap && !copies.isLocked(index, slot)) {
       applyStep(handoff, HandoffStep.CAP, countCap - count);
+      copies.listener.onCapApplied(copies.getCount(index, slot));
     }
   }
 

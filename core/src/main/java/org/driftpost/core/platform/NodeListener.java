@@ -37,6 +37,9 @@ public interface NodeListener {
   default void onHandoffStep(
       long handoffId, long address, HandoffStep step, int givenCount, int countChange) {}
 
+  /** The preceding {@link HandoffStep#CAP} left {@code labelCount} copies under its label. */
+  default void onCapApplied(int labelCount) {}
+
   /** The store was loaded. The changes since the last commit are either all there or all lost. */
   default void onStoreOpened() {}
 
