@@ -13,7 +13,7 @@ items. [privacy-attacks.md](privacy-attacks.md) has the attacks and their result
 | Question | Options | Choice |
 |---|---|---|
 | Where the table is enforced | A check at each use; separate indexes | An index per label. A `worker` round is never given the `private` one, so a new rule cannot forget the check |
-| The cache's store | The durable record log; its own files | Its own unsynced files with a checksum per write. A record's header and state would add a sixth to each copy |
+| The cache's store | The durable record log; its own files | Its own unsynced files with a checksum per write. A record's header and an fsync would cost more than a disposable copy is worth |
 | Links between relays | Wrapped for both sites; none | None. A relay cannot wrap for another site |
 | A relay's beacon | Keep it for phones without a fix; remove it | Removed. A beacon that starts a stay lets a relay reset or extend it |
 

@@ -82,4 +82,4 @@ state. The model values 30 bytes per copy at 0.5 points; the savings were not re
 - A copy is identified by its address alone. With a hash of the envelope as well, every index, offer and vaccine would grow.
 - The two labels share no payload. Sharing would make the `local` budget depend on what is `private`.
 - A phone's nearness to a relay comes from its own fixes, since a relay could otherwise set it, and read it back from offers.
-- Phones do not remember evictions (model: -0.3). Relays do.
+- Phones do not remember evictions, which lost 0.3 in the model. Relays do.
