@@ -56,6 +56,8 @@ public final class RoundFactory {
   /** A phone's cursor at the relay of its current site. */
   private final StreamCursor visitCursor = new StreamCursor();
 
+  private final UploadQuota uploadQuota = new UploadQuota();
+
   private long plainRenewalMillis = Long.MIN_VALUE;
   private int plainCount;
 
@@ -88,6 +90,7 @@ public final class RoundFactory {
   /** Forgets what a relay could use to recognize the phone in its next stay. */
   public void handleStayEnded() {
     visitCursor.clear();
+    uploadQuota.clear();
   }
 
   /** Starts the rounds of one established link. {@code answers} gets the handoffs' records. */
@@ -267,6 +270,9 @@ public final class RoundFactory {
               visit.wantsStream() && (signature != null || !located),
               position == null ? RelayCache.NO_CURSOR : visitCursor.get(site, getNowMillis()),
               signature == null ? randomSignature : signature);
+      if (located) {
+        uploadQuota.renewIfDue(site, getNowMillis(), network.getInt(Setting.DAILY_UPLOADS));
+      }
       return new VisitRound.Access(
           relay ->
               position == null
@@ -280,7 +286,8 @@ public final class RoundFactory {
               visitCursor.set(site, cursor, getNowMillis());
             }
           },
-          requestLimiter);
+          requestLimiter,
+          uploadQuota);
     }
 
     private Requester createRequester(RoundLink roundLink) {

@@ -30,6 +30,7 @@ final class Uploader {
   private final CopyReceiver receiver;
   private final RelayVisit visit;
   private final SiteCipher cipher;
+  private final UploadQuota quota;
   private final RecordBuilder record;
   private final Selection envelopes;
   private final Selection vaccines;
@@ -49,15 +50,17 @@ final class Uploader {
       RelayVisit visit,
       SiteCipher cipher,
       RoundLink link,
+      UploadQuota quota,
       @Nullable ValueTable inventory) {
     this.copies = copies;
     this.receiver = receiver;
     this.visit = visit;
     this.cipher = cipher;
+    this.quota = quota;
     record = new RecordBuilder(RecordKind.WRAPPED_ITEMS, link.properties());
     Function<CopyIndex, Listing[]> listings =
         inventory == null ? null : index -> findListings(index, cipher, link, inventory);
-    envelopes = visit.selectUploads(listings);
+    envelopes = visit.selectUploads(listings, quota.getRemainingCount());
     vaccines = visit.selectVaccines(listings);
     order = new long[envelopes.getSize() + vaccines.getSize()];
     cipher.getTags().apply(envelopes.getAddresses(), 0, envelopes.getSize(), order, 0);
@@ -98,7 +101,7 @@ final class Uploader {
       position -= vaccine ? envelopes.getSize() : 0;
       CopyIndex index = selection.getIndex(position);
       int slot = selection.findSlot(position);
-      if (slot != CopyIndex.ABSENT) {
+      if (slot != CopyIndex.ABSENT && (vaccine || quota.tryTake())) {
         addItem(index, slot, vaccine);
       }
     }

@@ -36,7 +36,8 @@ final class VisitRound implements Round {
       boolean receiving,
       VisitClaim claim,
       LongConsumer cursorListener,
-      RequestLimiter limiter) {}
+      RequestLimiter limiter,
+      UploadQuota quota) {}
 
   private final CopyStore copies;
   private final CopyReceiver receiver;
@@ -131,7 +132,7 @@ final class VisitRound implements Round {
 
   private void startUpload(@Nullable ValueTable listed) {
     if (cipher != null && access.uploading()) {
-      uploader = new Uploader(copies, receiver, visit, cipher, link, listed);
+      uploader = new Uploader(copies, receiver, visit, cipher, link, access.quota(), listed);
     }
   }
 

@@ -74,7 +74,7 @@ public final class RelayVisit {
   }
 
   /** {@code inventory} gives the listing of each slot of an index; null if the relay sent none. */
-  public Selection selectUploads(@Nullable Function<CopyIndex, Listing[]> inventory) {
+  public Selection selectUploads(@Nullable Function<CopyIndex, Listing[]> inventory, int maxCount) {
     Selection.Builder builder =
         new Selection.Builder(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
     float price = budget.fast ? FAST_PRICE : SLOW_PRICE;
@@ -90,7 +90,7 @@ public final class RelayVisit {
       }
     }
     return builder.build(
-        Math.min(MAX_UPLOAD_COUNT, budget.getBytes(UPLOAD_SECONDS) / MEAN_ITEM_BYTES));
+        Math.min(Math.min(MAX_UPLOAD_COUNT, maxCount), budget.getBytes(UPLOAD_SECONDS) / MEAN_ITEM_BYTES));
   }
 
   private void addUpload(Selection.Builder builder, CopyIndex index, int slot, float price) {
