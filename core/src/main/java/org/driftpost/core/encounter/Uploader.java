@@ -30,7 +30,7 @@ final class Uploader {
   private final CopyReceiver receiver;
   private final RelayVisit visit;
   private final SiteCipher cipher;
-  private final UploadQuota quota;
+  private final @Nullable UploadQuota quota;
   private final RecordBuilder record;
   private final Selection envelopes;
   private final Selection vaccines;
@@ -56,11 +56,14 @@ final class Uploader {
     this.receiver = receiver;
     this.visit = visit;
     this.cipher = cipher;
-    this.quota = quota;
+    // A slow link has no time for a recognizable load.
+    this.quota = link.properties().isFast() ? quota : null;
     record = new RecordBuilder(RecordKind.WRAPPED_ITEMS, link.properties());
     Function<CopyIndex, Listing[]> listings =
         inventory == null ? null : index -> findListings(index, cipher, link, inventory);
-    envelopes = visit.selectUploads(listings, quota.getRemainingCount());
+    envelopes =
+        visit.selectUploads(
+            listings, this.quota == null ? Integer.MAX_VALUE : quota.getRemainingCount());
     vaccines = visit.selectVaccines(listings);
     order = new long[envelopes.getSize() + vaccines.getSize()];
     cipher.getTags().apply(envelopes.getAddresses(), 0, envelopes.getSize(), order, 0);
@@ -101,7 +104,7 @@ final class Uploader {
       position -= vaccine ? envelopes.getSize() : 0;
       CopyIndex index = selection.getIndex(position);
       int slot = selection.findSlot(position);
-      if (slot != CopyIndex.ABSENT && (vaccine || quota.tryTake())) {
+      if (slot != CopyIndex.ABSENT && (vaccine || quota == null || quota.tryTake())) {
         addItem(index, slot, vaccine);
       }
     }

@@ -44,8 +44,11 @@ public enum Setting {
   /** The most that a relay streams to a phone in one round. */
   RELAY_STREAM_BYTES(4e6, 1e4, 1e8),
 
-  /** The most envelopes that a phone uploads at one site in a day. A large load is recognizable. */
-  DAILY_UPLOADS(1e6, 1, 1e6),
+  /**
+   * The most envelopes that a phone uploads over fast links at one site in a day. The sizes and
+   * expiries of a larger load identify the phone at the next relay: see journal/link-classes.md.
+   */
+  DAILY_UPLOADS(500, 1, 1e6),
 
   /** The UTC hour at which workers are asleep. */
   NIGHT_HOUR_UTC(2, 0, 23),

@@ -90,7 +90,9 @@ public final class RelayVisit {
       }
     }
     return builder.build(
-        Math.min(Math.min(MAX_UPLOAD_COUNT, maxCount), budget.getBytes(UPLOAD_SECONDS) / MEAN_ITEM_BYTES));
+        Math.min(
+            Math.min(MAX_UPLOAD_COUNT, maxCount),
+            budget.getBytes(UPLOAD_SECONDS) / MEAN_ITEM_BYTES));
   }
 
   private void addUpload(Selection.Builder builder, CopyIndex index, int slot, float price) {
