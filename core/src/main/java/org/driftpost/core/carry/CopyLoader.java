@@ -48,13 +48,14 @@ public final class CopyLoader {
     CopyLoader loader =
         new CopyLoader(store, CacheState.load(sources.storage), stayId, keepsWrapped);
     sources.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
+    // Before the merge, whose removals a listener must see as changes to these counts.
+    loader.reportCounts();
     if (loader.labelsMixed) {
       store.endStay();
     }
     store.log.findSegments(loader.state.getEndSequence());
     store.log.getSegments().forEach(loader::loadSegment);
     store.indexes.forEach(CopyIndex::trimToSize);
-    loader.reportCounts();
     return store;
   }
 
