@@ -73,7 +73,7 @@ public final class Node implements AutoCloseable {
   /** Opens an existing node. Empty storage is an error, never a new identity. */
   public static Node open(Platform platform) {
     SharedStorage storage = new SharedStorage(platform.storage());
-    return new Node(platform, storage, RecordStore.open(storage, platform.listener()), false);
+    return new Node(platform, storage, storage.openRecordStore(platform.listener()), false);
   }
 
   private void load(SharedStorage storage, RecordStore records, boolean create) {
@@ -105,7 +105,7 @@ public final class Node implements AutoCloseable {
       previous.close();
       if (previous.isFailed()) {
         SharedStorage storage = new SharedStorage(platform.storage());
-        load(storage, RecordStore.open(storage, platform.listener()), false);
+        load(storage, storage.openRecordStore(platform.listener()), false);
       } else {
         load(previous.storage, previous.records, false);
       }

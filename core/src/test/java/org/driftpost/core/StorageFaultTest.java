@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.Contact;
 import org.driftpost.core.channel.SentMessage;
 import org.driftpost.core.model.Counter;
@@ -60,6 +61,21 @@ class StorageFaultTest {
       storage.losePower();
       assertThat(listOutboxIds(open(storage))).containsAll(acknowledgedIds);
     }
+  }
+
+  @Test
+  void segmentRewriteDuringRecoveryReclaimsCacheSpace() throws IOException {
+    network.connect(alice, "alice", bob, "bob");
+    long id = alice.send("bob", "kept");
+    MemoryStorage storage = alice.storage.copy();
+    int freeBytes = (int) (CAPACITY_BYTES - storage.getTotalBytes());
+    storage.append(SharedStorage.CACHE_PREFIX + "padding", new byte[freeBytes], 0, freeBytes);
+    // A failed sync during recovery makes the next recovery copy the head segment.
+    storage.failNextSync();
+    assertThatThrownBy(() -> open(storage)).isInstanceOf(StorageException.class);
+
+    assertThat(listOutboxIds(open(storage))).contains(id);
+    assertThat(storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
   }
 
   @Test

@@ -3,8 +3,11 @@ package org.driftpost.core.carry;
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import java.io.IOException;
 import java.util.TreeSet;
+import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.ForwardingStorage;
+import org.driftpost.core.store.RecordStore;
 
 /**
  * The storage of the durable log and the cache together. The log may use the whole capacity: when
@@ -22,6 +25,16 @@ public final class SharedStorage extends ForwardingStorage {
 
   public SharedStorage(Storage storage) {
     super(storage);
+  }
+
+  /** Opens the log. The capacity applies first, because recovery may write a copy of a segment. */
+  public RecordStore openRecordStore(NodeListener listener) {
+    try {
+      enforceCapacity(RecordStore.readCapacityBytes(this));
+    } catch (IOException e) {
+      throw new StorageException("Cannot open the store: " + e.getMessage(), e);
+    }
+    return RecordStore.open(this, listener);
   }
 
   /** Measures the files, and from then on keeps their sum within {@code newCapacityBytes}. */

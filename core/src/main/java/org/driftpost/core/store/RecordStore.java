@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
+import java.util.List;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -66,6 +67,12 @@ public final class RecordStore {
     } catch (IOException e) {
       throw new StorageException("Cannot create the store: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the capacity of the store without opening it, or Long.MAX_VALUE if there is none. */
+  public static long readCapacityBytes(Storage storage) throws IOException {
+    List<Segment> segments = Recovery.listSegments(storage);
+    return segments.isEmpty() ? Long.MAX_VALUE : segments.get(0).capacityBytes;
   }
 
   /** Opens a store, or throws {@link StorageException} if {@code storage} holds none. */
