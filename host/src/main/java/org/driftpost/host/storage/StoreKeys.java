@@ -2,7 +2,7 @@ package org.driftpost.host.storage;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.driftpost.core.crypto.Sha256;
+import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ record StoreKeys(byte[] logKey, byte[] cacheKey, byte @Nullable [] previousLogKe
     }
     return new StoreKeys(
         getKey(bytes, 0),
-        bytes.length > KEY_BYTES ? getKey(bytes, 1) : Sha256.hash(bytes),
+        bytes.length > KEY_BYTES ? getKey(bytes, 1) : hashKey(bytes),
         bytes.length > 2 * KEY_BYTES ? getKey(bytes, 2) : null);
   }
 
@@ -51,6 +51,14 @@ record StoreKeys(byte[] logKey, byte[] cacheKey, byte @Nullable [] previousLogKe
 
   private static byte[] getKey(byte[] bytes, int index) {
     return Arrays.copyOfRange(bytes, index * KEY_BYTES, (index + 1) * KEY_BYTES);
+  }
+
+  private static byte[] hashKey(byte[] key) {
+    SHA256Digest digest = new SHA256Digest();
+    digest.update(key, 0, key.length);
+    byte[] hash = new byte[KEY_BYTES];
+    digest.doFinal(hash, 0);
+    return hash;
   }
 
   private static byte[] generateKey() {
