@@ -107,7 +107,7 @@ class ClockFaultTest {
     clock.advanceSeconds(10);
     alice.send("bob", "to the restored node");
     bob.send("alice", "from the restored node");
-    for (int meeting = 0; meeting < 3; meeting++) {
+    for (int encounterIndex = 0; encounterIndex < 3; encounterIndex++) {
       network.meet(alice, bob);
       clock.advanceSeconds(3600);
     }

@@ -78,9 +78,7 @@ class StoredRecordTest {
     NetworkBuilder update =
         NetworkBuilder.startUpdate(new SeededRandom(1).nextBytes(32), network.file);
     for (int site = 0; site < 2; site++) {
-      update.keepRelay(
-          new RelaySite("site" + site, TestNetwork.getPosition(site), 200),
-          TestNetwork.getPosition(site));
+      update.addRelay(new RelaySite("site" + site, TestNetwork.getPosition(site), 200), site);
     }
     alice.node.updateNetwork(update.build());
 

@@ -54,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
       out.println("\nStopping the nodes. Without --exit, they stay up for you to chat.");
       return;
     }
-    out.println("\nThe nodes keep meeting in turns. Chat as nurse and clinic; Ctrl-C stops.");
+    out.println("\nEncounters continue in turns. Chat as nurse and clinic; Ctrl-C stops.");
     script.stopNarration();
     while (!out.checkError()) {
       script.runRoundTrip();

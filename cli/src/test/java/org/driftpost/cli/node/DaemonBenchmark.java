@@ -28,7 +28,8 @@ import org.driftpost.host.storage.SecureRandomSource;
 
 /**
  * Fills an 8 MB relay through real encounters, then measures its start and the latency of sends
- * while phones keep meeting it. Every daemon has a 64 MB heap. docs/performance.md has the command.
+ * during encounters with phones. Every daemon has a 64 MB heap. docs/performance.md has the
+ * command.
  */
 public final class DaemonBenchmark {
   private static final int PHONE_COUNT = 4;

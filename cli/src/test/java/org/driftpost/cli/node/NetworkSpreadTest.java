@@ -28,7 +28,7 @@ class NetworkSpreadTest {
     Position position = original.getProjection().toPosition(0, 0);
     NetworkFile update =
         NetworkBuilder.startUpdate(new byte[32], original)
-            .keepRelay(new RelaySite("west", position, 200), position)
+            .addRelay(new RelaySite("west", position, 200), 0)
             .build();
     source.run(
         "network", "install", Files.write(root.resolve("update.dpn"), update.encode()).toString());

@@ -175,7 +175,7 @@ public record TestNode(Path directory) {
     return new DaemonProcess(directory, getLogFile(), runOptions);
   }
 
-  /** Starts a daemon in this process, which keeps meeting {@code peers}. */
+  /** Starts a daemon in this process, which repeats encounters with {@code peers}. */
   public Daemon startDaemon(Daemon... peers) throws IOException {
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     List<InetSocketAddress> addresses =

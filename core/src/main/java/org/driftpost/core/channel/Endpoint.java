@@ -231,10 +231,6 @@ public final class Endpoint {
     maintenance.handleRestore();
   }
 
-  public int getChannelCount() {
-    return channels.getAll().size();
-  }
-
   /**
    * Returns a number that changes when a handshake adds keys. An announcement that was tested
    * before the change may hold further envelopes for this node.

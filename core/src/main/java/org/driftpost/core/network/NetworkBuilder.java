@@ -6,7 +6,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
@@ -69,14 +68,6 @@ public final class NetworkBuilder {
   public NetworkBuilder addRelay(RelaySite site, int zone) {
     zones.addRelay(site, zone);
     return this;
-  }
-
-  /** Adds a relay in the zone that the previous file has at {@code previousPosition}. */
-  public NetworkBuilder keepRelay(RelaySite site, Position previousPosition) {
-    if (previous == null) {
-      throw new IllegalStateException("keepRelay requires a builder from startUpdate");
-    }
-    return addRelay(site, previous.getZoneMap().findZone(previousPosition));
   }
 
   /** Makes the zones of two added relays adjoin. Trips of repeated routes add up. */

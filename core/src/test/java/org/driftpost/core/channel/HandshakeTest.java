@@ -124,7 +124,7 @@ class HandshakeTest extends EndpointPairFixture {
   }
 
   @Test
-  void introducedContactsConnectWithoutMeeting() {
+  void introducedContactsConnectWithoutADirectEncounter() {
     TestEndpoint carol = new TestEndpoint(clock, NETWORK, 3);
     bob.homeZone = 2;
     alice.getMessenger().acceptInvitation("carol", carol.getMessenger().createInvitation("alice"));

@@ -7,7 +7,7 @@ import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A copy of a whole node's store, used after the owner has gone on meeting its contact. */
+/** A copy of a whole node's store, used after further encounters of its owner and a contact. */
 class SeizureTest {
   @ParameterizedTest
   @CsvSource({"1, true", "10, false", "90, false"})

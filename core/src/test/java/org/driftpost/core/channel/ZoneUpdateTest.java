@@ -87,7 +87,7 @@ class ZoneUpdateTest extends EndpointPairFixture {
     NetworkBuilder update = NetworkBuilder.startUpdate(NetworkFixtures.SIGNING_KEY, NETWORK);
     for (int zone = 1; zone < TestEndpoint.ZONE_COUNT; zone++) {
       RelaySite site = NetworkFixtures.createSite(zone * 4000, 0, 150);
-      update.keepRelay(site, site.position());
+      update.addRelay(site, zone);
     }
     NetworkFile network = update.build();
     alice = new TestEndpoint(clock, network, 1);

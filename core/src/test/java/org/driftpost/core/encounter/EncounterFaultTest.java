@@ -21,13 +21,13 @@ class EncounterFaultTest {
     TestDevice alice = network.addPhone(0);
     TestDevice bob = network.addPhone(0);
     TestDevice carrier = network.addPhone(0);
-    TestDevice box = network.addRelay(0);
+    TestDevice relay = network.addRelay(0);
     network.connect(alice, "alice", bob, "bob");
     alice.send("bob", "hello");
     network.meet(alice, carrier);
     // A phone deposits at only some of its visits.
-    for (int visit = 0; visit < 20 && box.node.getStatus().envelopeCount() == 0; visit++) {
-      network.meet(carrier, box);
+    for (int visit = 0; visit < 20 && relay.node.getStatus().envelopeCount() == 0; visit++) {
+      network.meet(carrier, relay);
     }
 
     for (int visit = 0; visit < 400; visit++) {
@@ -35,24 +35,24 @@ class EncounterFaultTest {
       assertThat(peer.announce(12, IntStream.range(0, 1024).toArray()).visit(bob).requests)
           .allMatch(request -> request.entries().length == 1);
     }
-    network.meet(bob, box);
+    network.meet(bob, relay);
 
     assertThat(bob.receiveTexts()).containsExactly("hello");
   }
 
   @Test
   void phonesThatStayInRangeDoNotShutOutANewOne() {
-    TestDevice box = network.addRelay(0);
+    TestDevice relay = network.addRelay(0);
     for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT; i++) {
-      new TestLink(network.addPhone(0), box, TestLink.WIFI).runFor(1, true);
+      new TestLink(network.addPhone(0), relay, TestLink.WIFI).runFor(1, true);
     }
-    assertThat(box.node.startEncounter(TestLink.WIFI)).isNull();
+    assertThat(relay.node.startEncounter(TestLink.WIFI)).isNull();
 
     network.clock.advanceSeconds(30);
     byte[] beacon = network.addPhone(0).node.createBeacon();
 
-    assertThat(box.node.acceptEncounter(TestLink.WIFI, beacon, beacon.length)).isNotNull();
-    assertThat(box.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
+    assertThat(relay.node.acceptEncounter(TestLink.WIFI, beacon, beacon.length)).isNotNull();
+    assertThat(relay.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
   }
 
   @Test

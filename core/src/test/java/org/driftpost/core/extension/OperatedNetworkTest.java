@@ -38,7 +38,7 @@ class OperatedNetworkTest {
   @Test
   void updateOf300RelaysSpreadsThroughShortLossyEncountersAndSurvivesPowerLoss() {
     NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
-    SITES.forEach(site -> builder.keepRelay(site, site.position()));
+    SITES.forEach(site -> builder.addRelay(site, SITES.indexOf(site)));
     createRandomSites(298, 200_000, 1).forEach(builder::addRelay);
     NetworkFile update = builder.build();
     TestDevice phone = network.addPhone(0);
@@ -170,7 +170,7 @@ class OperatedNetworkTest {
   @Test
   void phoneWithoutTheUpdateSendsToNewZone() {
     NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, network.file);
-    SITES.forEach(site -> builder.keepRelay(site, site.position()));
+    SITES.forEach(site -> builder.addRelay(site, SITES.indexOf(site)));
     TestDevice villager = network.addPhone(0);
     villager.node.updateNetwork(builder.addRelay(createSite(20_000, 0, 200)).build());
     long untilSeconds = network.clock.getWallMillis() / 1000 + DAY_SECONDS;

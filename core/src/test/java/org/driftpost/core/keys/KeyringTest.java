@@ -126,7 +126,7 @@ class KeyringTest {
   void newAdjoiningZoneReachesAnExistingEnrollment() {
     NetworkBuilder builder = startUpdate().addKeyHolder(VILLAGE);
     for (int site = 0; site < 5; site++) {
-      builder.keepRelay(new RelaySite("site" + site, getPosition(site), 200), getPosition(site));
+      builder.addRelay(new RelaySite("site" + site, getPosition(site), 200), site);
     }
     NetworkFile update =
         builder

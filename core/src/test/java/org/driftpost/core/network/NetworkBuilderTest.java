@@ -74,8 +74,8 @@ class NetworkBuilderTest {
     for (int updateCount = 0; updateCount < 2; updateCount++) {
       file =
           NetworkBuilder.startUpdate(SIGNING_KEY, file)
-              .keepRelay(LINE.get(1), LINE.get(1).position())
-              .keepRelay(LINE.get(2), LINE.get(2).position())
+              .addRelay(LINE.get(1), 1)
+              .addRelay(LINE.get(2), 2)
               .build();
       assertThat(file.getZoneMap().getZoneCount()).isEqualTo(3);
       assertThat(file.getZoneMap().isRetired(0)).isTrue();

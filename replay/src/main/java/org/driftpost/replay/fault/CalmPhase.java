@@ -185,7 +185,7 @@ final class CalmPhase {
           probes.add(probe);
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")
             && carriesEvictableEnvelope(sender)) {
-          // Only the owner's records and unsent envelopes may fill the room for sending.
+          // Only the owner's records and unsent envelopes may fill the space for sending.
           throw new Violation("liveness", probe + " is refused: " + probe.refusal);
         }
       }

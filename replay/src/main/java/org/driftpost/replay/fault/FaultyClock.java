@@ -18,9 +18,6 @@ final class FaultyClock implements Clock {
   private long maxWallMillis;
   private long setBackMillis = -1;
 
-  /** The true time until which the wall clock was behind; unbounded while it is. */
-  private long behindUntilMillis = -1;
-
   FaultyClock(World world) {
     this.world = world;
   }
@@ -41,13 +38,6 @@ final class FaultyClock implements Clock {
     if (getWallMillis() > 0 && getWallMillis() < maxWallMillis) {
       setBackMillis = world.nowMillis;
     }
-    // A clock at the epoch is not counted, since a node can always tell that it is wrong.
-    boolean behind = (offsetMillis < 0 && getWallMillis() > 0) || driftRate < 0;
-    behindUntilMillis = behind ? Long.MAX_VALUE : Math.min(behindUntilMillis, world.nowMillis);
-  }
-
-  boolean wasBehindSince(long trueMillis) {
-    return behindUntilMillis >= trueMillis;
   }
 
   /** Returns whether a past lead reached {@code seconds}, and may have lasted its probation. */

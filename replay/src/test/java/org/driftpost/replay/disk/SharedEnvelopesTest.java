@@ -34,7 +34,7 @@ class SharedEnvelopesTest {
   }
 
   @Test
-  void erasedEnvelopesMakeRoomForNewOnes() throws IOException {
+  void erasedEnvelopesFreeSpaceForNewOnes() throws IOException {
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
       fillStore(pool, 0).erase();
       long firstBytes = pool.getMemoryUsedBytes();

@@ -96,7 +96,7 @@ export function createForm(submitKey, action, children, { style = 'primary', can
   return form;
 }
 
-/** Creates a highlighted box for a condition, with the buttons that resolve it. */
+/** Creates a highlighted panel for a condition, with the buttons that resolve it. */
 export function createNotice(key, values, ...buttons) {
   return createElement(
     'div.notice',
