@@ -34,6 +34,7 @@ final class MessageHandler implements PacketHandler {
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
+    rankStream(channel, packet);
     InboxEntry entry = inbox.find(channel, packet.messageId);
     if (entry == null) {
       if (!isInTime(packet)) {
@@ -51,6 +52,16 @@ final class MessageHandler implements PacketHandler {
     channel.receiveOrder.markArrived(packet.stream, packet.sequence);
     receipts.requestAcknowledgment(entry);
     return Outcome.APPLIED;
+  }
+
+  private void rankStream(Channel channel, Packet packet) {
+    long seconds = Math.min(packet.createdSeconds, clock.getNowSeconds());
+    if (channel.group == null) {
+      channel.receiveOrder.addUnannouncedStream(packet.stream, seconds);
+    } else {
+      // A list has no handshakes.
+      channel.receiveOrder.addStream(packet.stream, seconds);
+    }
   }
 
   private @Nullable InboxEntry storeMessage(Channel channel, Packet packet) {

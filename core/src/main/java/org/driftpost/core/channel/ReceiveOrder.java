@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Orders one contact's messages, and tracks those that are missing. An order key is the rank of the
- * sender's stream, in the order in which this node learned of them, above the sequence number.
+ * sender's stream, in the order in which the sender started them, above the sequence number.
  * Messages of release 0.1.0 have rank 0, above their creation time.
  */
 final class ReceiveOrder {
@@ -24,10 +25,19 @@ final class ReceiveOrder {
 
   private static final int MAX_RANGE_COUNT = 48;
   private static final long[] NO_RANGES = new long[0];
-  private static final int STREAM_FIELDS = 3;
+  private static final int STREAM_FIELDS = 4;
 
-  /** For each stream of the current device: its tag, its rank and its highest sequence number. */
-  private int[] streams = {0, 1, 0};
+  /** Stored order keys never change, so unused ranks are left for streams that are learned late. */
+  private static final int RANK_STEP = 1 << MAX_STREAM_COUNT;
+
+  /** Set in the encoded stream count if each stream has its time. */
+  private static final int HAS_TIMES = 0x80;
+
+  /**
+   * For each stream of the current device: its tag, its rank, its highest sequence number, and a
+   * time at which it was current. Ranks ascend.
+   */
+  private int[] streams = {0, 1, 0, 0};
 
   /** The first and last order key of each run of missing messages, ascending. */
   private long[] missing = NO_RANGES;
@@ -50,7 +60,23 @@ final class ReceiveOrder {
 
   /** Ranks the streams of a new device after all earlier ones. */
   void startDevice() {
-    streams = new int[] {0, streams[streams.length - 2] + 1, 0};
+    streams = new int[] {0, streams[streams.length - STREAM_FIELDS + 1] + 1, 0, 0};
+  }
+
+  /** Ranks {@code stream}, if it is unknown, by a time at which the sender was using it. */
+  void addStream(int stream, long seconds) {
+    findOrAddStream(stream, seconds, streams.length);
+  }
+
+  /**
+   * The same for a stream that no handshake announced. A handshake announces the current stream
+   * before any message in it can be opened, so {@code stream} is an earlier one whatever {@code
+   * seconds} says, unless the latest stream overflowed.
+   */
+  void addUnannouncedStream(int stream, long seconds) {
+    int latestOffset = streams.length - STREAM_FIELDS;
+    boolean mayHaveOverflowed = streams[latestOffset + 2] > Packet.MAX_SEQUENCE / 2;
+    findOrAddStream(stream, seconds, mayHaveOverflowed ? streams.length : latestOffset);
   }
 
   /** Returns the key of a message. The caller saves the channel. */
@@ -135,7 +161,7 @@ final class ReceiveOrder {
   }
 
   void encode(ByteBuffer output) {
-    output.put((byte) (streams.length / STREAM_FIELDS));
+    output.put((byte) (HAS_TIMES | streams.length / STREAM_FIELDS));
     Fields.putVarints(output, streams);
     output.put((byte) (missing.length / 2));
     for (long key : missing) {
@@ -144,8 +170,11 @@ final class ReceiveOrder {
   }
 
   void decode(ByteBuffer input) {
-    streams = new int[STREAM_FIELDS * Fields.getUnsignedByte(input)];
-    Arrays.setAll(streams, index -> Fields.getVarint(input));
+    int header = Fields.getUnsignedByte(input);
+    int storedFieldCount = (header & HAS_TIMES) != 0 ? STREAM_FIELDS : STREAM_FIELDS - 1;
+    streams = new int[STREAM_FIELDS * (header & ~HAS_TIMES)];
+    Arrays.setAll(
+        streams, index -> index % STREAM_FIELDS < storedFieldCount ? Fields.getVarint(input) : 0);
     int keyCount = 2 * Fields.getUnsignedByte(input);
     missing = keyCount == 0 ? NO_RANGES : new long[keyCount];
     Arrays.setAll(
@@ -153,17 +182,40 @@ final class ReceiveOrder {
   }
 
   private int findOrAddStream(int stream) {
+    return findOrAddStream(
+        stream, Integer.toUnsignedLong(streams[streams.length - 1]), streams.length);
+  }
+
+  /**
+   * Inserts an unknown stream by {@code seconds}: at {@code maxOffset} at most, but never first.
+   */
+  private int findOrAddStream(int stream, long seconds, int maxOffset) {
     for (int offset = 0; offset < streams.length; offset += STREAM_FIELDS) {
       if (streams[offset] == stream) {
         return offset;
       }
     }
-    int rank = streams[streams.length - 2] + 1;
+    int offset = Math.max(STREAM_FIELDS, maxOffset);
+    while (offset > STREAM_FIELDS && Integer.toUnsignedLong(streams[offset - 1]) > seconds) {
+      offset -= STREAM_FIELDS;
+    }
+    // Adjacent ranks have no unused rank between them.
+    while (offset < streams.length
+        && streams[offset + 1] - streams[offset - STREAM_FIELDS + 1] < 2) {
+      offset += STREAM_FIELDS;
+    }
+    int previousRank = streams[offset - STREAM_FIELDS + 1];
+    int rank =
+        offset == streams.length
+            ? previousRank + RANK_STEP
+            : (previousRank + streams[offset + 1]) >>> 1;
     int start = streams.length < STREAM_FIELDS * MAX_STREAM_COUNT ? 0 : STREAM_FIELDS;
-    streams = Arrays.copyOfRange(streams, start, streams.length + STREAM_FIELDS);
-    streams[streams.length - 3] = stream;
-    streams[streams.length - 2] = rank;
-    return streams.length - STREAM_FIELDS;
+    IntArrayList fields = new IntArrayList();
+    fields.add(streams, start, offset - start);
+    fields.add(stream, rank, 0, (int) seconds);
+    fields.add(streams, offset, streams.length - offset);
+    streams = fields.toArray();
+    return offset - start;
   }
 
   /**

@@ -55,6 +55,53 @@ class OrderTest extends EndpointPairFixture {
     assertThat(bob.getContact("alice").missingCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void streamFromABackupPrecedesTheStreamOfTheRestore(int clockLeadSeconds) {
+    sendNumbers(1, 1);
+    alice.restore(alice.storage.copy());
+    clock.advanceSeconds(60);
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + clockLeadSeconds * 1000L);
+    sendNumbers(2, 3);
+    clock.setWallMillis(correctMillis + 60_000);
+    alice.restore(alice.storage.copy());
+    alice.send("bob", "4");
+    exchangeEnvelopes(4);
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void streamsWhoseHandshakesArriveOutOfOrderAreShownAsWritten() {
+    List<List<byte[]>> batches = new ArrayList<>();
+    for (int number = 1; number <= 4; number++) {
+      alice.restore(alice.storage.copy());
+      batches.add(sendNumbers(number, number));
+      clock.advanceSeconds(60);
+    }
+    for (int number : new int[] {1, 3, 2, 4}) {
+      bob.fetch(batches.get(number - 1));
+      bob.restart();
+    }
+    exchangeEnvelopes(4);
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void recordWithoutStreamTimesKeepsItsOrderKeys() {
+    ReceiveOrder order = new ReceiveOrder();
+    order.decode(ByteBuffer.wrap(new byte[] {2, 0, 1, 5, 9, 2, 3, 0}));
+    order.addUnannouncedStream(7, 1000);
+
+    assertThat(order.getOrderKey(9, 3)).isEqualTo(2L << Integer.SIZE | 3);
+    assertThat(order.hasArrived(9, 3)).isTrue();
+    assertThat(order.getOrderKey(7, 1)).isGreaterThan(order.getOrderKey(9, 3));
+  }
+
   @Test
   void gapIsShownUntilItsMessagesArriveLateAndUnread() {
     List<byte[]> envelopes = sendNumbers(1, 4);
