@@ -69,6 +69,10 @@ final class Handshaker {
   void startInstance(Session session) {
     session.restores.startInstance(random);
     session.recoveryKeys.acceptRoot();
+    if (session.recoverySendChain != null) {
+      // No handshake replaces this chain, so its envelopes wait for the next epoch's addresses.
+      session.recoverySendChain.exhaustCountedSpaces();
+    }
     session.channel.sendOrder.startStream(random);
   }
 

@@ -47,6 +47,13 @@ final class SendChain {
     counts[offset + 1] = count;
   }
 
+  /** Stops sending in each space that has a count, whose next addresses may have been used. */
+  void exhaustCountedSpaces() {
+    for (int offset = 0; offset < counts.length; offset += 2) {
+      counts[offset + 1] = MAX_INDEX_COUNT;
+    }
+  }
+
   void clearCounts() {
     counts = new int[0];
   }

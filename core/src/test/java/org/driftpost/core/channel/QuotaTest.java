@@ -60,6 +60,8 @@ class QuotaTest extends EndpointPairFixture {
     }
     alice.storage.setLimitBytes(alice.storage.getTotalBytes());
 
+    // A daemon's start lists the conversations for its status.
+    assertThat(alice.getMessenger().listConversations(0).conversations()).hasSize(1);
     assertThat(alice.getMessenger().listOutbox(null, Integer.MAX_VALUE))
         .hasSize(100)
         .extracting(SentMessage::queuedReason)

@@ -56,6 +56,30 @@ class RestoreTest extends EndpointPairFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupFromDuringARecoveryReusesNoAddressAndRecovers(boolean direct) {
+    importChannel();
+    bob.restore(bob.storage);
+    assertThat(bob.takeEnvelopes()).isNotEmpty();
+    MemoryStorage backup = bob.storage.copy();
+    clock.advanceSeconds(DAY_SECONDS / 2);
+    List<byte[]> repeatedInitiation = bob.takeEnvelopes();
+    assertThat(repeatedInitiation).isNotEmpty();
+    alice.fetch(repeatedInitiation);
+
+    bob.restore(backup);
+    if (direct) {
+      TestEndpoint.exchangeDirectly(bob, alice);
+    } else {
+      exchangeEnvelopes(14);
+    }
+
+    assertThat(bob.usedAddresses).doesNotHaveDuplicates();
+    assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
+    assertChannelWorks();
+  }
+
   @Test
   void backupFromBeforeTheHandshakeCompletedRecovers() {
     acceptInvitation();
