@@ -14,3 +14,7 @@ The others were not built. The price is one key for all gateways, to be replaced
 
 A plain daily counter lets a morning's backlog silence a gateway until midnight, so the cap is released hourly. The link's default
 keepalive, every 4 s, would by calculation cost 5 MB a day. Passing the cap as a duty cycle stretches it, to at most about 110 s.
+
+**On separate machines** (commit 93e8393). Two machines each ran an enrolled gateway and a phone, in different zones, with default privacy. The link
+had a round trip of 700 ms, 100 ms of jitter, 3% loss each way and 1 Mbit/s, and was partitioned for about a minute while one phone sent 100 messages
+in 4.5 minutes. The invitation's handshake and all 100 messages arrived, once each. Each gateway counted 0.67 MB.

@@ -28,3 +28,23 @@ Each was found by the authors of the attacks or of the differential test, who ha
 | A relay opens many links, and hands over 4 of its own envelopes on each | Not measured | The limit is the phone's, not the link's |
 | Upload order by value repeats the sequence of sizes | Not measured | Order by tag, within tiers |
 | `private` counted copies shrank the space for `local` ones | The differential test failed | The `local` budget leaves space for their worst case |
+
+## A phone's load is a fingerprint
+
+We assumed that wrapping made uploads unlinkable. But a relay that lists nothing draws about 5,000 uploads over Wi-Fi, and their number, sizes
+and expiries are much the same at the next relay. Emulated on one log, only a header with no expiry and a single size came near the limit
+([privacy-attacks.md](privacy-attacks.md)); that would double a relay's bytes, and was not replayed. A limit on uploads hides the number, and
+leaves only the most valuable envelopes, which are alike on most phones. It must hold per site, not per link.
+
+`highlands`, seed 7: tracking at scale 0.2, where 0.320 succeeds without records and 0.370 is the limit; delivery in 72 h at scale 0.1.
+
+| Uploads per site and day | `active_tracking` | All | Other districts |
+|---|---|---|---|
+| Unlimited | 0.658 | 81.3 | 58.8 |
+| 1,000, on all links | 0.395 | 79.0 | 56.0 |
+| 500, on fast links (the default) | @T500@ |
+| 300, on all links | 0.362 | 74.5 | 47.1 |
+
+The default was chosen from the other three rows, and so on the seed on which it is scored. Slow links are exempt, since a visit has time for
+180 uploads, and `valleys` met the limit without a quota. Untried: giving back quota for envelopes that the relay proves to have kept, and a
+header without the expiry together with a higher limit.

@@ -64,6 +64,17 @@ memory, came after it, and were not measured by themselves.
 The real nodes stay 6 points under the model. They pay for things that it omits: headers and wrapping, log compaction, two records of one
 envelope, address windows, lost frames and delayed vaccines. We did not apportion the gap.
 
+The limit on uploads, which [privacy](link-classes.md) required, came later still. No constant was tuned again under it.
+
+## What limits the other profiles
+
+- `valleys` and `sparse` at scale 1 lose nearly everything in transit between areas (4.8 and 10.4 points without the upload limit), although at
+  scale 0.1 they deliver 99.9% and 98.8%. We tuned on small maps, whose routes are short. Weights on long routes are the next thing to examine.
+- `harvest` and `herders` lose most in the destination zone (24.8 and 11.6 points): the recipient has moved, or meets too few others.
+- `slow-radio` takes 40 radio minutes a day, against a limit of 30. Announcements are budgeted in seconds, so a slow link does not shorten them.
+- On the workplace trace, `price_factor=0.01` reaches 77.4% against a bound of 83.4%, and longer announcements gain nothing.
+- 1% couriers gain nothing on `highlands` 0.1. We did not find out why.
+
 ## Bytes
 
 The [envelope](envelope-layout.md) shrank from a mean of 189 bytes to 153. A cache copy has no record header in the log, and 5 bytes of

@@ -15,6 +15,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
@@ -108,6 +109,28 @@ class RelayLinkTest {
     phone.setFix(0);
     network.meet(phone, relay);
     assertThat(log.listWrappedItems()).hasSize(20);
+  }
+
+  @Test
+  void fastLinksAtOneSiteShareTheDailyUploadLimit() {
+    int limit = 15;
+    TestNetwork limited =
+        new TestNetwork(TestNetwork.createBuilder(6).set(Setting.DAILY_UPLOADS, limit).build(), 1);
+    TestDevice carrier = limited.addPhone(0);
+    limited
+        .createPeer(0, 0)
+        .sendCopies(limited.createEnvelopes(20, 2, limited.getZone(2)), 4)
+        .visit(carrier);
+
+    // Each new relay lists nothing, as one that lies would.
+    limited.meet(carrier, limited.addDevice(Role.RELAY, 0, 1_000_000, log));
+    limited.meet(carrier, limited.addDevice(Role.RELAY, 0, 1_000_000, log));
+    assertThat(log.listWrappedItems()).hasSize(limit);
+
+    log.clear();
+    carrier.moveTo(1);
+    limited.meet(carrier, limited.addDevice(Role.RELAY, 1, 1_000_000, log));
+    assertThat(log.listWrappedItems()).hasSize(limit);
   }
 
   @Test
