@@ -50,7 +50,7 @@ final class RoundTimer {
 
   /**
    * Returns when the next round is due. Rounds also come without a change, ever more rarely: they
-   * fetch the matches that a limited request had no room for, without disclosing that there are
+   * fetch the matches that a limited request had no space for, without disclosing that there are
    * any.
    */
   long getDeadlineMillis(boolean changed) {
