@@ -42,7 +42,7 @@ leaves only the most valuable envelopes, which are alike on most phones. It must
 |---|---|---|---|
 | Unlimited | 0.658 | 81.3 | 58.8 |
 | 1,000, on all links | 0.395 | 79.0 | 56.0 |
-| 500, on fast links (the default) | @T500@ |
+| 500, on fast links (the default) | 0.385 | 77.1 | 52.1 |
 | 300, on all links | 0.362 | 74.5 | 47.1 |
 
 The default was chosen from the other three rows, and so on the seed on which it is scored. Slow links are exempt, since a visit has time for
