@@ -85,3 +85,18 @@ its peers would have waited for the link's timeout of about 10 s. No kill now st
 - The cap now applies to each label, and the log has only their sum, so the check for one cap on all nodes is gone.
 - One `false_vaccine` was the checker's fault: a seal that was lost before its commit leaves its address to a later packet. It now counts only committed seals.
 - Two `daemon` violations (status 129) came from a run whose shell had exited: the paused daemons of an orphaned process group get SIGHUP.
+
+## With weighted replication
+
+`fault_test.py plan --node-count 15 --seed 8 --fault-seconds 300 --calm-seconds 90`, on 15 machines, all of which lose power at once five times.
+The first run, of 93e8393 with 11 restores, had 126 violations:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| 114 listings of a message out of order | A sender's streams, one per restore, ranked in the order in which the recipient learned of them | 0fdb48a |
+| A daemon did not start on a full disk | The status listed conversations, whose probe for free space compacted the log | 9949dd2 |
+| 3 addresses used twice | A restore rolled back the counter of the recovery chain | 30cec95, in part. Always waiting for the next day would close it, and delay every recovery |
+| The checker could not parse one audit log, which we reordered in a copy to see the rest | Labels were merged before the loaded counts were reported | ec3e8ee |
+
+The second run, of 30cec95, had no violation, but only 5 restores. Not diagnosed: in a unit test with four unanswered restores of one
+sender, the newest message was not delivered when it was fetched before the others.
