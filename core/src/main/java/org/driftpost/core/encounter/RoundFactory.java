@@ -40,6 +40,8 @@ public final class RoundFactory {
   /** On a link that stays up, a relay repeats its inventory and its own envelopes this often. */
   private static final long REPEAT_MILLIS = 10 * 60_000;
 
+  private static final long UPLOAD_PERIOD_MILLIS = 24 * 3_600_000L;
+
   private final NetworkFile network;
   private final Keyring keyring;
   private final MovementTracker movement;
@@ -56,10 +58,8 @@ public final class RoundFactory {
   /** A phone's cursor at the relay of its current site. */
   private final StreamCursor visitCursor = new StreamCursor();
 
-  private final UploadQuota uploadQuota = new UploadQuota();
-
-  private long plainRenewalMillis = Long.MIN_VALUE;
-  private int plainCount;
+  private final PeriodicQuota uploadQuota = new PeriodicQuota(UPLOAD_PERIOD_MILLIS);
+  private final PeriodicQuota plainQuota = new PeriodicQuota(REPEAT_MILLIS);
 
   public RoundFactory(
       NetworkFile network,
@@ -103,15 +103,10 @@ public final class RoundFactory {
     return movement.isZoneCertain() ? movement.getCurrentZone() : NO_ZONE;
   }
 
-  /** The limit is the phone's and not a link's, because a relay can open any number of links. */
+  /** One quota serves all sites, because a phone without a fix takes these envelopes too. */
   private boolean tryTakePlainEnvelope() {
-    if (getNowMillis() >= plainRenewalMillis) {
-      plainRenewalMillis = getNowMillis() + REPEAT_MILLIS;
-      plainCount = 0;
-    }
-    boolean allowed = plainCount < RelayRound.MAX_PLAIN_COUNT;
-    plainCount += allowed ? 1 : 0;
-    return allowed;
+    plainQuota.renewIfDue(0, getNowMillis(), RelayRound.MAX_PLAIN_COUNT);
+    return plainQuota.tryTake();
   }
 
   private long getNowMillis() {

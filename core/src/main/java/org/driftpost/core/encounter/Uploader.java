@@ -30,7 +30,7 @@ final class Uploader {
   private final CopyReceiver receiver;
   private final RelayVisit visit;
   private final SiteCipher cipher;
-  private final @Nullable UploadQuota quota;
+  private final @Nullable PeriodicQuota quota;
   private final RecordBuilder record;
   private final Selection envelopes;
   private final Selection vaccines;
@@ -50,7 +50,7 @@ final class Uploader {
       RelayVisit visit,
       SiteCipher cipher,
       RoundLink link,
-      UploadQuota quota,
+      PeriodicQuota quota,
       @Nullable ValueTable inventory) {
     this.copies = copies;
     this.receiver = receiver;

@@ -37,7 +37,7 @@ final class VisitRound implements Round {
       VisitClaim claim,
       LongConsumer cursorListener,
       RequestLimiter limiter,
-      UploadQuota quota) {}
+      PeriodicQuota quota) {}
 
   private final CopyStore copies;
   private final CopyReceiver receiver;

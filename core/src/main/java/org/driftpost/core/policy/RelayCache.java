@@ -30,7 +30,7 @@ public final class RelayCache {
   /** The mean by which an outer header's expiry is later than the envelope's. */
   private static final int EXPIRY_ROUNDING_HOURS = 6;
 
-  /** Uploads may displace this fraction of this zone's envelopes in an hour, whoever sends them. */
+  /** In an hour, uploads may displace this zone's envelopes from this fraction of the cache. */
   private static final float DISPLACEMENT_DIVISOR = 8;
 
   /** What an inventory's pages hold. */

@@ -1,22 +1,25 @@
 package org.driftpost.core.encounter;
 
 /**
- * The envelopes that a phone may still upload at its site today. It is not a link's, because a
- * relay can open any number of links.
+ * A count that a phone may use up in each period. It is not a link's, because a relay can open any
+ * number of links.
  */
-final class UploadQuota {
-  private static final long PERIOD_MILLIS = 24 * 3_600_000L;
-
+final class PeriodicQuota {
+  private final long periodMillis;
   private int site;
   private int remainingCount;
   private long endMillis = Long.MIN_VALUE;
 
-  /** Starts a period with {@code dailyCount} at a new site, or if the last one has ended. */
-  void renewIfDue(int currentSite, long nowMillis, int dailyCount) {
+  PeriodicQuota(long periodMillis) {
+    this.periodMillis = periodMillis;
+  }
+
+  /** Starts a period with {@code count} at a new site, or if the last one has ended. */
+  void renewIfDue(int currentSite, long nowMillis, int count) {
     if (currentSite != site || nowMillis >= endMillis) {
       site = currentSite;
-      endMillis = nowMillis + PERIOD_MILLIS;
-      remainingCount = dailyCount;
+      endMillis = nowMillis + periodMillis;
+      remainingCount = count;
     }
   }
 
