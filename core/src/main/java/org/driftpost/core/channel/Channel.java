@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node keeps about one contact, across the contact's devices. */
 final class Channel {
-  static final long[] NO_HASHES = new long[0];
-
   /** Random, local and nonzero; inbox, outbox and draft records refer to it. */
   final long id;
 
@@ -26,7 +24,7 @@ final class Channel {
   @Nullable Referral referral;
 
   /** The hashes of the static keys of the contact's replaced devices, the latest first. */
-  long[] replacedKeyHashes = NO_HASHES;
+  long[] replacedKeyHashes = Fields.NO_LONGS;
 
   /** Set if this is no contact, but the name and the conversation of a group. */
   @Nullable Group group;

@@ -242,7 +242,7 @@ final class Channels {
     byNameKey.remove(ContactNames.getKey(channel.name));
     channel.forgetDevice();
     channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
-    channel.replacedKeyHashes = Channel.NO_HASHES;
+    channel.replacedKeyHashes = Fields.NO_LONGS;
     channel.removed = true;
     removed.add(channel);
     try {

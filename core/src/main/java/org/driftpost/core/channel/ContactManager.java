@@ -186,7 +186,7 @@ final class ContactManager {
       session.recoveryKeys.fallBackTo(session.recoveryKeys.acceptRoot());
       outbox.withdrawEnvelopes(channel);
       handshaker.startRecovery(
-          session, restores.unconfirmedSessionId, RestoreState.UNKNOWN_INSTANCE);
+          session, restores.unconfirmedSessionId, Initiation.UNKNOWN_INSTANCE);
     } else {
       throw createNothingPending(channel);
     }

@@ -134,7 +134,7 @@ final class DirectReceiver {
         break;
       }
       packet.maxSenderLeadSeconds =
-          Math.max(0, Math.min(Inbox.MAX_LEAD_SECONDS, packet.sealedSeconds - startSeconds));
+          Math.max(0, Math.min(Packet.MAX_LEAD_SECONDS, packet.sealedSeconds - startSeconds));
       PacketHandler.Outcome outcome = receiver.applyPacket(current.chain, packet);
       if (outcome == PacketHandler.Outcome.DEFERRED) {
         break;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Fields {
   static final int KEY_BYTES = 32;
   static final int MAX_VARINT_BYTES = 5;
+  static final long[] NO_LONGS = new long[0];
 
   private Fields() {}
 
@@ -138,7 +139,7 @@ final class Fields {
 
   static long[] getLongList(ByteBuffer input) {
     int count = getUnsignedByte(input);
-    long[] values = count == 0 ? Channel.NO_HASHES : new long[count];
+    long[] values = count == 0 ? Fields.NO_LONGS : new long[count];
     Arrays.setAll(values, index -> input.getLong());
     return values;
   }

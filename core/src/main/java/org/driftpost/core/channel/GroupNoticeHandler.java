@@ -134,7 +134,7 @@ final class GroupNoticeHandler {
                     type,
                     new Invitation(key, pairSecret, zone, firstEpoch, 0),
                     name,
-                    Channel.NO_HASHES)
+                    Fields.NO_LONGS)
                 .encode());
       }
       Channel member = referrals.findKnown(key);

@@ -45,7 +45,7 @@ final class Handshaker {
     session.channel.zones.peer = Zones.pack(invitation.zone(), -1);
     session.addReceiveChain(
         ReceiveChain.Kind.REJECTION, 0, Invitation.createRejectionChain(invitation.secret()));
-    Initiation initiation = createInitiation(session, 0, RestoreState.UNKNOWN_INSTANCE);
+    Initiation initiation = createInitiation(session, 0, Initiation.UNKNOWN_INSTANCE);
     initiate(
         session,
         ReceiveChain.Kind.INVITATION,
@@ -78,7 +78,7 @@ final class Handshaker {
 
   /** Abandons the send chain, whose addresses may have been used, and starts a new handshake. */
   void startRecovery(Session session) {
-    startRecovery(session, 0, RestoreState.UNKNOWN_INSTANCE);
+    startRecovery(session, 0, Initiation.UNKNOWN_INSTANCE);
   }
 
   /** The same, in response to the handshake {@code supersededSessionId} of the contact. */

@@ -19,12 +19,6 @@ import org.jspecify.annotations.Nullable;
  * always committed together. A message that is deleted before its expiry loses only its text.
  */
 final class Inbox {
-  /**
-   * How far ahead of this node's clock a message may be dated and still be shown. A restored node
-   * can therefore tell which messages its earlier state may have shown.
-   */
-  static final int MAX_LEAD_SECONDS = 15 * 60;
-
   /** The inbox's share of the store, and one contact's share of the inbox. */
   private static final double STORE_SHARE = 0.5;
 
@@ -152,7 +146,7 @@ final class Inbox {
     if (!receivableSorted && receivable.size() > 1) {
       receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
       List<InboxEntry> sorted =
-          ReceiveOrder.sortWithinContacts(
+          WritingOrder.sortWithinContacts(
               receivable, entry -> entry.getConversation().id, entry -> entry.orderKey);
       receivable.clear();
       receivable.addAll(sorted);
@@ -275,7 +269,7 @@ final class Inbox {
   }
 
   private boolean isTooEarly(InboxEntry entry) {
-    return entry.getCreatedSeconds() > clock.getNowSeconds() + MAX_LEAD_SECONDS;
+    return entry.getCreatedSeconds() > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
   }
 
   private void retireExpired() {

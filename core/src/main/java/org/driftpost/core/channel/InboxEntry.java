@@ -91,7 +91,7 @@ final class InboxEntry extends MessageEntry {
     Fields.putOptional(output, text);
     Fields.putVarints(output, (int) (orderKey >>> Integer.SIZE), (int) orderKey);
     Fields.putLongList(
-        output, team == null || text == null ? Channel.NO_HASHES : new long[] {team.id});
+        output, team == null || text == null ? Fields.NO_LONGS : new long[] {team.id});
     return Fields.toArray(output);
   }
 
@@ -113,7 +113,7 @@ final class InboxEntry extends MessageEntry {
             ? createdSeconds
             : (long) Fields.getVarint(input) << Integer.SIZE
                 | Integer.toUnsignedLong(Fields.getVarint(input));
-    for (long teamId : version == 1 ? Channel.NO_HASHES : Fields.getLongList(input)) {
+    for (long teamId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
       entry.team = channels.resolve(teamId, "");
     }
     return entry;

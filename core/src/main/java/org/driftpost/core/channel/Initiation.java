@@ -16,6 +16,8 @@ record Initiation(
     long supersededSessionId,
     DeviceStatus status,
     int addressedInstance) {
+  static final int UNKNOWN_INSTANCE = -1;
+
   /** Release 0.1.0 sent only the first three fields. */
   static final int VERSION_1_BYTES = Fields.KEY_BYTES + 2 + 8;
 
@@ -26,7 +28,7 @@ record Initiation(
         Fields.getUnsignedShort(input),
         input.getLong(),
         DeviceStatus.decode(input),
-        input.remaining() < Integer.BYTES ? RestoreState.UNKNOWN_INSTANCE : input.getInt());
+        input.remaining() < Integer.BYTES ? UNKNOWN_INSTANCE : input.getInt());
   }
 
   byte[] encode() {

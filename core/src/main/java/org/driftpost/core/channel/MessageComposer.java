@@ -133,7 +133,7 @@ final class MessageComposer {
       notice.sequence = entry.sequence;
       transmitter.submit(
           notice,
-          new Notice(Notice.Type.CANCELLATION, null, "", Channel.NO_HASHES).encode(),
+          new Notice(Notice.Type.CANCELLATION, null, "", Fields.NO_LONGS).encode(),
           Envelope.MAX_TTL_SECONDS);
     }
   }

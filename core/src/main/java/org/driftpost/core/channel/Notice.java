@@ -52,7 +52,7 @@ record Notice(Type type, @Nullable Invitation invitation, String name, long[] re
           type,
           introduces ? Invitation.decode(input) : null,
           introduces ? ContactNames.normalize(Fields.getString(input)) : "",
-          input.hasRemaining() ? Fields.getLongList(input) : Channel.NO_HASHES);
+          input.hasRemaining() ? Fields.getLongList(input) : Fields.NO_LONGS);
     } catch (BufferUnderflowException | RefusedException malformed) {
       return null;
     }

@@ -25,6 +25,12 @@ final class Packet {
     }
   }
 
+  /**
+   * How far ahead of this node's clock a message may be dated and still be shown. A restored node
+   * can therefore tell which messages its earlier state may have shown.
+   */
+  static final int MAX_LEAD_SECONDS = 15 * 60;
+
   /** The {@link #previousEpochCount} that states nothing. */
   static final int UNKNOWN_COUNT = 255;
 
@@ -84,7 +90,7 @@ final class Packet {
   int recipientInstance;
 
   /** Not transmitted: the most by which the sender's clock is ahead, as far as that matters. */
-  long maxSenderLeadSeconds = Inbox.MAX_LEAD_SECONDS;
+  long maxSenderLeadSeconds = MAX_LEAD_SECONDS;
 
   long createdSeconds;
   long expirySeconds;

@@ -55,7 +55,7 @@ final class PacketBuilder {
             || packet.messageId
                 != HandshakeKeys.deriveMessageId(
                     session, true, packet.stream, packet.sequence, packet.createdSeconds);
-    if (packet.createdSeconds <= session.restores.peerRestoreSeconds + Inbox.MAX_LEAD_SECONDS) {
+    if (packet.createdSeconds <= session.restores.peerRestoreSeconds + Packet.MAX_LEAD_SECONDS) {
       packet.recipientInstance = entry.getTransmission().recipientInstance;
     }
     Transmission.GroupLink link = entry.getTransmission().groupLink;

@@ -42,22 +42,6 @@ final class ReceiveOrder {
   /** The first and last order key of each run of missing messages, ascending. */
   private long[] missing = NO_RANGES;
 
-  /** Returns {@code items} with each contact's sorted by order key, at the indexes they had. */
-  static <T> List<T> sortWithinContacts(
-      Collection<T> items, ToLongFunction<T> contactIds, ToLongFunction<T> orderKeys) {
-    List<T> sorted = new ArrayList<>(items);
-    sorted.sort(Comparator.comparingLong(orderKeys));
-    Map<Long, ArrayDeque<T>> byContact = new HashMap<>();
-    for (T item : sorted) {
-      byContact.computeIfAbsent(contactIds.applyAsLong(item), id -> new ArrayDeque<>()).add(item);
-    }
-    sorted.clear();
-    for (T item : items) {
-      sorted.add(Objects.requireNonNull(byContact.get(contactIds.applyAsLong(item))).remove());
-    }
-    return sorted;
-  }
-
   /** Ranks the streams of a new device after all earlier ones. */
   void startDevice() {
     streams = new int[] {0, streams[streams.length - STREAM_FIELDS + 1] + 1, 0, 0};

@@ -30,7 +30,7 @@ public record ReceivedMessage(
     String author) {
   /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
   public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
-    return ReceiveOrder.sortWithinContacts(
+    return WritingOrder.sortWithinContacts(
         messages, ReceivedMessage::contactId, ReceivedMessage::orderKey);
   }
 }

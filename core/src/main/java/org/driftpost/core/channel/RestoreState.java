@@ -9,8 +9,6 @@ import org.driftpost.core.platform.RandomSource;
  * each restore draws a new number. The newest instance that proves to be running gets the channel.
  */
 final class RestoreState {
-  static final int UNKNOWN_INSTANCE = -1;
-
   /** Longer than a handshake of an earlier restore, and the answer to it, can be in transit. */
   private static final int CONTEST_SECONDS = 7 * Epochs.EPOCH_SECONDS;
 
@@ -63,7 +61,7 @@ final class RestoreState {
 
   /** Returns whether the contact's answer to {@code addressedInstance} ends this instance's use. */
   boolean mustYieldTo(int addressedInstance, long confirmedSeconds) {
-    return addressedInstance != UNKNOWN_INSTANCE
+    return addressedInstance != Initiation.UNKNOWN_INSTANCE
         && addressedInstance != ownInstance
         && confirmedSeconds > contestUntilSeconds;
   }

@@ -24,7 +24,7 @@ final class Transmission {
   @Nullable GroupLink groupLink;
 
   /** For each envelope, oldest first, its address space and its secret. */
-  private long[] envelopes = Channel.NO_HASHES;
+  private long[] envelopes = Fields.NO_LONGS;
 
   // The latest envelope. The session ID is 0 while there is none that the contact can open.
   long sessionId;

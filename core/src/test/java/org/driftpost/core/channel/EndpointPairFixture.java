@@ -42,7 +42,7 @@ abstract class EndpointPairFixture {
     alice.receiveTexts();
     bob.receiveTexts();
     // A restored node cannot exclude a duplicate among messages dated just after its restore.
-    clock.advanceSeconds(Inbox.MAX_LEAD_SECONDS + 1);
+    clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 1);
     alice.send("bob", "to bob");
     bob.send("alice", "to alice");
     exchangeEnvelopes(RECEIPT_HOURS);

@@ -50,7 +50,7 @@ class PagingTest extends EndpointPairFixture {
     TestEndpoint carol = new TestEndpoint(new SettableClock(), NETWORK, 3);
     importChannel();
     TestEndpoint.importChannel(carol, "carol", bob, "bob");
-    carol.clock.advanceSeconds(Inbox.MAX_LEAD_SECONDS + 60);
+    carol.clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 60);
     carol.send("bob", "held");
     bob.fetch(carol.takeEnvelopes());
     alice.send("bob", "newest");

@@ -198,7 +198,7 @@ class RestoreTest extends EndpointPairFixture {
     List<byte[]> envelopes = alice.takeEnvelopes();
     bob.fetch(envelopes);
     int shownCount = bob.getMessenger().listInbox(null, 9).size();
-    assertThat(shownCount).isEqualTo(leadSeconds <= Inbox.MAX_LEAD_SECONDS ? 1 : 0);
+    assertThat(shownCount).isEqualTo(leadSeconds <= Packet.MAX_LEAD_SECONDS ? 1 : 0);
     bob.restore(backup);
     clock.advanceSeconds(3 * HOUR_SECONDS);
     fastClock.advanceSeconds(3 * HOUR_SECONDS);
