@@ -1,5 +1,6 @@
 package org.driftpost.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -10,7 +11,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -25,7 +28,7 @@ class ArchitectureTest {
   private static final Pattern HOST_API =
       Pattern.compile(
           "org\\.driftpost\\.core\\.(Node|NodeStatus|(model|platform)\\.\\w+"
-              + "|channel\\.(Messenger|MessageQuery|Contact|Conversation|ReceivedMessage|SentMessage)"
+              + "|channel\\.api\\.\\w+"
               + "|encounter\\.Encounter|link\\.(LinkProperties|Beacon|Link)"
               + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|ZoneMap|Village|Projection|Design)"
               + "|store\\.(ManagedStorage|Watermark)|crypto\\.Kdf)(\\$.*)?");
@@ -75,6 +78,39 @@ class ArchitectureTest {
   @Test
   void packagesOfCoreHaveNoCycle() {
     slices().matching("org.driftpost.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void eachPartOfTheChannelLayerUsesOnlyEarlierParts() {
+    String prefix = "org.driftpost.core.channel";
+    List<String> packages =
+        Stream.of(
+                ".api",
+                ".wire",
+                ".state",
+                ".mailbox",
+                ".address",
+                ".protocol",
+                ".direct",
+                ".contact",
+                "")
+            .map(suffix -> prefix + suffix)
+            .toList();
+    classes()
+        .that()
+        .resideInAPackage(prefix + "..")
+        .should()
+        .resideInAnyPackage(packages.toArray(String[]::new))
+        .check(CLASSES);
+    for (int index = 1; index < packages.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages.get(index - 1))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages.subList(index, packages.size()).toArray(String[]::new))
+          .check(CLASSES);
+    }
   }
 
   /** The network file stores the design, and so must name it. */

@@ -4,7 +4,7 @@ import java.util.List;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SharedStorage;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.LinkEncounter;

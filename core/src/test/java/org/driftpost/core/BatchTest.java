@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.channel.Messenger;
-import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;

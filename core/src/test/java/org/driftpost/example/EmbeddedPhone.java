@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.Clock;

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.host.api.StatedPosition;
 import org.driftpost.host.storage.PrivateFiles;
 

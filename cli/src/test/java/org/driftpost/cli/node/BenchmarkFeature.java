@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Json;

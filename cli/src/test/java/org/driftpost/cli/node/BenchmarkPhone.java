@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;

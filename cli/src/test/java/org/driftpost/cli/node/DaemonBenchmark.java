@@ -17,7 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.driftpost.cli.demo.DaemonProcess;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.daemon.host.HostedNode;

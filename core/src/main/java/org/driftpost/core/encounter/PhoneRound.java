@@ -2,7 +2,7 @@ package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
-import org.driftpost.core.channel.DirectExchange;
+import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.MalformedDataException;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

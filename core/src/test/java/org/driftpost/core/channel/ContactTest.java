@@ -3,6 +3,9 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.network.NetworkFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.EnumSet;
 import java.util.List;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.MalformedDataException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

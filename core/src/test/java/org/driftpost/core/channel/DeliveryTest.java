@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;

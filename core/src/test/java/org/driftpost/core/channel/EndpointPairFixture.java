@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.testing.SettableClock;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.Counters;

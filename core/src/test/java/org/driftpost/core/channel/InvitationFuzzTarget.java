@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
+import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.fuzz.FuzzTarget;
 import org.driftpost.core.model.RefusedException;

@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;

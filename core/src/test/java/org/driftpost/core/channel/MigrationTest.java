@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -8,6 +8,10 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordType;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SettableClock;

@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.junit.jupiter.api.BeforeEach;

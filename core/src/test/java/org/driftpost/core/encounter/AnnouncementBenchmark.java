@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.conscrypt.Conscrypt;
-import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;

@@ -3,7 +3,7 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.testing.TestDevice;

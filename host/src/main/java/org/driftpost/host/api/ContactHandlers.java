@@ -13,8 +13,8 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.driftpost.core.channel.Contact;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.RefusedException;
 
 /** The operations on contacts, invitations, introductions and groups, for one request. */

@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.driftpost.core.channel.Contact;
-import org.driftpost.core.channel.Conversation;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.Messenger;
 
 /**
  * The status warnings about contacts. Clients poll the status, so this reads only the conversations

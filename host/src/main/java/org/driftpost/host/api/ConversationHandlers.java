@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.driftpost.core.channel.Contact;
-import org.driftpost.core.channel.Conversation;
-import org.driftpost.core.channel.MessageQuery;
-import org.driftpost.core.channel.Messenger;
-import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
 
 /** The operations on conversations, drafts and read marks, for one request. */
 record ConversationHandlers(Messenger messenger, Parameters parameters) {

@@ -5,9 +5,9 @@ import static org.driftpost.host.api.JsonViews.formatTime;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Set;
-import org.driftpost.core.channel.Conversation;
-import org.driftpost.core.channel.ReceivedMessage;
-import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
 import org.jspecify.annotations.Nullable;
 
 /** How the API shows conversations and their items. */

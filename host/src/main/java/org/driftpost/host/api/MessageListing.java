@@ -3,7 +3,7 @@ package org.driftpost.host.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import org.driftpost.core.channel.MessageQuery;
+import org.driftpost.core.channel.api.MessageQuery;
 
 /** A listing of the inbox or the outbox, read page by page in bounded memory. Not thread-safe. */
 public interface MessageListing {

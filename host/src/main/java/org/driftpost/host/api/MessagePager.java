@@ -3,7 +3,7 @@ package org.driftpost.host.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import org.driftpost.core.channel.MessageQuery;
+import org.driftpost.core.channel.api.MessageQuery;
 
 /**
  * Reads a listing of the inbox or the outbox page by page, oldest first, in bounded memory. Each

@@ -6,7 +6,7 @@ import com.ibm.icu.text.UnicodeCompressor;
 import com.ibm.icu.text.UnicodeDecompressor;
 import java.util.Arrays;
 import java.util.regex.Pattern;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.RefusedException;
 
 /**

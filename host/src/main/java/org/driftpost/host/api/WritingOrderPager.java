@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
-import org.driftpost.core.channel.MessageQuery;
+import org.driftpost.core.channel.api.MessageQuery;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.replay.disk.ChunkPool;
 
 /** Gives a new node its channels and lists. A contact's name is its node number. */

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.ReceivedMessage;
+import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.time.NodeClock;
 
 /** P3: a message is delivered and handed out at most once, intact, and before its expiry. */

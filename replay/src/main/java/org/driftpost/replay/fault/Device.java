@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.Contact;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Role;

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;

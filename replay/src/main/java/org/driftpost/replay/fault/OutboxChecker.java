@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.Node;
-import org.driftpost.core.channel.SentMessage;
+import org.driftpost.core.channel.api.SentMessage;
 
 /** P1: after any restart, the outbox holds each acknowledged message until delivery or expiry. */
 final class OutboxChecker implements Device.Observer {

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.driftpost.core.channel.Messenger;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.Position;
 
 /** Seeded draws. {@link Random} and {@link StrictMath} give the same values on every JVM. */

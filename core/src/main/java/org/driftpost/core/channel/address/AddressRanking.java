@@ -1,0 +1,262 @@
+package org.driftpost.core.channel.address;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the outstanding addresses of all channels by the value of testing them.
+ *
+ * <p>Each window has two sequences of falling value: its known gaps, downward, and the indexes
+ * after its known count, upward. The ranking merges all sequences. The value falls by a power law,
+ * so that a node with few channels spends its spare budget on long runs of losses.
+ */
+final class AddressRanking {
+
+  /** How long an envelope may wait in the zone before an announcement shows it. */
+  private static final int FETCH_SECONDS = 16 * Epochs.HOUR_SECONDS;
+
+  private static final double UNKNOWN_DELAY_WEIGHT = 0.4;
+  private static final double MIN_WEIGHT = 0.05;
+
+  /** How fast the value of a window's known gaps falls, per gap. */
+  private static final double GAP_DECAY = 0.1;
+
+  // With r envelopes per epoch, a window's next address is in use with probability
+  // (r + ACTIVE_PRIOR) / (r + TOTAL_PRIOR). The decay of later ones is MIN_DECAY + IDLE_DECAY / (r
+  // + DECAY_PRIOR).
+  private static final double ACTIVE_PRIOR = 0.6;
+  private static final double TOTAL_PRIOR = 3;
+  private static final double MIN_DECAY = 0.18;
+  private static final double IDLE_DECAY = 0.75;
+  private static final double DECAY_PRIOR = 1.5;
+
+  /** The factor for a chain that the contact has left, on which only late envelopes arrive. */
+  private static final double ENDED_FACTOR = 0.1;
+
+  private static final double UNEXPECTED_PROBABILITY = 1e-5;
+  private static final int BUCKET_SHIFT = 20;
+
+  /** No value exceeds 1. */
+  private static final int BUCKET_COUNT = (Float.floatToRawIntBits(1f) >>> BUCKET_SHIFT) + 1;
+
+  /** A sequence of indexes in one window. */
+  private static final class Cursor {
+    final ReceiveWindow window;
+    final boolean gaps;
+    final float firstValue;
+    final float decay;
+    int count;
+
+    /**
+     * The rank of the latest address; {@link AddressList#addresses} links it to the previous one.
+     */
+    int lastRank;
+
+    int index;
+    float value;
+
+    /** The next cursor in the same bucket. */
+    @Nullable Cursor next;
+
+    Cursor(ReceiveWindow window, boolean gaps, int index, double firstValue, double decay) {
+      this.window = window;
+      this.gaps = gaps;
+      this.index = index;
+      this.firstValue = (float) firstValue;
+      this.decay = (float) decay;
+      value = this.firstValue;
+    }
+
+    /** Moves to the next index, and returns whether there is one. */
+    boolean advance() {
+      index = gaps ? window.findGapBelow(index) : index + 1;
+      float distance = 1 + decay * count;
+      value = firstValue / (distance * distance * distance);
+      return index >= 0 && index < SendChain.MAX_INDEX_COUNT;
+    }
+
+    /** The leading bits of a positive float are its logarithm, in steps of about 9%. */
+    int getBucket() {
+      return Float.floatToRawIntBits(value) >>> BUCKET_SHIFT;
+    }
+  }
+
+  private final List<Cursor> cursors = new ArrayList<>();
+
+  /** The middle of the time for which the ranking is used. */
+  private final long middleSeconds;
+
+  private final boolean byTraffic;
+
+  private AddressRanking(long middleSeconds, boolean byTraffic) {
+    this.middleSeconds = middleSeconds;
+    this.byTraffic = byTraffic;
+  }
+
+  /**
+   * Returns the best {@code rankedCount} addresses, then the first ones of every sequence that has
+   * none among them. The first {@code testedCount} become each window's tested range.
+   */
+  static AddressList rank(
+      long nowSeconds,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      List<Channel> channels,
+      long untilSeconds,
+      int testedCount,
+      int rankedCount) {
+
+    AddressRanking ranking =
+        new AddressRanking((nowSeconds + untilSeconds) / 2, policy.ranksByTraffic());
+    int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
+    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    for (Channel channel : channels) {
+      if (!channel.isOpen()) {
+        continue;
+      }
+      for (int zone : zones.getReceivingZones(channel).toArray()) {
+        for (ReceiveChain chain : channel.session.receiveChains) {
+          for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+            ranking.addCursors(chain.getWindow(epoch, zone));
+          }
+        }
+      }
+    }
+    return ranking.merge(testedCount, rankedCount);
+  }
+
+  private void addCursors(@Nullable ReceiveWindow window) {
+    if (window == null) {
+      return;
+    }
+    int knownCount = window.getKnownCount();
+    window.testedStart = knownCount;
+    window.testedEnd = knownCount;
+    double weight = byTraffic ? getArrivalWeight(window) : 1;
+    int gap = window.findGapBelow(knownCount);
+    if (gap >= 0) {
+      cursors.add(new Cursor(window, true, gap, weight, byTraffic ? GAP_DECAY : 1));
+    }
+    if (knownCount == SendChain.MAX_INDEX_COUNT) {
+      return;
+    }
+    ReceiveChain chain = window.chain;
+    // Traffic comes in bursts, and an epoch that has begun shows that the contact is active.
+    double rate = Math.max(chain.channel.envelopeRate, knownCount);
+    double probability = (rate + ACTIVE_PRIOR) / (rate + TOTAL_PRIOR);
+    double decay = MIN_DECAY + IDLE_DECAY / (rate + DECAY_PRIOR);
+    if (isUnexpected(window)) {
+      probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
+      decay = 1;
+    } else if (!byTraffic) {
+      probability = 1;
+      decay = 1;
+    } else if (chain.hasEnded()) {
+      probability *= ENDED_FACTOR;
+    }
+    cursors.add(new Cursor(window, false, knownCount, weight * probability, decay));
+  }
+
+  /**
+   * Returns whether only a restore or a reused invitation can add an envelope to {@code window}.
+   */
+  private static boolean isUnexpected(ReceiveWindow window) {
+    ReceiveChain chain = window.chain;
+    Session session = chain.channel.session;
+    return window.isComplete()
+        || (chain.kind == ReceiveChain.Kind.RECOVERY
+            && session.findHandshake(ReceiveChain.Kind.RECOVERY) == null)
+        || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
+  }
+
+  /** Returns the share of the window's envelopes that reach this node's zone around now. */
+  private double getArrivalWeight(ReceiveWindow window) {
+    int delaySeconds = window.chain.channel.delaySeconds;
+    long oldestAge = middleSeconds - (long) window.getEpoch() * Epochs.EPOCH_SECONDS;
+    long youngestAge = oldestAge - Epochs.EPOCH_SECONDS - FETCH_SECONDS;
+    double share =
+        delaySeconds == 0
+            ? (oldestAge > 0 ? UNKNOWN_DELAY_WEIGHT : 0)
+            : getArrivedShare(oldestAge, delaySeconds) - getArrivedShare(youngestAge, delaySeconds);
+    return Math.max(MIN_WEIGHT, share);
+  }
+
+  /** A log-logistic distribution of delays, with {@code medianSeconds} as its median. */
+  private static double getArrivedShare(long ageSeconds, int medianSeconds) {
+    double ratio = (double) Math.max(0, ageSeconds) / medianSeconds;
+    return ratio * ratio / (1 + ratio * ratio);
+  }
+
+  private AddressList merge(int testedCount, int rankedCount) {
+    AddressList list =
+        new AddressList(cursors.isEmpty() ? 0 : rankedCount + cursors.size() * 3 / 4);
+    // A bucket queue: values only fall, and their order within a bucket does not matter.
+    @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
+    cursors.forEach(cursor -> enqueue(cursor, buckets));
+    for (int bucket = BUCKET_COUNT - 1; bucket >= 0 && list.size < rankedCount; ) {
+      Cursor cursor = buckets[bucket];
+      if (cursor == null) {
+        bucket--;
+        continue;
+      }
+      buckets[bucket] = cursor.next;
+      if (list.size < testedCount) {
+        cursor.window.testedStart = Math.min(cursor.window.testedStart, cursor.index);
+        cursor.window.testedEnd = Math.max(cursor.window.testedEnd, cursor.index + 1);
+      }
+      if (append(cursor, list)) {
+        enqueue(cursor, buckets);
+      }
+    }
+    long[] buffer = new long[Math.max(2, rankedCount)];
+    for (Cursor cursor : cursors) {
+      // A second address lets a rarely tested window survive the loss of its first envelope.
+      if (cursor.count == 0 && append(cursor, list) && !isUnexpected(cursor.window)) {
+        append(cursor, list);
+      }
+      computeAddresses(cursor, list, buffer);
+    }
+    return list;
+  }
+
+  private static void enqueue(Cursor cursor, @Nullable Cursor[] buckets) {
+    cursor.next = buckets[cursor.getBucket()];
+    buckets[cursor.getBucket()] = cursor;
+  }
+
+  private static boolean append(Cursor cursor, AddressList list) {
+    list.add(cursor.lastRank, cursor.window, cursor.index);
+    cursor.lastRank = list.size - 1;
+    cursor.count++;
+    return cursor.advance();
+  }
+
+  /** Replaces the links of one cursor by addresses, in one batch with one key schedule. */
+  private static void computeAddresses(Cursor cursor, AddressList list, long[] buffer) {
+    ReceiveWindow window = cursor.window;
+    if (cursor.count == 1) {
+      list.addresses[cursor.lastRank] = window.computeAddress(list.indexes[cursor.lastRank]);
+      return;
+    }
+    for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
+      buffer[i] = AddressSpace.getPrfInput(window.space, list.indexes[rank]);
+      rank = (int) list.addresses[rank];
+    }
+    window.getAddressPrf().apply(buffer, 0, cursor.count, buffer, 0);
+    for (int i = 0, rank = cursor.lastRank; i < cursor.count; i++) {
+      int previousRank = (int) list.addresses[rank];
+      list.addresses[rank] = window.toAddress(buffer[i]);
+      rank = previousRank;
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package org.driftpost.core.channel.address;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The addresses that this node expects. The ranking is cached for hours; in between, a match adds
+ * its neighbours and a delivery removes its address.
+ */
+public final class AddressTable {
+  /** An address with its window and index. */
+  public record Match(long address, ReceiveWindow window, int index) {}
+
+  /** Divides the day, so that a new epoch always starts a new ranking. */
+  private static final int RANKING_PERIOD_SECONDS = 6 * Epochs.HOUR_SECONDS;
+
+  /** The most indexes on each side of a match that become part of every test. */
+  private static final int MAX_FOLLOWING_COUNT = 16;
+
+  private static final int TESTS_PER_LIST = 128;
+
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
+  private final Channels channels;
+  private AddressList ranked = new AddressList(0);
+  private AddressList following = new AddressList(0);
+
+  /** The followers before the last ranking. A reply to an open request may still name one. */
+  private AddressList previousFollowing = new AddressList(0);
+
+  /** Kept apart, because a request for one would show that its holder is on the list. */
+  private AddressList listed = new AddressList(0);
+
+  private AddressList direct = new AddressList(0);
+  private long rankingPeriod = -1;
+  private int rankingKeyVersion;
+  private int rankingZones;
+  private boolean outdated;
+  private long directPeriod = -1;
+  private int directKeyVersion;
+  private int frequentOffset;
+  private int rareOffset;
+
+  public AddressTable(
+      NodeClock clock,
+      RandomSource random,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      Channels channels) {
+    this.clock = clock;
+    this.random = random;
+    this.policy = policy;
+    this.zones = zones;
+    this.channels = channels;
+  }
+
+  public void collectExpected(Role announcer, LongArrayList addresses) {
+    checkRanking();
+    rankIfOutdated();
+    int budget = getBudget(announcer);
+    addresses.add(following.addresses, 0, following.size);
+    // Three tiers: every time, about every fourth time, and as often as the rest of the budget
+    // allows.
+    int fixedEnd = Math.min(ranked.size, getFixedCount(budget));
+    int frequentEnd = Math.min(ranked.size, fixedEnd + budget / 2);
+    int spareCount = Math.max(budget / 10, budget - fixedEnd - following.size);
+    int rareCount = Math.min(spareCount / 5, ranked.size - frequentEnd);
+    addresses.add(ranked.addresses, 0, fixedEnd);
+    frequentOffset =
+        addRotating(fixedEnd, frequentEnd, frequentOffset, spareCount - rareCount, addresses);
+    rareOffset = addRotating(frequentEnd, ranked.size, rareOffset, rareCount, addresses);
+  }
+
+  public void collectListed(LongArrayList addresses) {
+    rankIfOutdated();
+    addresses.add(listed.addresses, 0, listed.size);
+  }
+
+  /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
+  public void checkRanking() {
+    outdated |= rankingZones != zones.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
+  }
+
+  private void rankIfOutdated() {
+    if (outdated || rankingKeyVersion != channels.getKeyVersion() || rankingPeriod != getPeriod()) {
+      rankAddresses();
+    }
+  }
+
+  /** Appends a cyclic run of the ranks in [{@code start}, {@code end}); returns the next offset. */
+  private int addRotating(int start, int end, int offset, int maxCount, LongArrayList addresses) {
+    int size = end - start;
+    if (size == 0) {
+      return offset;
+    }
+    int count = Math.min(maxCount, size);
+    int first = offset % size;
+    int beforeWrapCount = Math.min(count, size - first);
+    addresses.add(ranked.addresses, start + first, beforeWrapCount);
+    addresses.add(ranked.addresses, start, count - beforeWrapCount);
+    return first + count;
+  }
+
+  public void collectFollowing(long address, LongArrayList addresses) {
+    Match match = find(address);
+    if (match != null && match.window().chain.kind != ReceiveChain.Kind.LIST) {
+      int start = following.size;
+      extendTestedRange(match.window(), match.index());
+      addresses.add(following.addresses, start, following.size - start);
+    }
+  }
+
+  /** Returns the outstanding address {@code address}, or null. */
+  public @Nullable Match find(long address) {
+    rankIfOutdated();
+    Match match = find(following, address);
+    if (match == null) {
+      match = find(ranked, address);
+    }
+    if (match == null && listed.size > 0) {
+      match = find(listed, address);
+    }
+    return match != null ? match : find(previousFollowing, address);
+  }
+
+  /** Retires an index. The caller saves the channel. */
+  public void retire(ReceiveWindow window, int index) {
+    window.retire(index);
+    long address = window.computeAddress(index);
+    ranked.remove(address);
+    following.remove(address);
+    listed.remove(address);
+    extendTestedRange(window, index);
+  }
+
+  /** Adds the outstanding indexes around {@code index} to every test until the next ranking. */
+  public void extendTestedRange(ReceiveWindow window, int index) {
+    if (rankingPeriod < 0 || following.size > SendChain.MAX_INDEX_COUNT) {
+      return;
+    }
+    int count = Math.min(MAX_FOLLOWING_COUNT, getBudget(Role.PHONE) / channels.getAll().size() + 1);
+    int start = Math.max(0, index - count);
+    int limit = window.isComplete() ? window.getKnownCount() : SendChain.MAX_INDEX_COUNT;
+    int end = Math.min(index + 1 + count, limit);
+    for (int next = start; next < end; next++) {
+      if ((next < window.testedStart || next >= window.testedEnd) && !window.isRetired(next)) {
+        (window.chain.kind == ReceiveChain.Kind.LIST ? listed : following)
+            .add(window.computeAddress(next), window, next);
+      }
+    }
+    boolean adjoins = start <= window.testedEnd && end >= window.testedStart;
+    window.testedStart = adjoins ? Math.min(window.testedStart, start) : start;
+    window.testedEnd = adjoins ? Math.max(window.testedEnd, end) : end;
+  }
+
+  /** Returns the direct address of every chain, for each epoch that a contact may be in now. */
+  public AddressList getDirectAddresses() {
+    long period = clock.getNowSeconds() / Epochs.CLOCK_SKEW_SECONDS;
+    if (directPeriod != period || directKeyVersion != channels.getKeyVersion()) {
+      directPeriod = period;
+      directKeyVersion = channels.getKeyVersion();
+      direct = new AddressList(2 * channels.getAll().size());
+      channels.getAll().stream()
+          .filter(channel -> channel.isOpen() && channel.group == null)
+          .forEach(channel -> addDirectAddresses(channel, direct));
+    }
+    return direct;
+  }
+
+  private void addDirectAddresses(Channel channel, AddressList list) {
+    long nowSeconds = clock.getNowSeconds();
+    int firstEpoch = Epochs.getEpoch(nowSeconds - Epochs.CLOCK_SKEW_SECONDS);
+    int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    // Any zone's window has the epoch's direct address; the home zone's is already cached.
+    int zone = zones.getSpaceZone(Zones.getHome(zones.getOwnZones()));
+    for (ReceiveChain chain : channel.session.receiveChains) {
+      for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+        ReceiveWindow window = chain.getWindow(epoch, zone);
+        if (window != null) {
+          list.add(window.getDirectAddress(), window, 0);
+        }
+      }
+    }
+  }
+
+  private static @Nullable Match find(AddressList list, long address) {
+    int position = list.find(address);
+    if (position < 0) {
+      return null;
+    }
+    Match match = new Match(address, list.windows[position], list.indexes[position]);
+    return match.window().isLive() && !match.window().isRetired(match.index()) ? match : null;
+  }
+
+  private void rankAddresses() {
+    outdated = false;
+    rankingPeriod = getPeriod();
+    rankingKeyVersion = channels.getKeyVersion();
+    rankingZones = zones.getOwnZones();
+    previousFollowing = following;
+    following = new AddressList(0);
+    List<Channel> contacts = new ArrayList<>();
+    List<Channel> lists = new ArrayList<>();
+    for (Channel channel : channels.getAll()) {
+      if (!channel.session.receiveChains.isEmpty()) {
+        (channel.group == null ? contacts : lists).add(channel);
+      }
+    }
+    long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
+    ranked =
+        AddressRanking.rank(
+            clock.getNowSeconds(),
+            policy,
+            zones,
+            contacts,
+            untilSeconds,
+            getFixedCount(getBudget(Role.PHONE)),
+            getBudget(Role.RELAY));
+    int listCount = TESTS_PER_LIST * lists.size();
+    listed =
+        lists.isEmpty()
+            ? new AddressList(0)
+            : AddressRanking.rank(
+                clock.getNowSeconds(), policy, zones, lists, untilSeconds, listCount, listCount);
+    // A random start keeps a node that restarts often from testing the same part each time.
+    frequentOffset = random.nextInt(ranked.size + 1);
+    rareOffset = frequentOffset;
+  }
+
+  private int getBudget(Role announcer) {
+    return policy.getTestBudget(announcer, channels.getAll().size());
+  }
+
+  private static int getFixedCount(int budget) {
+    return budget - budget / 5;
+  }
+
+  private long getPeriod() {
+    return clock.getNowSeconds() / RANKING_PERIOD_SECONDS;
+  }
+}

@@ -1,0 +1,70 @@
+package org.driftpost.core.channel.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A contact.
+ *
+ * @param safetyNumber null until the peer's static key is known
+ * @param introducedBy the name of the contact who vouched for this one's key, or null
+ * @param introducerId that contact's ID, or 0
+ * @param problem what needs the owner's attention, or null
+ * @param replacementReportedBy the name of the contact behind a replacement problem, or null
+ * @param restoredSeconds when this node last learned that the contact restored a backup, or 0
+ * @param missingCount how many of the contact's messages are known to exist and have not arrived
+ * @param group null unless it is a group
+ */
+public record Contact(
+    long id,
+    String name,
+    State state,
+    @Nullable String safetyNumber,
+    @Nullable String introducedBy,
+    long introducerId,
+    @Nullable Problem problem,
+    @Nullable String replacementReportedBy,
+    long restoredSeconds,
+    long missingCount,
+    @Nullable Group group) {
+  /**
+   * Marks a contact as a team or an announcement list.
+   *
+   * @param owned whether this node created it
+   * @param memberIds the contacts that a message goes to; at a list's member, only the creator
+   */
+  public record Group(boolean announceOnly, boolean owned, List<Long> memberIds) {}
+
+  /** The progress of the channel's handshake. */
+  public enum State {
+    /** Introduced by another contact, and neither accepted nor declined. Sends are refused. */
+    INTRODUCED,
+    INVITED,
+    CONNECTING,
+    ESTABLISHED,
+    /** Only its history remains. */
+    REMOVED
+  }
+
+  /** Why messages to or from a contact may not arrive. */
+  public enum Problem {
+    /** Another contact says that this device is replaced. Messages wait in both directions. */
+    REPLACEMENT_REPORTED,
+    /** The same, and it has introduced the new device. Confirming switches to that device. */
+    REPLACEMENT_OFFERED,
+    /**
+     * A device has restored a backup of the contact that is too old to prove that it is not stolen.
+     * Confirming switches to that device.
+     */
+    RESTORE_UNCONFIRMED,
+    /**
+     * The contact now writes to a device that restored a backup of this node. Sends are refused.
+     * Confirming takes the channel back, and stops the other device.
+     */
+    SUPERSEDED,
+    /** Someone else used the invitation first. Sends are refused; a new invitation is needed. */
+    INVITATION_USED,
+    /** The contact has not answered for a week. */
+    UNANSWERED
+  }
+}

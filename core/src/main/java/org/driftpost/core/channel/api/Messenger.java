@@ -1,0 +1,204 @@
+package org.driftpost.core.channel.api;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's contacts and messages. Each change is on disk when its method returns, except in
+ * {@link #runBatch}. A refusal is a {@link RefusedException}, a disk failure a {@link
+ * StorageException}. Not thread-safe.
+ *
+ * <p>A contact is its ID. A name is a label, and two names that look the same count as equal.
+ */
+public interface Messenger {
+  int MAX_MESSAGE_BYTES = 230;
+  int MAX_DRAFT_BYTES = 4608;
+
+  /** The default retention: 30 days beyond the longest TTL. */
+  int DEFAULT_RETENTION_DAYS = 33;
+
+  /** Returns a single-use {@code driftpost:} URI; whoever accepts it becomes {@code name}. */
+  String createInvitation(String name);
+
+  /** Returns the URI of a contact's unanswered invitation again, or null if there is none. */
+  @Nullable String findInvitation(long contactId);
+
+  /** Adds the inviter as a new contact. Refuses a {@code name} that is in use. */
+  void acceptInvitation(String name, String uri);
+
+  /**
+   * Adds a channel whose handshake took place elsewhere and gave both sides {@code secret}. Both
+   * sides must call it on the same UTC day.
+   */
+  void importChannel(String name, byte[] secret, boolean initiator, int peerZone);
+
+  /** Imports a channel on any later day; both sides pass the same {@code agreedSeconds}. */
+  void importChannel(
+      String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds);
+
+  /**
+   * Creates a group, which is then listed and written to like a contact, and returns its ID. Each
+   * member accepts it once with {@link #confirmContact}. In a team, that connects all members, and
+   * each can write. To an announcement list only this node writes, with one envelope for each zone.
+   */
+  long createGroup(String name, List<String> memberNames, boolean announceOnly);
+
+  /** Replaces the members of a group that this node created. */
+  void setGroupMembers(long groupId, List<String> memberNames);
+
+  /** As {@link #importChannel}, for a list in a simulation: its members can forge its messages. */
+  void importOwnedList(String name, byte[] secret, List<String> memberNames, long agreedSeconds);
+
+  /** The member's side of {@link #importOwnedList}. */
+  void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds);
+
+  /** Returns the contacts by name, with pending introductions and without removed contacts. */
+  List<Contact> listContacts();
+
+  @Nullable Contact findContact(String name);
+
+  /** Also finds a removed contact whose messages remain. */
+  @Nullable Contact findContact(long contactId);
+
+  void renameContact(long contactId, String newName);
+
+  /**
+   * Erases the contact's keys and draft, cancels its messages that have not left, and declines its
+   * pending introductions. Its history stays under its ID until {@link #deleteConversation}.
+   */
+  void removeContact(String name);
+
+  /** Returns the contacts that this one introduced, directly or through others, for removal. */
+  List<Contact> listIntroducedContacts(long contactId);
+
+  /**
+   * Invites a new device for {@code name}, and returns the URI. Pending messages follow, and the
+   * old device gets none that has not left.
+   */
+  String replaceContact(String name);
+
+  /**
+   * Tells a contact that the device of {@code replacedContactId} has been replaced, which stops its
+   * sending to the old device. {@link #introduceContacts} later gives it the new one.
+   */
+  void reportReplacement(long replacedContactId, long recipientContactId);
+
+  /**
+   * Offers two contacts a channel to each other, which each must accept. One that knows an earlier
+   * device of the other is offered a replacement instead of a second contact.
+   */
+  void introduceContacts(String firstName, String secondName);
+
+  /**
+   * Accepts a contact's pending introduction, or resolves its problem {@code REPLACEMENT_OFFERED},
+   * {@code RESTORE_UNCONFIRMED} or {@code SUPERSEDED} as described there.
+   */
+  void confirmContact(long contactId);
+
+  /** Discards a pending introduction, a replacement or an unconfirmed restore. */
+  void declineContact(long contactId);
+
+  /**
+   * Stores a message and returns its ID. A repeated {@code idempotencyKey} returns the first ID
+   * while that message is in the outbox.
+   */
+  long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey);
+
+  /**
+   * Sends an unconfirmed, refused or cancelled message again, and returns the new message's ID; a
+   * repeated call returns the same ID. A recipient that still has the original shows no second one.
+   */
+  long resendMessage(long messageId);
+
+  /** Resends each refused message to the contact, and returns their number. */
+  int resendRefusedMessages(long contactId);
+
+  /** Withdraws a queued message. Refuses one of which a copy has left. */
+  void cancelMessage(long messageId);
+
+  /** Erases a sent or received message from the disk. A pending one is not sent any further. */
+  void deleteMessage(long messageId);
+
+  /** Erases the messages and the draft of a contact, who may have been removed. */
+  void deleteConversation(long contactId);
+
+  /**
+   * Hands out up to {@code maxCount} unexpired messages, each at most once, and each contact's in
+   * the order of writing.
+   */
+  List<ReceivedMessage> receive(int maxCount);
+
+  /**
+   * Returns the {@code maxCount} latest delivered messages, oldest first, and each contact's in the
+   * order of writing.
+   */
+  default List<ReceivedMessage> listInbox(@Nullable String contactName, int maxCount) {
+    return ReceivedMessage.sortByWriting(
+        listInbox(MessageQuery.selectNewest(contactName, maxCount)));
+  }
+
+  /** Returns one page in the order of delivery; see {@link ReceivedMessage#sortByWriting}. */
+  List<ReceivedMessage> listInbox(MessageQuery query);
+
+  /** Returns the newest {@code maxCount} sent messages, oldest first. */
+  default List<SentMessage> listOutbox(@Nullable String contactName, int maxCount) {
+    return listOutbox(MessageQuery.selectNewest(contactName, maxCount));
+  }
+
+  /** Returns one page of the sent messages, oldest first. */
+  default List<SentMessage> listOutbox(MessageQuery query) {
+    return listOutbox(query, EnumSet.allOf(SentMessage.State.class));
+  }
+
+  /** Returns one page of the sent messages that are in one of {@code states}. */
+  List<SentMessage> listOutbox(MessageQuery query, Set<SentMessage.State> states);
+
+  @Nullable SentMessage findSentMessage(long messageId);
+
+  @Nullable SentMessage findSentMessage(String idempotencyKey);
+
+  /** Returns the conversations that changed after {@code sinceRevision}; pass 0 for all. */
+  Conversation.Listing listConversations(long sinceRevision);
+
+  /**
+   * Returns the {@code maxCount} items nearest to {@code cursor}, after it if {@code forward} and
+   * otherwise before it. Without a cursor, they are the first or the last items.
+   */
+  Conversation.Page listConversation(
+      long contactId, @Nullable String cursor, boolean forward, int maxCount);
+
+  /** Marks received messages as read by the owner: those listed, or all if the list is null. */
+  void markRead(long contactId, long @Nullable [] messageIds);
+
+  /** Returns the number of received messages without a read mark. */
+  int getUnreadCount();
+
+  /** Returns the latest delivered message without a read mark, or null. */
+  @Nullable ReceivedMessage findNewestUnread();
+
+  /** Returns the bytes last saved for the contact; empty if there are none. */
+  byte[] getDraft(long contactId);
+
+  /** Saves up to {@link #MAX_DRAFT_BYTES} opaque bytes. An empty array deletes the draft. */
+  void setDraft(long contactId, byte[] draft);
+
+  /** Returns when this node last recovered from a restore or from damage, or 0. */
+  long getRestoreSeconds();
+
+  int getRetentionDays();
+
+  /** Erases each message that is not pending {@code days} after it was sent or received. */
+  void setRetentionDays(int days);
+
+  /**
+   * Runs {@code action}, whose sends, invitations and imports share a commit. They are on disk only
+   * when this method ends without a {@link StorageException}, so the caller must report no result
+   * before. A crash keeps a prefix of them. {@code action} must not drive an encounter.
+   */
+  void runBatch(Runnable action);
+
+  /** Returns the share of the outbox that pending messages fill. Near 1, sends are refused. */
+  double getOutboxUsedShare();
+}

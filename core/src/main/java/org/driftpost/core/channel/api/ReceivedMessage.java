@@ -1,0 +1,36 @@
+package org.driftpost.core.channel.api;
+
+import java.util.List;
+
+/**
+ * A message in the inbox. Times are Unix seconds.
+ *
+ * @param sequenceNumber grows in the order of delivery, also across restarts, deletions and
+ *     restores, and is the cursor of a {@link MessageQuery}
+ * @param orderKey grows in the order in which the contact wrote its messages
+ * @param missingBeforeCount how many messages written just before this one have not arrived
+ * @param late whether it arrived after a later message had been read or handed out
+ * @param unread whether it lacks a read mark
+ * @param author the contact who wrote it, if {@code from} names a group; otherwise equal to {@code
+ *     from}
+ */
+public record ReceivedMessage(
+    long id,
+    String from,
+    byte[] text,
+    long createdSeconds,
+    long deliveredSeconds,
+    long expirySeconds,
+    long sequenceNumber,
+    long contactId,
+    long orderKey,
+    long missingBeforeCount,
+    boolean late,
+    boolean unread,
+    String author) {
+  /** Returns {@code messages} with each contact's in the order of writing, at their indexes. */
+  public static List<ReceivedMessage> sortByWriting(List<ReceivedMessage> messages) {
+    return WritingOrder.sortWithinContacts(
+        messages, ReceivedMessage::contactId, ReceivedMessage::orderKey);
+  }
+}

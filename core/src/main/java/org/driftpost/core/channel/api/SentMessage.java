@@ -1,0 +1,58 @@
+package org.driftpost.core.channel.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message in the outbox. Times are Unix seconds.
+ *
+ * @param sequenceNumber grows in the order of sending, and is the cursor of a {@link MessageQuery}
+ * @param queuedReason null unless the state is {@code QUEUED}
+ * @param resent whether a later message repeats this one
+ * @param recipientCount 1, or the members of a group; the state is {@code DELIVERED} once all have
+ *     sent a receipt
+ * @param deliveredCount how many of them have
+ */
+public record SentMessage(
+    long id,
+    String to,
+    byte[] text,
+    long createdSeconds,
+    long expirySeconds,
+    State state,
+    long sequenceNumber,
+    long contactId,
+    @Nullable QueuedReason queuedReason,
+    boolean resent,
+    int recipientCount,
+    int deliveredCount) {
+  /** What the sender knows about a message. */
+  public enum State {
+    /** No other device has taken a copy yet. */
+    QUEUED,
+    SENT,
+    /** An authenticated receipt or a vaccine arrived. */
+    DELIVERED,
+    /** It expired without a receipt, and may still have arrived. */
+    UNCONFIRMED,
+    /**
+     * The recipient will not deliver it: it restored a backup and cannot exclude a duplicate, or
+     * its invitation was used by someone else.
+     */
+    REFUSED,
+    /** It was withdrawn, or its contact was removed, before a copy left. */
+    CANCELLED
+  }
+
+  /** What a queued message waits for. */
+  public enum QueuedReason {
+    /** An encounter with a device that takes it. */
+    NO_PEER,
+    /** The answer to the contact's invitation. */
+    NOT_CONNECTED,
+    /** The owner's decision on the contact's {@link Contact.Problem}. */
+    CONTACT_BLOCKED,
+    CLOCK_UNTRUSTED,
+    /** Free space for its envelope. */
+    STORE_FULL
+  }
+}

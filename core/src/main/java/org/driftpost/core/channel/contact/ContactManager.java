@@ -1,0 +1,392 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.driftpost.core.channel.mailbox.Drafts;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.Handshaker;
+import org.driftpost.core.channel.protocol.MessageComposer;
+import org.driftpost.core.channel.protocol.Scheduler;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.Referral;
+import org.driftpost.core.channel.state.RestoreState;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Initiation;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.platform.RandomSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's changes to contacts. Every method only stages, and a refusal precedes every change.
+ */
+public final class ContactManager {
+  private static final int MIN_SECRET_BYTES = 16;
+
+  private final ChannelStore store;
+  private final RandomSource random;
+  private final ZoneResolver zones;
+  private final Identity identity;
+  private final Channels channels;
+  private final Outbox outbox;
+  private final Drafts drafts;
+  private final Handshaker handshaker;
+  private final Scheduler scheduler;
+  private final MessageComposer composer;
+  private final NetworkFile network;
+
+  public ContactManager(
+      ChannelStore store,
+      RandomSource random,
+      ZoneResolver zones,
+      Identity identity,
+      Channels channels,
+      Outbox outbox,
+      Drafts drafts,
+      Handshaker handshaker,
+      Scheduler scheduler,
+      MessageComposer composer,
+      NetworkFile network) {
+    this.store = store;
+    this.random = random;
+    this.zones = zones;
+    this.identity = identity;
+    this.channels = channels;
+    this.outbox = outbox;
+    this.drafts = drafts;
+    this.handshaker = handshaker;
+    this.scheduler = scheduler;
+    this.composer = composer;
+    this.network = network;
+  }
+
+  String createInvitation(String name) {
+    prepareHandshake();
+    return inviteDevice(channels.create(name));
+  }
+
+  @Nullable String findInvitation(Channel channel) {
+    Session session = channel.session;
+    // An introduced contact's secret came from the introducer, and works only for that contact.
+    if (session.invitationSecret == null
+        || session.invitationEpoch == 0
+        || session.peerStaticKey != null) {
+      return null;
+    }
+    int zone = Zones.getHome(channel.zones.announced);
+    return createInvitation(
+            identity.getPublicKey(), session.invitationSecret, zone, session.invitationEpoch)
+        .toUri();
+  }
+
+  void acceptInvitation(String name, Invitation invitation) {
+    prepareHandshake();
+    checkInvitation(invitation);
+    Channel channel = channels.create(name);
+    channel.zones.announced = zones.getOwnZones();
+    handshaker.acceptInvitation(channel.session, invitation);
+    saveAndSend(channel);
+  }
+
+  void importChannel(
+      String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds) {
+    if (secret.length < MIN_SECRET_BYTES) {
+      throw new RefusedException(
+          "secret has " + secret.length + " bytes, expected at least " + MIN_SECRET_BYTES);
+    }
+    if (peerZone < 0 || peerZone >= Zones.NONE) {
+      throw new RefusedException("peerZone " + peerZone + " is not a zone");
+    }
+    store.requireSpace(0);
+    Channel channel = channels.create(name);
+    channel.zones.announced = zones.getOwnZones();
+    channel.zones.peer = Zones.pack(peerZone, -1);
+    handshaker.importSecret(channel.session, secret, initiator, Epochs.getEpoch(agreedSeconds) - 1);
+    channels.save(channel);
+  }
+
+  void rename(Channel channel, String newName) {
+    store.requireSpace(0);
+    channels.rename(channel, newName);
+    channels.save(channel);
+    channels.markChanged(channel);
+  }
+
+  void remove(Channel channel) {
+    for (OutboxEntry entry : channel.pendingMessages) {
+      if (entry.transmission != null) {
+        outbox.finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
+      }
+    }
+    channel.pendingMessages.clear();
+    drafts.saveDraft(channel, new byte[0]);
+    Group group = channel.group;
+    if (group != null) {
+      store.records.remove(group.recordId);
+      channel.group = null;
+    }
+    channels.remove(channel);
+    stopLists(channel);
+    for (Channel other : new ArrayList<>(channels.getAll())) {
+      if (other.referral != null
+          && isIntroduced(other)
+          && (other.referral.introducerId() == channel.id
+              || (group != null
+                  && other.referral.introducerId() == group.ownerId
+                  && group.findMember(other.id) >= 0))) {
+        store.commitIfStagingIsFull();
+        remove(other);
+      }
+    }
+  }
+
+  String replaceDevice(Channel channel) {
+    if (channel.group != null) {
+      throw new RefusedException(
+          "contact_blocked", "'" + channel.name + "' is a group, and has no device");
+    }
+    prepareHandshake();
+    forgetDevice(channel);
+    return inviteDevice(channel);
+  }
+
+  void reportReplacement(Channel replaced, Channel recipient) {
+    if (replaced.replacedKeyHashes.length == 0 || replaced.equals(recipient)) {
+      throw new RefusedException(
+          "nothing_pending",
+          "contact '"
+              + replaced.name
+              + "' has no replaced device to report to '"
+              + recipient.name
+              + "'");
+    }
+    Notice notice = new Notice(Notice.Type.REPLACEMENT, null, "", replaced.replacedKeyHashes);
+    composer.sendNotices(new Channel[] {recipient}, notice);
+  }
+
+  /**
+   * Each contact gets the other's static key and a shared invitation secret. They run their own
+   * handshake, so the introducer cannot read the new channel.
+   */
+  void introduce(Channel first, Channel second) {
+    if (first.equals(second)) {
+      throw new RefusedException("contact '" + first.name + "' cannot be introduced to itself");
+    }
+    byte[] secret = random.nextBytes(Fields.KEY_BYTES);
+    composer.sendNotices(
+        new Channel[] {first, second},
+        createIntroduction(Notice.Type.INTRODUCTION_TO_INITIATOR, second, secret),
+        createIntroduction(Notice.Type.INTRODUCTION_TO_RESPONDER, first, secret));
+  }
+
+  void confirm(Channel channel) {
+    prepareHandshake();
+    Session session = channel.session;
+    RestoreState restores = session.restores;
+    if (channel.referral != null) {
+      acceptReferral(channel, channel.referral);
+    } else if (session.getState() == Session.State.SUPERSEDED) {
+      handshaker.startInstance(session);
+      handshaker.startRecovery(session);
+    } else if (restores.awaitsConfirmation && channel.isOpen()) {
+      restores.awaitsConfirmation = false;
+      if (Zones.getHome(restores.unconfirmedZones) != Zones.NONE) {
+        channel.zones.peer = restores.unconfirmedZones;
+      }
+      session.recoveryKeys.fallBackTo(session.recoveryKeys.acceptRoot());
+      outbox.withdrawEnvelopes(channel);
+      handshaker.startRecovery(session, restores.unconfirmedSessionId, Initiation.UNKNOWN_INSTANCE);
+    } else {
+      throw createNothingPending(channel);
+    }
+    saveAndSend(channel);
+  }
+
+  void decline(Channel channel) {
+    if (isIntroduced(channel)) {
+      remove(channel);
+      return;
+    }
+    if (channel.referral == null && !channel.session.restores.awaitsConfirmation) {
+      throw createNothingPending(channel);
+    }
+    store.requireSpace(0);
+    if (channel.referral != null) {
+      channel.referral = null;
+    } else {
+      channel.session.restores.awaitsConfirmation = false;
+    }
+    channels.markRekeyed(channel);
+    channels.requestResendScan(channel);
+    channels.save(channel);
+  }
+
+  /** Returns whether the contact exists only as a pending introduction. */
+  static boolean isIntroduced(Channel channel) {
+    return channel.referral != null && channel.session.getState() == Session.State.NONE;
+  }
+
+  private void acceptReferral(Channel channel, Referral referral) {
+    Notice notice = Notice.decode(referral.introduction());
+    Invitation invitation = notice == null ? null : notice.invitation();
+    if (notice == null || invitation == null) {
+      throw new RefusedException(
+          "nothing_pending",
+          "the device of '"
+              + channel.name
+              + "' is reported as replaced, but nobody has introduced the new one yet");
+    }
+    if (Arrays.equals(channel.session.peerStaticKey, invitation.staticKey())) {
+      // A repeated introduction of one device does not replace that device.
+      channel.session.peerStaticKey = null;
+    }
+    forgetDevice(channel);
+    Channel introducer = channels.find(referral.introducerId());
+    channel.referral = null;
+    if (introducer != null) {
+      channel.introducerId = introducer.id;
+      channel.introducerName = introducer.name;
+    }
+    channel.zones.announced = zones.getOwnZones();
+    if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
+      handshaker.acceptInvitation(channel.session, invitation);
+    } else {
+      channel.session.peerStaticKey = invitation.staticKey();
+      handshaker.awaitInitiation(channel.session, invitation);
+    }
+  }
+
+  /** Cuts the contact's device off, and keeps the pending messages for the next one. */
+  private void forgetDevice(Channel channel) {
+    byte[] key = channel.session.peerStaticKey;
+    if (key != null) {
+      long[] hashes = channel.replacedKeyHashes;
+      channel.replacedKeyHashes = new long[Math.min(Notice.MAX_REPLACED_KEYS, hashes.length + 1)];
+      channel.replacedKeyHashes[0] = Fields.hash64(key);
+      System.arraycopy(
+          hashes, 0, channel.replacedKeyHashes, 1, channel.replacedKeyHashes.length - 1);
+    }
+    outbox.withdrawEnvelopes(channel);
+    for (OutboxEntry entry : channel.pendingMessages) {
+      // An introduction works only for the device whose key the other contact was given.
+      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0 && !entry.isTeamCopy()) {
+        outbox.finish(entry, OutboxEntry.CANCELLED);
+      }
+    }
+    channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
+    channel.sendOrder.startDevice(channel.pendingMessages);
+    channel.forgetDevice();
+    stopLists(channel);
+  }
+
+  /** A device that is cut off must not go on writing to its lists. */
+  private void stopLists(Channel owner) {
+    for (Channel channel : channels.getAll()) {
+      if (channel.group != null
+          && channel.group.ownerId == owner.id
+          && !channel.session.receiveChains.isEmpty()) {
+        channel.session.receiveChains.clear();
+        channels.save(channel);
+        channels.markRekeyed(channel);
+      }
+    }
+  }
+
+  private String inviteDevice(Channel channel) {
+    channel.zones.announced = zones.getOwnZones();
+    Invitation invitation =
+        createInvitation(
+            identity.getPublicKey(),
+            random.nextBytes(Fields.KEY_BYTES),
+            Zones.getHome(channel.zones.announced),
+            handshaker.getFirstEpoch());
+    handshaker.awaitInitiation(channel.session, invitation);
+    channels.save(channel);
+    return invitation.toUri();
+  }
+
+  private Notice createIntroduction(Notice.Type type, Channel subject, byte[] secret) {
+    byte[] key = subject.session.peerStaticKey;
+    if (key == null) {
+      throw new RefusedException(
+          "contact_blocked",
+          "contact '" + subject.name + "' cannot be introduced: its static key is not known");
+    }
+    int zone = Zones.getHome(subject.zones.peer);
+    if (zone == Zones.NONE) {
+      throw new RefusedException(
+          "contact_blocked",
+          "contact '" + subject.name + "' cannot be introduced before it has connected");
+    }
+    return new Notice(
+        type,
+        createInvitation(key, secret, zone, handshaker.getFirstEpoch()),
+        subject.name,
+        subject.replacedKeyHashes);
+  }
+
+  private Invitation createInvitation(byte[] staticKey, byte[] secret, int zone, int firstEpoch) {
+    return new Invitation(
+        staticKey, secret, zone, firstEpoch, Invitation.computeNetworkId(network));
+  }
+
+  private void checkInvitation(Invitation invitation) {
+    if (Arrays.equals(invitation.staticKey(), identity.getPublicKey())) {
+      throw new RefusedException(
+          "invitation_own", "this node created the invitation; the contact must accept it");
+    }
+    if (invitation.networkId() != 0
+        && invitation.networkId() != Invitation.computeNetworkId(network)) {
+      throw new RefusedException(
+          "invitation_other_network",
+          "the invitation is for another network; both devices must join the same one");
+    }
+    if (!zones.isInNetwork(invitation.zone())) {
+      throw new RefusedException(
+          "invitation_other_network",
+          "the invitation names zone "
+              + invitation.zone()
+              + ", which this node's network file lacks: it is for another network, or the file is out of date");
+    }
+    if (!invitation.hasValidKey()) {
+      throw Invitation.createRefusal("the invitation's key is invalid: it is a low-order point");
+    }
+    long hash = Fields.hash64(invitation.secret());
+    for (Channel channel : channels.getAll()) {
+      if (channel.session.acceptedInvitationHash == hash) {
+        throw new RefusedException(
+            "invitation_used", "the invitation was already accepted as '" + channel.name + "'");
+      }
+    }
+  }
+
+  private void prepareHandshake() {
+    if (Zones.getHome(zones.getOwnZones()) == Zones.NONE) {
+      throw new RefusedException(
+          "zone_unknown",
+          "the home zone is unknown, so a contact could not reply; set a position first");
+    }
+    store.requireSpace(0);
+  }
+
+  private void saveAndSend(Channel channel) {
+    channels.save(channel);
+    scheduler.runChannelNow(channel);
+  }
+
+  static RefusedException createNothingPending(Channel channel) {
+    return new RefusedException(
+        "nothing_pending", "contact '" + channel.name + "' has nothing to confirm or decline");
+  }
+}

@@ -1,0 +1,118 @@
+package org.driftpost.core.channel.contact;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.Referral;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.StaticKeys;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Describes channels as the owner sees them. */
+final class ContactViews {
+  private static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
+
+  private final NodeClock clock;
+  private final Identity identity;
+  private final Channels channels;
+
+  ContactViews(NodeClock clock, Identity identity, Channels channels) {
+    this.clock = clock;
+    this.identity = identity;
+    this.channels = channels;
+  }
+
+  List<Contact> describeAll(Collection<Channel> selected) {
+    List<Contact> contacts = new ArrayList<>();
+    selected.forEach(channel -> contacts.add(describe(channel)));
+    contacts.sort(Comparator.comparing(Contact::name));
+    return contacts;
+  }
+
+  Contact describe(Channel channel) {
+    Referral replacement = ContactManager.isIntroduced(channel) ? null : channel.referral;
+    return new Contact(
+        channel.id,
+        channel.name,
+        getState(channel),
+        StaticKeys.formatSafetyNumber(channel.session, identity),
+        channel.introducerName.isEmpty()
+            ? null
+            : findName(channel.introducerId, channel.introducerName),
+        channel.introducerId,
+        findProblem(channel),
+        replacement == null ? null : findName(replacement.introducerId(), ""),
+        channel.session.restores.peerRestoreNoticeSeconds,
+        channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
+        channel.group == null ? null : describeGroup(channel.group));
+  }
+
+  private Contact.Group describeGroup(Group group) {
+    List<Long> memberIds = new ArrayList<>();
+    group.listMembers(channels).forEach(member -> memberIds.add(member.id));
+    return new Contact.Group(group.announceOnly, group.isOwned(), memberIds);
+  }
+
+  /** Returns the contacts that {@code introducerId} introduced, directly or through others. */
+  List<Contact> listIntroduced(long introducerId) {
+    Set<Channel> introduced = new HashSet<>();
+    LongHashSet introducerIds = LongHashSet.from(introducerId);
+    for (int previousCount = -1; previousCount < introduced.size(); ) {
+      previousCount = introduced.size();
+      for (Channel channel : channels.getAll()) {
+        if (introducerIds.contains(channel.introducerId) && introducerIds.add(channel.id)) {
+          introduced.add(channel);
+        }
+      }
+    }
+    return describeAll(introduced);
+  }
+
+  private String findName(long contactId, String fallbackName) {
+    Channel channel = channels.find(contactId);
+    return channel == null || channel.name.isEmpty() ? fallbackName : channel.name;
+  }
+
+  private static Contact.State getState(Channel channel) {
+    return switch (channel.session.getState()) {
+      case NONE ->
+          channel.removed
+              ? Contact.State.REMOVED
+              : channel.referral != null ? Contact.State.INTRODUCED : Contact.State.ESTABLISHED;
+      case INVITED -> Contact.State.INVITED;
+      case ANSWERED, ESTABLISHED -> Contact.State.ESTABLISHED;
+      case INITIATED, STALE, SUPERSEDED, REJECTED -> Contact.State.CONNECTING;
+    };
+  }
+
+  private Contact.@Nullable Problem findProblem(Channel channel) {
+    Session session = channel.session;
+    if (channel.referral != null && !ContactManager.isIntroduced(channel)) {
+      return channel.referral.hasIntroduction()
+          ? Contact.Problem.REPLACEMENT_OFFERED
+          : Contact.Problem.REPLACEMENT_REPORTED;
+    }
+    if (session.isStopped()) {
+      return session.getState() == Session.State.SUPERSEDED
+          ? Contact.Problem.SUPERSEDED
+          : Contact.Problem.INVITATION_USED;
+    }
+    if (session.restores.awaitsConfirmation) {
+      return Contact.Problem.RESTORE_UNCONFIRMED;
+    }
+    return channel.isUnansweredSince(clock.getConfirmedSeconds() - UNANSWERED_SECONDS)
+        ? Contact.Problem.UNANSWERED
+        : null;
+  }
+}

@@ -1,0 +1,486 @@
+package org.driftpost.core.channel.contact;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Conversation;
+import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.mailbox.Drafts;
+import org.driftpost.core.channel.mailbox.Inbox;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.Maintenance;
+import org.driftpost.core.channel.protocol.MessageComposer;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the owner's requests, passes them on, and commits. */
+public final class StoredMessenger implements Messenger {
+  private static final int MAX_RETENTION_DAYS = 3650;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Identity identity;
+  private final Channels channels;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Drafts drafts;
+  private final Maintenance maintenance;
+  private final ContactManager contacts;
+  private final MessageComposer composer;
+  private final GroupManager groups;
+  private final ContactViews views;
+  private final Conversations conversations;
+
+  public StoredMessenger(
+      ChannelStore store,
+      NodeClock clock,
+      Identity identity,
+      Channels channels,
+      Inbox inbox,
+      Outbox outbox,
+      Drafts drafts,
+      Maintenance maintenance,
+      ContactManager contacts,
+      MessageComposer composer,
+      GroupManager groups) {
+    this.groups = groups;
+    this.store = store;
+    this.clock = clock;
+    this.identity = identity;
+    this.channels = channels;
+    this.inbox = inbox;
+    this.outbox = outbox;
+    this.drafts = drafts;
+    this.maintenance = maintenance;
+    this.contacts = contacts;
+    this.composer = composer;
+    views = new ContactViews(clock, identity, channels);
+    conversations = new Conversations(store, clock, channels, inbox, outbox, drafts, views);
+  }
+
+  @Override
+  public String createInvitation(String name) {
+    return commitResult(() -> contacts.createInvitation(name));
+  }
+
+  @Override
+  public @Nullable String findInvitation(long contactId) {
+    return contacts.findInvitation(channels.get(contactId));
+  }
+
+  @Override
+  public void acceptInvitation(String name, String uri) {
+    Invitation invitation = Invitation.parse(uri);
+    commitChange(() -> contacts.acceptInvitation(name, invitation));
+  }
+
+  @Override
+  public void importChannel(String name, byte[] secret, boolean initiator, int peerZone) {
+    commitChange(
+        () -> contacts.importChannel(name, secret, initiator, peerZone, clock.getNowSeconds()));
+  }
+
+  @Override
+  public void importChannel(
+      String name, byte[] secret, boolean initiator, int peerZone, long agreedSeconds) {
+    commitChange(() -> contacts.importChannel(name, secret, initiator, peerZone, agreedSeconds));
+  }
+
+  @Override
+  public long createGroup(String name, List<String> memberNames, boolean announceOnly) {
+    return commitResult(() -> groups.create(name, memberNames, announceOnly));
+  }
+
+  @Override
+  public void setGroupMembers(long groupId, List<String> memberNames) {
+    commitChange(() -> groups.setMembers(channels.get(groupId), memberNames));
+  }
+
+  @Override
+  public void importOwnedList(
+      String name, byte[] secret, List<String> memberNames, long agreedSeconds) {
+    commitChange(() -> groups.importList(name, null, memberNames, secret, agreedSeconds));
+  }
+
+  @Override
+  public void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds) {
+    commitChange(
+        () ->
+            groups.importList(
+                name, channels.get(ownerName), Collections.emptyList(), secret, agreedSeconds));
+  }
+
+  @Override
+  public long getRestoreSeconds() {
+    return identity.getRestoreSeconds();
+  }
+
+  @Override
+  public List<Contact> listContacts() {
+    return views.describeAll(channels.getAll());
+  }
+
+  @Override
+  public @Nullable Contact findContact(String name) {
+    Channel channel = channels.find(name);
+    return channel == null ? null : views.describe(channel);
+  }
+
+  @Override
+  public @Nullable Contact findContact(long contactId) {
+    Channel channel = channels.find(contactId);
+    return channel == null ? null : views.describe(channel);
+  }
+
+  @Override
+  public void renameContact(long contactId, String newName) {
+    contacts.rename(channels.get(contactId), newName);
+    store.commit();
+  }
+
+  @Override
+  public void removeContact(String name) {
+    clock.update();
+    contacts.remove(channels.get(name));
+    eraseDeleted();
+  }
+
+  @Override
+  public List<Contact> listIntroducedContacts(long contactId) {
+    return views.listIntroduced(contactId);
+  }
+
+  @Override
+  public String replaceContact(String name) {
+    requireReady();
+    String uri = contacts.replaceDevice(channels.get(name));
+    eraseDeleted();
+    return uri;
+  }
+
+  @Override
+  public void reportReplacement(long replacedContactId, long recipientContactId) {
+    commitChange(
+        () ->
+            contacts.reportReplacement(
+                channels.get(replacedContactId), channels.get(recipientContactId)));
+  }
+
+  @Override
+  public void introduceContacts(String firstName, String secondName) {
+    commitChange(() -> contacts.introduce(channels.get(firstName), channels.get(secondName)));
+  }
+
+  @Override
+  public void confirmContact(long contactId) {
+    Channel channel = channels.get(contactId);
+    Session previous = channel.session;
+    requireReady();
+    if (channel.group != null) {
+      groups.accept(channel);
+    } else {
+      contacts.confirm(channel);
+    }
+    if (previous.equals(channel.session)) {
+      store.commit();
+    } else {
+      eraseDeleted();
+    }
+  }
+
+  @Override
+  public void declineContact(long contactId) {
+    clock.update();
+    contacts.decline(channels.get(contactId));
+    maintenance.forgetUnusedChannels();
+    store.commit();
+  }
+
+  @Override
+  public long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
+    OutboxEntry existing = outbox.findByKey(idempotencyKey);
+    if (existing != null) {
+      return existing.messageId;
+    }
+    MessageComposer.checkMessage(text, ttlSeconds);
+    return commitResult(
+        () -> {
+          Channel channel = channels.get(name);
+          return channel.group != null
+              ? groups.send(channel, text, ttlSeconds, idempotencyKey)
+              : composer.send(channel, text, ttlSeconds, idempotencyKey);
+        });
+  }
+
+  @Override
+  public long resendMessage(long messageId) {
+    return commitResult(() -> composer.resend(getSentEntry(messageId)));
+  }
+
+  @Override
+  public int resendRefusedMessages(long contactId) {
+    Channel channel = channels.get(contactId);
+    int[] count = {0};
+    runBatch(
+        () -> {
+          for (OutboxEntry entry :
+              outbox.entries.select(
+                  candidate -> candidate.channel.equals(channel) && candidate.isRefused())) {
+            if (entry.isListed()) {
+              resendMessage(entry.messageId);
+              count[0]++;
+            }
+          }
+        });
+    return count[0];
+  }
+
+  @Override
+  public void cancelMessage(long messageId) {
+    refresh();
+    composer.cancel(getSentEntry(messageId));
+    store.commit();
+  }
+
+  @Override
+  public void deleteMessage(long messageId) {
+    refresh();
+    OutboxEntry sent = outbox.findById(messageId);
+    if (sent != null) {
+      deleteSent(sent);
+    } else if (!inbox.deleteMessages(entry -> entry.messageId == messageId)) {
+      throw createUnknownMessage(messageId);
+    }
+    eraseDeleted();
+  }
+
+  @Override
+  public void deleteConversation(long contactId) {
+    refresh();
+    Channel channel = channels.getIncludingRemoved(contactId);
+    outbox
+        .entries
+        .select(entry -> entry.getConversation().equals(channel) && entry.isListed())
+        .forEach(this::deleteSent);
+    inbox.deleteMessages(entry -> entry.getConversation().equals(channel));
+    drafts.saveDraft(channel, new byte[0]);
+    channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
+    if (!channel.removed && store.reserveSpace(0)) {
+      channels.save(channel);
+    }
+    eraseDeleted();
+  }
+
+  @Override
+  public List<ReceivedMessage> receive(int maxCount) {
+    refresh();
+    if (!maintenance.isReady()) {
+      return new ArrayList<>();
+    }
+    List<ReceivedMessage> messages = inbox.takeReceivable(maxCount);
+    if (!messages.isEmpty()) {
+      store.commitNow();
+    }
+    return messages;
+  }
+
+  @Override
+  public List<ReceivedMessage> listInbox(MessageQuery query) {
+
+    Predicate<Channel> filter = channels.createNameFilter(query.contactName());
+    return inbox.entries.listMessages(
+        query,
+        entry -> filter.test(entry.getConversation()),
+        entry -> entry.readMessage(store, channels));
+  }
+
+  @Override
+  public List<SentMessage> listOutbox(MessageQuery query, Set<SentMessage.State> states) {
+    clock.update();
+    Predicate<Channel> filter = channels.createNameFilter(query.contactName());
+    return outbox.entries.listMessages(
+        query,
+        entry ->
+            filter.test(entry.getConversation())
+                && states.contains(entry.getState(clock.getWallSeconds())),
+        outbox::readMessage);
+  }
+
+  @Override
+  public @Nullable SentMessage findSentMessage(long messageId) {
+    return readSent(outbox.findById(messageId));
+  }
+
+  @Override
+  public @Nullable SentMessage findSentMessage(String idempotencyKey) {
+    return readSent(outbox.findByKey(idempotencyKey));
+  }
+
+  @Override
+  public Conversation.Listing listConversations(long sinceRevision) {
+    clock.update();
+    return conversations.listConversations(sinceRevision);
+  }
+
+  @Override
+  public Conversation.Page listConversation(
+      long contactId, @Nullable String cursor, boolean forward, int maxCount) {
+    clock.update();
+    return conversations.listItems(
+        channels.getIncludingRemoved(contactId), cursor, forward, maxCount);
+  }
+
+  @Override
+  public void markRead(long contactId, long @Nullable [] messageIds) {
+    Channel channel = channels.getIncludingRemoved(contactId);
+    LongHashSet selectedIds = messageIds == null ? null : LongHashSet.from(messageIds);
+    List<InboxEntry> selected =
+        inbox.entries.select(
+            entry ->
+                entry.getConversation().equals(channel)
+                    && isUnread(entry)
+                    && (selectedIds == null || selectedIds.contains(entry.messageId)));
+    if (!selected.isEmpty()) {
+      selected.forEach(inbox::markRead);
+      channels.markChanged(channel);
+      store.commit();
+    }
+  }
+
+  @Override
+  public int getUnreadCount() {
+
+    return inbox.entries.select(StoredMessenger::isUnread).size();
+  }
+
+  @Override
+  public @Nullable ReceivedMessage findNewestUnread() {
+
+    List<ReceivedMessage> newest =
+        inbox.entries.listMessages(
+            MessageQuery.selectNewest(null, 1),
+            StoredMessenger::isUnread,
+            entry -> entry.readMessage(store, channels));
+    return newest.isEmpty() ? null : newest.get(0);
+  }
+
+  @Override
+  public byte[] getDraft(long contactId) {
+    return drafts.readDraft(channels.getIncludingRemoved(contactId));
+  }
+
+  @Override
+  public void setDraft(long contactId, byte[] draft) {
+    drafts.saveDraft(channels.get(contactId), draft);
+    store.commit();
+  }
+
+  @Override
+  public int getRetentionDays() {
+    return identity.getRetentionDays();
+  }
+
+  @Override
+  public void setRetentionDays(int days) {
+    if (days < 1 || days > MAX_RETENTION_DAYS) {
+      throw new RefusedException(
+          "the retention is " + days + " days; it must be between 1 and " + MAX_RETENTION_DAYS);
+    }
+    clock.update();
+    identity.setRetentionDays(days);
+    maintenance.removeOldMessages();
+    eraseDeleted();
+  }
+
+  @Override
+  public void runBatch(Runnable action) {
+    store.runBatch(action);
+  }
+
+  @Override
+  public double getOutboxUsedShare() {
+    return outbox.getPendingShare();
+  }
+
+  private void deleteSent(OutboxEntry entry) {
+    store.commitIfStagingIsFull();
+    composer.withdraw(entry);
+    outbox.remove(entry);
+  }
+
+  /** Until an old body is erased it is readable, and damage to the new one would bring it back. */
+  private void eraseDeleted() {
+    maintenance.forgetUnusedChannels();
+    // The daily erasure finishes one that a crash interrupts.
+    identity.requestErasure();
+    store.commitAndErase();
+  }
+
+  private OutboxEntry getSentEntry(long messageId) {
+    OutboxEntry entry = outbox.findById(messageId);
+    if (entry == null) {
+      throw createUnknownMessage(messageId);
+    }
+    return entry;
+  }
+
+  private @Nullable SentMessage readSent(@Nullable OutboxEntry entry) {
+    clock.update();
+    return entry == null ? null : outbox.readMessage(entry);
+  }
+
+  private void commitChange(Runnable change) {
+    requireReady();
+    change.run();
+    store.commit();
+  }
+
+  private <T> T commitResult(Supplier<T> change) {
+    requireReady();
+    T result = change.get();
+    store.commit();
+    return result;
+  }
+
+  private void refresh() {
+    clock.update();
+    maintenance.catchUp();
+  }
+
+  private void requireReady() {
+    refresh();
+    if (!clock.isTrusted()) {
+      throw new RefusedException(
+          "clock_untrusted", "the clock is not trusted; set the time, or confirm it, first");
+    }
+    if (!maintenance.isReady()) {
+      throw new RefusedException("store_full", "The disk is full: free some space, then try again");
+    }
+  }
+
+  private static boolean isUnread(InboxEntry entry) {
+    return entry.isListed() && entry.hasAnyFlag(InboxEntry.UNREAD);
+  }
+
+  private static RefusedException createUnknownMessage(long messageId) {
+    return new RefusedException(
+        "unknown_message", "there is no message with the ID " + Long.toHexString(messageId));
+  }
+}

@@ -1,0 +1,115 @@
+package org.driftpost.core.channel.direct;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.protocol.Maintenance;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.channel.wire.DirectSlots;
+import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Direct delivery over one link, in {@link DirectSlots}. Both sides play both roles:
+ *
+ * <ol>
+ *   <li>The sender offers salted direct addresses of its send chains, padded to a fixed count.
+ *   <li>A receiver that recognizes one answers with its receipts, which proves that it has the key.
+ *   <li>The sender sends its pending packets, and the receiver acknowledges each record.
+ * </ol>
+ */
+public final class DirectSession implements DirectExchange {
+  private final ChannelStore store;
+  private final Maintenance maintenance;
+  private final DirectSlots slots;
+  private final DirectSender sender;
+  private final DirectReceiver receiver;
+  private int sentCount;
+  private int receivedCount;
+
+  public DirectSession(
+      ChannelStore store,
+      Maintenance maintenance,
+      DirectSlots slots,
+      DirectSender sender,
+      DirectReceiver receiver) {
+    this.store = store;
+    this.maintenance = maintenance;
+    this.slots = slots;
+    this.sender = sender;
+    this.receiver = receiver;
+  }
+
+  @Override
+  public byte @Nullable [] pollRecord() {
+    if (!slots.isDue(sentCount, receivedCount)) {
+      return null;
+    }
+    maintenance.catchUp();
+    boolean hasContent =
+        maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
+    if (sentCount > 0 && !hasContent && !slots.isPadded()) {
+      return null;
+    }
+    ByteBuffer slot = ByteBuffer.allocate(slots.getBytes(sentCount));
+    if (sentCount == 0) {
+      putRecord(slot, sender.createFirstOffer(maintenance.isReady()));
+    } else if (hasContent) {
+      fillSlot(slot);
+      // A record must not vouch for state that a crash could undo.
+      store.commit();
+    }
+    if (slot.position() == 0 && !slots.isPadded()) {
+      return null;
+    }
+    sentCount++;
+    return slots.isPadded() ? slot.array() : Fields.toArray(slot);
+  }
+
+  @Override
+  public void handleRecord(byte[] buffer, int offset, int length) {
+    receivedCount++;
+    maintenance.catchUp();
+    ByteBuffer slot = ByteBuffer.wrap(buffer, offset, length);
+    boolean changed = false;
+    for (ByteBuffer record;
+        maintenance.isReady() && (record = DirectRecords.getFramed(slot)) != null; ) {
+      changed |= record.remaining() > 1 && applyRecord(record);
+    }
+    if (changed) {
+      store.commit();
+    }
+  }
+
+  private void fillSlot(ByteBuffer slot) {
+    while (true) {
+      int maxBytes = slot.remaining() - Short.BYTES;
+      byte[] record = receiver.pollRecord(maxBytes);
+      if (record == null) {
+        record = sender.pollRecord(maxBytes);
+      }
+      if (record == null) {
+        return;
+      }
+      putRecord(slot, record);
+    }
+  }
+
+  /** Returns whether it staged a change. */
+  private boolean applyRecord(ByteBuffer record) {
+    byte type = record.get();
+    if (type == DirectRecords.OFFER) {
+      receiver.handleOffer(record);
+      return false;
+    }
+    int entry = Fields.getUnsignedByte(record);
+    byte[] ciphertext = Fields.getBytes(record, record.remaining());
+    return type == DirectRecords.RECEIPTS
+        ? sender.handleReceipts(entry, ciphertext)
+        : type == DirectRecords.PACKETS
+            && receiver.handlePackets(entry, ciphertext, sender::requestOffer);
+  }
+
+  private static void putRecord(ByteBuffer slot, byte[] record) {
+    slot.putShort((short) record.length).put(record);
+  }
+}

@@ -1,0 +1,350 @@
+package org.driftpost.core.channel.mailbox;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.WritingOrder;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivered messages. One record is both the message and its deduplication entry, so the two are
+ * always committed together. A message that is deleted before its expiry loses only its text.
+ */
+public final class Inbox {
+  /** The inbox's share of the store, and one contact's share of the inbox. */
+  private static final double STORE_SHARE = 0.5;
+
+  private static final double CHANNEL_SHARE = 0.75;
+
+  /** A full inbox frees one part in this many at once, so that scans are rare. */
+  private static final int FREED_QUOTA_DIVISOR = 16;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Identity identity;
+  private final Channels channels;
+
+  /** Every entry that is not held. */
+  public final MessageIndex<InboxEntry> entries = new MessageIndex<>();
+
+  private final List<InboxEntry> held = new ArrayList<>(0);
+
+  /** The entries that {@code receive} may hand out. Others are removed lazily. */
+  private final ArrayDeque<InboxEntry> receivable = new ArrayDeque<>();
+
+  private boolean receivableSorted;
+
+  /** Keyed by message ID xor channel ID, which the contact does not know. Never iterated. */
+  private final LongObjectHashMap<InboxEntry> delivered = new LongObjectHashMap<>();
+
+  private long usedBytes;
+
+  public Inbox(ChannelStore store, NodeClock clock, Identity identity, Channels channels) {
+    this.store = store;
+    this.clock = clock;
+    this.identity = identity;
+    this.channels = channels;
+    List<InboxEntry> loaded = new ArrayList<>();
+    store.records.forEach(
+        RecordType.INBOX,
+        (recordId, buffer, offset, length) -> {
+          InboxEntry entry = InboxEntry.decode(ByteBuffer.wrap(buffer, offset, length), channels);
+          entry.recordId = recordId;
+          entry.state = store.records.getState(recordId);
+          loaded.add(entry);
+        });
+    loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
+    for (InboxEntry entry : loaded) {
+      index(entry);
+      if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
+        Receipts.addPending(channels, entry);
+      } else if (entry.getExpirySeconds() > clock.getNowSeconds()) {
+        Receipts.addSent(channels, entry);
+      }
+    }
+  }
+
+  /** Returns the entry of an already delivered message, or null. */
+  public @Nullable InboxEntry find(Channel channel, long messageId) {
+    return delivered.get(messageId ^ channel.id);
+  }
+
+  /** Returns whether a stored message has this position and text, as after a manual resend. */
+  public boolean hasOriginal(Channel channel, long orderKey, byte[] text) {
+    for (InboxEntry entry :
+        entries.select(
+            candidate -> candidate.orderKey == orderKey && candidate.channel.equals(channel))) {
+      if (entry.isListed() && Arrays.equals(entry.readText(store), text)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Stages a message, or only its deduplication entry unless {@code visible}. Returns null if the
+   * inbox or the contact's share of it is full.
+   */
+  public @Nullable InboxEntry add(
+      Channel channel, @Nullable Channel team, Packet packet, long orderKey, boolean visible) {
+    InboxEntry entry = new InboxEntry(channel, packet, clock.getNowSeconds());
+    entry.orderKey = orderKey;
+    entry.team = team;
+    byte[] body = entry.encode(visible ? packet.body : null);
+    if (!reserveSpace(channel, body.length)) {
+      return null;
+    }
+    entry.state =
+        !visible
+            ? InboxEntry.HANDED_OUT | InboxEntry.HIDDEN
+            : InboxEntry.UNREAD
+                | (orderKey < entry.getConversation().readOrderKey ? InboxEntry.LATE : 0)
+                | (isTooEarly(entry) ? InboxEntry.HELD : 0);
+    entry.setListNumber(identity.takeListNumber());
+    entry.recordId = store.put(-1, RecordType.INBOX, body, entry.state);
+    index(entry);
+    return entry;
+  }
+
+  /**
+   * Stages the listing of the held messages whose time has come; returns whether there were any.
+   */
+  public boolean releaseHeld() {
+    if (held.isEmpty()) {
+      return false;
+    }
+    int heldCount = held.size();
+    for (Iterator<InboxEntry> iterator = held.iterator(); iterator.hasNext(); ) {
+      InboxEntry entry = iterator.next();
+      if (!isTooEarly(entry)) {
+        iterator.remove();
+        release(entry);
+        channels.markChanged(entry.getConversation());
+      }
+    }
+    return held.size() < heldCount;
+  }
+
+  /** Returns the listed and the held messages that match. */
+  public List<InboxEntry> selectMessages(Predicate<InboxEntry> filter) {
+    List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
+    held.stream().filter(filter).forEach(selected::add);
+    return selected;
+  }
+
+  /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
+  public List<ReceivedMessage> takeReceivable(int maxCount) {
+    retireExpired();
+    if (!receivableSorted && receivable.size() > 1) {
+      receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
+      List<InboxEntry> sorted =
+          WritingOrder.sortWithinContacts(
+              receivable, entry -> entry.getConversation().id, entry -> entry.orderKey);
+      receivable.clear();
+      receivable.addAll(sorted);
+      receivableSorted = true;
+    }
+    List<ReceivedMessage> messages = new ArrayList<>();
+    for (Iterator<InboxEntry> iterator = receivable.iterator();
+        iterator.hasNext() && messages.size() < maxCount; ) {
+      InboxEntry entry = iterator.next();
+      if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)
+          && entry.getDeadlineSeconds() > clock.getNowSeconds()) {
+        messages.add(entry.readMessage(store, channels));
+        iterator.remove();
+        markHandedOut(entry);
+        entry.getConversation().readOrderKey =
+            Math.max(entry.getConversation().readOrderKey, entry.orderKey);
+      }
+    }
+    return messages;
+  }
+
+  /** Stages that no present message is ever handed out. */
+  public void markAllHandedOut() {
+    held.forEach(this::markHandedOut);
+    receivable.forEach(this::markHandedOut);
+    receivable.clear();
+  }
+
+  public void markRead(InboxEntry entry) {
+    if (entry.hasAnyFlag(InboxEntry.UNREAD)) {
+      entry.changeFlags(store, 0, InboxEntry.UNREAD);
+      entry.getConversation().readOrderKey =
+          Math.max(entry.getConversation().readOrderKey, entry.orderKey);
+    }
+  }
+
+  /** Stages the deletion of every message that matches, and returns whether there was any. */
+  public boolean deleteMessages(Predicate<InboxEntry> filter) {
+    for (InboxEntry entry : new ArrayList<>(held)) {
+      if (filter.test(entry)) {
+        held.remove(entry);
+        release(entry);
+      }
+    }
+    List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
+    for (InboxEntry entry : selected) {
+      store.commitIfStagingIsFull();
+      delete(entry);
+    }
+    return !selected.isEmpty();
+  }
+
+  /** Stages the removal of expired deduplication entries, and of messages past the retention. */
+  public void removeOld(long storedBeforeSeconds) {
+    removeExpiredHidden();
+    for (InboxEntry entry :
+        entries.select(
+            candidate ->
+                candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
+      store.commitIfStagingIsFull();
+      delete(entry);
+      entry.getConversation().receiveOrder.forgetMissingBefore(entry.orderKey);
+      identity.requestErasure();
+    }
+  }
+
+  private boolean reserveSpace(Channel channel, int bodyLength) {
+    retireExpired();
+    int recordBytes = RecordStore.getRecordBytes(bodyLength);
+    long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
+        || usedBytes + recordBytes > quotaBytes) {
+      removeExpiredHidden();
+    }
+    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
+      return false;
+    }
+    // Only the quota drops history: a full disk or a full commit is no reason to lose it.
+    if (usedBytes + recordBytes > quotaBytes) {
+      long targetBytes = quotaBytes - recordBytes - quotaBytes / FREED_QUOTA_DIVISOR;
+      for (InboxEntry entry : entries.select(candidate -> !isPinned(candidate))) {
+        if (usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
+          break;
+        }
+        delete(entry);
+      }
+    }
+    return usedBytes + recordBytes <= quotaBytes && store.reserveSpace(bodyLength);
+  }
+
+  private void index(InboxEntry entry) {
+    identity.raiseListNumber(entry.getListNumber());
+    delivered.put(entry.messageId ^ entry.channel.id, entry);
+    countBytes(entry, 1);
+    if (entry.hasAnyFlag(InboxEntry.HELD)) {
+      held.add(entry);
+    } else {
+      list(entry);
+    }
+  }
+
+  private void list(InboxEntry entry) {
+    entries.addEntry(entry);
+    if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
+      receivable.add(entry);
+      receivableSorted = false;
+    }
+    if (entry.isListed()
+        && (entry.hasAnyFlag(InboxEntry.HANDED_OUT) || !entry.hasAnyFlag(InboxEntry.UNREAD))) {
+      entry.getConversation().readOrderKey =
+          Math.max(entry.getConversation().readOrderKey, entry.orderKey);
+    }
+  }
+
+  /** A new list number puts the message after every cursor that a client may hold. */
+  private void release(InboxEntry entry) {
+    entry.setListNumber(identity.takeListNumber());
+    entry.changeFlags(store, 0, InboxEntry.HELD);
+    list(entry);
+  }
+
+  private boolean isTooEarly(InboxEntry entry) {
+    return entry.getCreatedSeconds() > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
+  }
+
+  private void retireExpired() {
+    while (!receivable.isEmpty()
+        && (isExpired(receivable.getFirst())
+            || receivable.getFirst().hasAnyFlag(InboxEntry.HANDED_OUT))) {
+      markHandedOut(receivable.remove());
+    }
+  }
+
+  private void removeExpiredHidden() {
+    entries
+        .select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isExpired(entry))
+        .forEach(this::remove);
+  }
+
+  private void markHandedOut(InboxEntry entry) {
+    if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
+      countBytes(entry, -1);
+      entry.changeFlags(store, InboxEntry.HANDED_OUT, 0);
+      countBytes(entry, 1);
+    }
+  }
+
+  private void delete(InboxEntry entry) {
+    markHandedOut(entry);
+    if (isExpired(entry)) {
+      remove(entry);
+    } else {
+      int oldBytes = store.getRecordBytes(entry.recordId);
+      store.records.replace(entry.recordId, entry.encode(null));
+      entry.changeFlags(store, InboxEntry.HIDDEN, InboxEntry.UNREAD);
+      usedBytes -= oldBytes;
+      countBytes(entry, 1);
+    }
+    channels.markChanged(entry.getConversation());
+  }
+
+  private void remove(InboxEntry entry) {
+    countBytes(entry, -1);
+    store.records.remove(entry.recordId);
+    entry.recordId = -1;
+    entries.handleRemoval();
+    delivered.remove(entry.messageId ^ entry.channel.id);
+    if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
+      entry.channel.pendingReceipts.remove(entry);
+    }
+    identity.handleEntryRemoval(entry.getListNumber());
+    if (entry.getExpirySeconds() > identity.deduplicationFloorSeconds) {
+      identity.deduplicationFloorSeconds = entry.getExpirySeconds();
+      identity.saveState();
+    }
+  }
+
+  private void countBytes(InboxEntry entry, int sign) {
+    int bytes = sign * store.getRecordBytes(entry.recordId);
+    usedBytes += bytes;
+    entry.channel.pinnedInboxBytes += isPinned(entry) ? bytes : 0;
+    assert usedBytes >= 0 && entry.channel.pinnedInboxBytes >= 0 : "an inbox size is negative";
+  }
+
+  /** Returns whether the quota cannot free any of the entry's bytes. */
+  private static boolean isPinned(InboxEntry entry) {
+    return entry.hasAnyFlag(InboxEntry.HIDDEN) || !entry.hasAnyFlag(InboxEntry.HANDED_OUT);
+  }
+
+  private boolean isExpired(InboxEntry entry) {
+    return entry.getExpirySeconds() <= clock.getConfirmedSeconds();
+  }
+}

@@ -1,0 +1,449 @@
+package org.driftpost.core.channel.mailbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.Transmission;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Sent messages. One stays until it is acknowledged or expires, and then as history. */
+public final class Outbox {
+  /** The outbox's share of the store. The node's own envelopes take about as much again. */
+  private static final double STORE_SHARE = 0.25;
+
+  /** A full outbox frees one part in this many at once, so that scans are rare. */
+  private static final int FREED_QUOTA_DIVISOR = 16;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Carrier carrier;
+  private final Identity identity;
+  private final Channels channels;
+  public final MessageIndex<OutboxEntry> entries = new MessageIndex<>();
+
+  // None of these maps is iterated.
+  private final IntObjectHashMap<OutboxEntry> byAcknowledgment = new IntObjectHashMap<>();
+  private final LongObjectHashMap<OutboxEntry> pendingByAddress = new LongObjectHashMap<>();
+  private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
+
+  private final LongArrayList obsoleteAddresses = new LongArrayList(0);
+  private long usedBytes;
+
+  public Outbox(
+      ChannelStore store, NodeClock clock, Carrier carrier, Identity identity, Channels channels) {
+    this.store = store;
+    this.clock = clock;
+    this.carrier = carrier;
+    this.identity = identity;
+    this.channels = channels;
+    List<OutboxEntry> loaded = new ArrayList<>();
+    store.records.forEach(
+        RecordType.OUTBOX,
+        (recordId, buffer, offset, length) -> {
+          OutboxEntry entry =
+              OutboxEntry.decode(
+                  ByteBuffer.wrap(buffer, offset, length), channels, obsoleteAddresses);
+          entry.recordId = recordId;
+          entry.state = store.records.getState(recordId);
+          loaded.add(entry);
+        });
+    loaded.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
+    for (OutboxEntry entry : loaded) {
+      if (entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT) || entry.channel.removed) {
+        entry.transmission = null;
+      }
+      index(entry);
+      for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+        pendingByAddress.put(entry.getTransmission().computeAddress(envelope), entry);
+      }
+    }
+  }
+
+  public @Nullable OutboxEntry findById(long messageId) {
+    OutboxEntry entry = byAcknowledgment.get((int) messageId);
+    return entry != null && entry.messageId == messageId && entry.isListed() ? entry : null;
+  }
+
+  public @Nullable OutboxEntry findByKey(@Nullable String idempotencyKey) {
+    return idempotencyKey == null ? null : byIdempotencyHash.get(hashKey(idempotencyKey));
+  }
+
+  public static long hashKey(String idempotencyKey) {
+    return Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
+  }
+
+  /** Returns whether no entry has the acknowledgment of {@code messageId}. */
+  public boolean isIdAvailable(long messageId) {
+    return !byAcknowledgment.containsKey((int) messageId);
+  }
+
+  /** As {@link #requireSpace}, but returns false instead of refusing. */
+  public boolean reserveSpace(int messageCount, int bodyLength) {
+    try {
+      requireSpace(messageCount, bodyLength);
+      return true;
+    } catch (RefusedException noSpace) {
+      return false;
+    }
+  }
+
+  /** Frees space for messages with {@code bodyLength} bytes in all, or refuses. */
+  public void requireSpace(int messageCount, int bodyLength) {
+    requireSpace(messageCount, bodyLength, true);
+  }
+
+  /** The new message takes over a retained original's share, so a full outbox accepts it. */
+  public void requireResendSpace(OutboxEntry original, int bodyLength) {
+    requireSpace(1, bodyLength, !isRetained(original));
+  }
+
+  private void requireSpace(int messageCount, int bodyLength, boolean enforceQuota) {
+    int bytes =
+        messageCount
+                * RecordStore.getRecordBytes(
+                    OutboxEntry.TYPICAL_OVERHEAD_BYTES + ContactNames.MAX_CHARACTERS)
+            + bodyLength;
+    long quotaBytes = getQuotaBytes();
+    if (usedBytes + bytes > quotaBytes) {
+      long targetBytes = quotaBytes - bytes - quotaBytes / FREED_QUOTA_DIVISOR;
+      for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
+        if (usedBytes > targetBytes) {
+          remove(entry);
+        }
+      }
+    }
+    if (enforceQuota && usedBytes + bytes > quotaBytes) {
+      throw new RefusedException(
+          "store_full",
+          "the store is full: "
+              + entries.select(this::isRetained).size()
+              + " messages await a receipt or a resend, and fill the outbox's "
+              + quotaBytes
+              + " bytes");
+    }
+    store.requireSpace(bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+  }
+
+  /** Stages a new entry, or the latest envelopes of a pending one. */
+  public void save(OutboxEntry entry, byte[] text) {
+    boolean isNew = entry.recordId < 0;
+    int oldBytes = isNew ? 0 : store.getRecordBytes(entry.recordId);
+    if (isNew) {
+      entry.setListNumber(identity.takeListNumber());
+    }
+    entry.recordId = store.put(entry.recordId, RecordType.OUTBOX, entry.encode(text), entry.state);
+    if (isNew) {
+      index(entry);
+    } else {
+      usedBytes += store.getRecordBytes(entry.recordId) - oldBytes;
+    }
+  }
+
+  /** Remembers a new envelope of a pending entry. The caller saves the entry. */
+  public void addEnvelope(OutboxEntry entry, int space, long secret) {
+    Transmission transmission = entry.getTransmission();
+    if (transmission.getEnvelopeCount() == Transmission.MAX_ENVELOPE_COUNT) {
+      carrier.removeOwnEnvelope(transmission.computeAddress(0));
+      pendingByAddress.remove(transmission.computeAddress(0));
+      transmission.removeOldestEnvelope();
+    }
+    transmission.addEnvelope(space, secret);
+    pendingByAddress.put(AddressSpace.computeAddress(space, secret), entry);
+  }
+
+  public void addListEnvelope(OutboxEntry entry, long address) {
+    entry.getTransmission().addEnvelope(Transmission.LIST_SPACE, address);
+    pendingByAddress.put(address, entry);
+  }
+
+  public void forgetEnvelopes(OutboxEntry entry) {
+    dropTransmission(entry);
+    entry.transmission = new Transmission();
+  }
+
+  /** Stages that this node gives away no further copy of the entry's envelopes. */
+  void withdrawEnvelopes(OutboxEntry entry) {
+    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+      carrier.removeOwnEnvelope(entry.getTransmission().computeAddress(envelope));
+    }
+  }
+
+  /** Withdraws the channel's envelopes; its messages are sealed again when it can send. */
+  public void withdrawEnvelopes(Channel channel) {
+    channel.pendingMessages.removeIf(entry -> entry.transmission == null);
+    for (OutboxEntry entry : channel.pendingMessages) {
+      withdrawEnvelopes(entry);
+      entry.getTransmission().sessionId = 0;
+    }
+    channel.resendDueSeconds = 0;
+  }
+
+  /**
+   * Lets a message of which no copy has left state which instance of the contact it is new to. The
+   * caller seals it again.
+   */
+  public void startOverIfUnsent(OutboxEntry entry) {
+    Transmission transmission = entry.getTransmission();
+    if (!transmission.loaded && !entry.hasAnyFlag(OutboxEntry.LEFT)) {
+      if (!entry.channel.session.sendsOn(transmission.sessionId)) {
+        withdrawEnvelopes(entry);
+      }
+      transmission.recipientInstance = entry.channel.session.restores.peerInstance;
+    }
+  }
+
+  /** Stages the removal of the envelopes that release 0.1.0 sealed. */
+  public void withdrawObsoleteEnvelopes() {
+    for (int i = 0; i < obsoleteAddresses.size(); i++) {
+      carrier.removeOwnEnvelope(obsoleteAddresses.get(i));
+    }
+    obsoleteAddresses.release();
+  }
+
+  public void handleEnvelopeSent(long address) {
+    OutboxEntry entry = pendingByAddress.get(address);
+    if (entry != null) {
+      setFlags(entry, OutboxEntry.SENT);
+    }
+  }
+
+  /** Stages an authenticated receipt from {@code channel}, also if the message has expired. */
+  public void handleAcknowledgment(Channel channel, int acknowledgment) {
+    OutboxEntry entry = byAcknowledgment.get(acknowledgment);
+    if (entry != null && channel.equals(entry.channel)) {
+      markDelivered(entry, 0);
+    } else if (entry != null && entry.channel.group != null && entry.channel.group.announceOnly) {
+      countGroupReceipt(entry, channel);
+    }
+  }
+
+  public void handleVaccine(long address) {
+    OutboxEntry entry = pendingByAddress.get(address);
+    if (entry != null && entry.channel.group == null) {
+      entry.channel.unansweredSinceSeconds = 0;
+      markDelivered(entry, address);
+    }
+  }
+
+  public void handleRefusal(Channel channel, int refusal) {
+    OutboxEntry entry = byAcknowledgment.get(refusal);
+    if (entry != null && channel.equals(entry.channel) && !entry.hasAnyFlag(OutboxEntry.FINISHED)) {
+      finish(entry, OutboxEntry.REFUSED);
+    }
+  }
+
+  /** Stages the end of the entry's sending, with {@code flags} as the reason. */
+  public void finish(OutboxEntry entry, int flags) {
+    cancelTeamCopies(entry);
+    withdrawEnvelopes(entry);
+    dropTransmission(entry);
+    setFlags(entry, flags);
+  }
+
+  public void setFlags(OutboxEntry entry, int flags) {
+    if ((entry.state & flags) != flags) {
+      entry.changeFlags(store, flags, 0);
+      channels.markChanged(entry.channel);
+      OutboxEntry parent = (flags & OutboxEntry.LEFT) == 0 ? null : findParent(entry);
+      if (parent != null) {
+        setFlags(parent, OutboxEntry.SENT);
+      }
+    }
+  }
+
+  /** Stages the removal of the messages past the retention, and of notices that have ended. */
+  public void removeOld(long storedBeforeSeconds) {
+    for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
+      if (entry.getStoredSeconds() < storedBeforeSeconds || !entry.isListed()) {
+        remove(entry);
+        identity.requestErasure();
+      } else if (entry.getExpirySeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS
+          < clock.getConfirmedWallSeconds()) {
+        dropTransmission(entry);
+      }
+    }
+  }
+
+  public void remove(OutboxEntry entry) {
+    cancelTeamCopies(entry);
+    withdrawEnvelopes(entry);
+    dropTransmission(entry);
+    usedBytes -= store.getRecordBytes(entry.recordId);
+    store.records.remove(entry.recordId);
+    entry.recordId = -1;
+    entries.handleRemoval();
+    byAcknowledgment.remove((int) entry.messageId);
+    byIdempotencyHash.remove(entry.idempotencyHash);
+    identity.handleEntryRemoval(entry.getListNumber());
+    channels.markChanged(entry.channel);
+  }
+
+  /** Returns the share of the quota that cannot be freed for a new message. */
+  public double getPendingShare() {
+    long pendingBytes = 0;
+    for (OutboxEntry entry : entries.select(this::isRetained)) {
+      pendingBytes += store.getRecordBytes(entry.recordId);
+    }
+    return (double) pendingBytes / getQuotaBytes();
+  }
+
+  /** A wall clock that is ahead must not end a message for good. */
+  public boolean isPending(OutboxEntry entry) {
+    return entry.isPending(clock.getConfirmedWallSeconds());
+  }
+
+  /** A refused message stays until it expires, because its entry is the only report of the loss. */
+  private boolean isRetained(OutboxEntry entry) {
+    return isPending(entry)
+        || (entry.isListed()
+            && entry.isRefused()
+            && entry.getExpirySeconds() > clock.getConfirmedWallSeconds());
+  }
+
+  public SentMessage readMessage(OutboxEntry entry) {
+    SentMessage.State state = entry.getState(clock.getWallSeconds());
+    return new SentMessage(
+        entry.messageId,
+        entry.channel.name,
+        entry.readText(store),
+        entry.getCreatedSeconds(),
+        entry.getExpirySeconds(),
+        state,
+        entry.getListNumber(),
+        entry.channel.id,
+        state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
+        entry.hasAnyFlag(OutboxEntry.RESENT),
+        entry.progress == null ? 1 : entry.progress.recipientCount(),
+        entry.progress != null
+            ? entry.progress.delivered().cardinality()
+            : state == SentMessage.State.DELIVERED ? 1 : 0);
+  }
+
+  private SentMessage.QueuedReason getQueuedReason(OutboxEntry entry) {
+    Session session = entry.channel.session;
+    if (!entry.channel.isOpen() || entry.transmission == null) {
+      return SentMessage.QueuedReason.CONTACT_BLOCKED;
+    }
+    if (!clock.isTrusted()) {
+      return SentMessage.QueuedReason.CLOCK_UNTRUSTED;
+    }
+    if (session.getState() == Session.State.INVITED) {
+      return SentMessage.QueuedReason.NOT_CONNECTED;
+    }
+    return store.records.hasDiskSpaceWithoutCompaction()
+            && (session.sendChain != null || entry.channel.group != null)
+        ? SentMessage.QueuedReason.NO_PEER
+        : SentMessage.QueuedReason.STORE_FULL;
+  }
+
+  /** Vaccinates the message's other envelopes if copies have left, and else only withdraws them. */
+  private void markDelivered(OutboxEntry entry, long vaccinatedAddress) {
+    boolean vaccinates =
+        entry.getExpirySeconds() > clock.getNowSeconds()
+            && (vaccinatedAddress != 0 || entry.hasAnyFlag(OutboxEntry.SENT));
+    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+      long address = entry.getTransmission().computeAddress(envelope);
+      if (address == vaccinatedAddress) {
+        continue;
+      }
+      if (vaccinates) {
+        carrier.addOwnVaccine(
+            entry.getTransmission().createVaccine(envelope),
+            entry.getExpirySeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+      } else {
+        carrier.removeOwnEnvelope(address);
+      }
+    }
+    Transmission.GroupLink link = entry.transmission == null ? null : entry.transmission.groupLink;
+    OutboxEntry parent = findParent(entry);
+    Channel list = link == null || entry.isTeamCopy() ? null : channels.find(link.parentId());
+    if (parent != null) {
+      countGroupReceipt(parent, entry.channel);
+    } else if (link != null && list != null && list.group != null) {
+      list.group.confirmKey(entry.channel.id, link.number());
+    }
+    dropTransmission(entry);
+    setFlags(entry, OutboxEntry.DELIVERED);
+  }
+
+  /** Returns the listed message of which {@code entry} is a team member's copy, or null. */
+  private @Nullable OutboxEntry findParent(OutboxEntry entry) {
+    Transmission.GroupLink link = entry.isTeamCopy() ? entry.getTransmission().groupLink : null;
+    return link == null ? null : findById(link.parentId());
+  }
+
+  private void cancelTeamCopies(OutboxEntry parent) {
+    if (parent.progress != null && isPending(parent)) {
+      entries
+          .select(entry -> parent.equals(findParent(entry)))
+          .forEach(copy -> finish(copy, OutboxEntry.CANCELLED));
+    }
+  }
+
+  private void countGroupReceipt(OutboxEntry entry, Channel member) {
+    OutboxEntry.GroupProgress progress = entry.progress;
+    int index = entry.channel.group == null ? -1 : entry.channel.group.findMember(member.id);
+    if (progress == null || index < 0 || progress.delivered().get(index)) {
+      return;
+    }
+    progress.delivered().set(index);
+    // Without space, the count is saved with the next receipt.
+    if (store.records.canStage(store.getRecordBytes(entry.recordId) + index)) {
+      save(entry, entry.readText(store));
+    }
+    channels.markChanged(entry.channel);
+    if (progress.delivered().cardinality() >= progress.recipientCount()) {
+      finish(entry, OutboxEntry.DELIVERED);
+    }
+  }
+
+  private void dropTransmission(OutboxEntry entry) {
+    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
+      pendingByAddress.remove(entry.getTransmission().computeAddress(envelope));
+    }
+    entry.transmission = null;
+  }
+
+  private static int getEnvelopeCount(OutboxEntry entry) {
+    return entry.transmission == null ? 0 : entry.transmission.getEnvelopeCount();
+  }
+
+  private long getQuotaBytes() {
+    return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
+  }
+
+  private void index(OutboxEntry entry) {
+    identity.raiseListNumber(entry.getListNumber());
+    entries.addEntry(entry);
+    usedBytes += store.getRecordBytes(entry.recordId);
+    byAcknowledgment.put((int) entry.messageId, entry);
+    if (entry.idempotencyHash != 0) {
+      byIdempotencyHash.put(entry.idempotencyHash, entry);
+    }
+    if (entry.transmission != null) {
+      entry.channel.pendingMessages.add(entry);
+    }
+  }
+}

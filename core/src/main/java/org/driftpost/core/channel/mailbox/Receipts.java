@@ -1,0 +1,164 @@
+package org.driftpost.core.channel.mailbox;
+
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.wire.Packet;
+
+/** Schedules and collects what this node owes a contact: acknowledgments, refusals and replies. */
+public final class Receipts {
+  /** The mean delay of a receipt that travels alone, in privacy delays. Longer ones batch more. */
+  static final double DELAY_FACTOR = 2;
+
+  private static final int MAX_RECENT_COUNT = 16;
+
+  private static final int MAX_SEALED_LIST_RECEIPT_COUNT = 63;
+
+  /** Bounds the channel record. */
+  private static final int MAX_PENDING_REFUSALS = 126;
+
+  private final ChannelStore store;
+  private final Channels channels;
+  private final Timeouts timeouts;
+
+  public Receipts(ChannelStore store, Channels channels, Timeouts timeouts) {
+    this.store = store;
+    this.channels = channels;
+    this.timeouts = timeouts;
+  }
+
+  /** Stages that an acknowledgment of {@code entry} is pending. */
+  public void requestAcknowledgment(InboxEntry entry) {
+    if (entry.channel.group == null) {
+      schedule(entry.channel);
+    }
+    if (!entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
+      entry.changeFlags(store, InboxEntry.RECEIPT_PENDING, 0);
+      addPending(channels, entry);
+    }
+  }
+
+  /** Queues the acknowledgment of {@code entry} on its author's channel. */
+  static void addPending(Channels channels, InboxEntry entry) {
+    Channel author = findAuthor(channels, entry);
+    (entry.channel.group == null ? author.pendingReceipts : author.pendingListReceipts).add(entry);
+  }
+
+  /** Makes the sent acknowledgment of a loaded {@code entry} available for repetition. */
+  static void addSent(Channels channels, InboxEntry entry) {
+    Channel author = findAuthor(channels, entry);
+    addRecent(author, new int[] {(int) entry.messageId});
+    addSealedListReceipt(author, entry);
+  }
+
+  /**
+   * Queues the sealed list receipts again. Direct delivery withdraws the envelope that holds them,
+   * and no re-send of a list's message requests them a second time.
+   */
+  public static void requeueListReceipts(Channel channel) {
+    channel.pendingListReceipts.addAll(channel.sealedListReceipts);
+    channel.sealedListReceipts.clear();
+  }
+
+  private static void addSealedListReceipt(Channel author, InboxEntry entry) {
+    if (entry.channel.group != null) {
+      author.sealedListReceipts.add(entry);
+      if (author.sealedListReceipts.size() > MAX_SEALED_LIST_RECEIPT_COUNT) {
+        author.sealedListReceipts.remove(0);
+      }
+    }
+  }
+
+  /** Returns the channel of a list's owner, if it exists, and otherwise the entry's channel. */
+  private static Channel findAuthor(Channels channels, InboxEntry entry) {
+    Group list = entry.channel.group;
+    Channel owner = list == null ? null : channels.find(list.ownerId);
+    return owner == null ? entry.channel : owner;
+  }
+
+  public static boolean hasMaxRefusals(Channel channel) {
+    return channel.pendingRefusals.length >= MAX_PENDING_REFUSALS;
+  }
+
+  /** Returns false if too many refusals are pending. */
+  public boolean requestRefusal(Channel channel, long messageId) {
+    if (hasMaxRefusals(channel)) {
+      return false;
+    }
+    schedule(channel);
+    if (!org.bouncycastle.util.Arrays.contains(channel.pendingRefusals, (int) messageId)) {
+      channel.pendingRefusals =
+          org.bouncycastle.util.Arrays.append(channel.pendingRefusals, (int) messageId);
+    }
+    return true;
+  }
+
+  public void requestReply(Channel channel) {
+    schedule(channel);
+    channel.replyPending = true;
+  }
+
+  /** Returns the packet bytes that all pending acknowledgments and refusals need. */
+  public static int getPendingBytes(Channel channel) {
+    return Packet.getIdListBytes(
+            channel.pendingReceipts.size() + channel.pendingListReceipts.size())
+        + Packet.getIdListBytes(channel.pendingRefusals.length);
+  }
+
+  /**
+   * Fills {@code packet} up to {@code maxBytes}, and stages what it holds as sent. Space that
+   * remains repeats recent acknowledgments, in case their packet was lost.
+   */
+  public void fillPacket(Channel channel, Packet packet, int maxBytes) {
+    int[] refusals = channel.pendingRefusals;
+    if (refusals.length > 0) {
+      packet.refusals =
+          truncate(refusals, Packet.getIdCapacity(maxBytes - packet.getEncodedBytes()));
+      channel.pendingRefusals =
+          Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length);
+    }
+    int capacity = Packet.getIdCapacity(maxBytes - packet.getEncodedBytes());
+    channel.pendingListReceipts.removeIf(entry -> entry.recordId < 0);
+    int[] ids = takePendingIds(channel, channel.pendingReceipts, capacity);
+    int[] listIds = takePendingIds(channel, channel.pendingListReceipts, capacity - ids.length);
+    packet.acknowledgments =
+        truncate(
+            addRecent(channel, org.bouncycastle.util.Arrays.concatenate(ids, listIds)), capacity);
+  }
+
+  /** Removes at most {@code maxCount} entries from {@code pending}, and stages them as sent. */
+  private int[] takePendingIds(Channel channel, List<InboxEntry> pending, int maxCount) {
+    int[] ids = new int[Math.min(maxCount, pending.size())];
+    for (int i = 0; i < ids.length; i++) {
+      InboxEntry entry = pending.remove(pending.size() - 1);
+      entry.changeFlags(store, 0, InboxEntry.RECEIPT_PENDING);
+      addSealedListReceipt(channel, entry);
+      ids[i] = (int) entry.messageId;
+    }
+    return ids;
+  }
+
+  /** Remembers {@code ids} as sent, and returns them followed by the earlier ones. */
+  private static int[] addRecent(Channel channel, int[] ids) {
+    int[] combined = org.bouncycastle.util.Arrays.concatenate(ids, channel.recentReceipts);
+    channel.recentReceipts = truncate(combined, MAX_RECENT_COUNT);
+    return combined;
+  }
+
+  /** Starts the delay after which a receipt goes out alone, unless one is running. */
+  private void schedule(Channel channel) {
+    if (!channel.hasPendingReceipt()) {
+      channel.receiptDueSeconds =
+          timeouts.drawDelayedSeconds(DELAY_FACTOR / 2, DELAY_FACTOR * 3 / 2);
+    }
+    channels.markActive(channel, channel.receiptDueSeconds);
+  }
+
+  private static int[] truncate(int[] values, int maxLength) {
+    return values.length <= maxLength ? values : Arrays.copyOf(values, maxLength);
+  }
+}

@@ -1,0 +1,67 @@
+package org.driftpost.core.channel.mailbox;
+
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
+
+/** Estimates how long a channel's packets and their replies take, and draws privacy delays. */
+public final class Timeouts {
+  /** No timer is longer. */
+  public static final int MAX_TIMER_SECONDS = 3 * Epochs.EPOCH_SECONDS;
+
+  // The one-way delays assumed before the first envelope of a contact arrives.
+  private static final int LOCAL_DELAY_SECONDS = 6 * Epochs.HOUR_SECONDS;
+  private static final int REMOTE_DELAY_SECONDS = 18 * Epochs.HOUR_SECONDS;
+
+  // In round trips. A needless re-send of a message costs far more airtime than a control packet.
+  private static final double REPLY_TIMEOUT_FACTOR = 1.5;
+  private static final double RECEIPT_TIMEOUT_FACTOR = 2.5;
+
+  private final AddressingPolicy policy;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final ZoneResolver zones;
+
+  public Timeouts(
+      AddressingPolicy policy, NodeClock clock, RandomSource random, ZoneResolver zones) {
+    this.policy = policy;
+    this.clock = clock;
+    this.random = random;
+    this.zones = zones;
+  }
+
+  /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
+  public long drawDelayedSeconds(double minimum, double maximum) {
+    double factor = minimum + (maximum - minimum) * random.nextDouble();
+    return clock.getNowSeconds() + (long) (factor * policy.getPrivacyDelaySeconds());
+  }
+
+  /** Returns the expected one-way delay, on the assumption that both directions are alike. */
+  public long getDelaySeconds(Channel channel) {
+    if (channel.delaySeconds != 0) {
+      return channel.delaySeconds;
+    }
+    boolean local = Zones.getHome(channel.zones.peer) == Zones.getHome(zones.getOwnZones());
+    return local ? LOCAL_DELAY_SECONDS : REMOTE_DELAY_SECONDS;
+  }
+
+  /** Returns how long the reply to a handshake or a zone update may take. */
+  public long getReplyTimeoutSeconds(Channel channel) {
+    return getTimeoutSeconds(channel, REPLY_TIMEOUT_FACTOR);
+  }
+
+  /** Returns how long a message's receipt may take. */
+  public long getReceiptTimeoutSeconds(Channel channel) {
+    return getTimeoutSeconds(channel, RECEIPT_TIMEOUT_FACTOR);
+  }
+
+  private long getTimeoutSeconds(Channel channel, double roundTripCount) {
+    double receiptDelaySeconds = Receipts.DELAY_FACTOR * policy.getPrivacyDelaySeconds();
+    double roundTripSeconds = 2 * getDelaySeconds(channel) + receiptDelaySeconds;
+    return (long) (roundTripSeconds * roundTripCount) + Epochs.HOUR_SECONDS;
+  }
+}

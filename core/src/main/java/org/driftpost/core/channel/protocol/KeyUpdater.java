@@ -1,0 +1,167 @@
+package org.driftpost.core.channel.protocol;
+
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.KeyUpdate;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.KeyShare;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a session's chains and recovery key by ones from a fresh Diffie-Hellman exchange, so
+ * that a stolen copy of the store becomes useless. Each side repeats its share in ordinary packets,
+ * listens on the next chain once it has both shares, and sends on it once the contact has both. The
+ * caller saves the channel.
+ */
+public final class KeyUpdater {
+  /** With a round trip of two days, keys last a week. */
+  static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
+
+  /** A share costs 37 bytes, so a burst of messages carries it once. */
+  private static final int REPEAT_SECONDS = 12 * Epochs.HOUR_SECONDS;
+
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Identity identity;
+  private final Channels channels;
+  private final Handshaker handshaker;
+
+  public KeyUpdater(
+      NodeClock clock,
+      RandomSource random,
+      Identity identity,
+      Channels channels,
+      Handshaker handshaker) {
+    this.clock = clock;
+    this.random = random;
+    this.identity = identity;
+    this.channels = channels;
+    this.handshaker = handshaker;
+  }
+
+  /** Returns whether the next packet should carry a share, even at the cost of a larger class. */
+  boolean isShareDue(Session session) {
+    KeyUpdate update = session.keyUpdate;
+    return session.getState() == Session.State.ESTABLISHED
+        && clock.getNowSeconds()
+            >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
+  }
+
+  /**
+   * Returns the share for a packet that has space for it, or null. Starts an update that is due.
+   */
+  @Nullable KeyShare takeShare(Session session) {
+    if (session.keyUpdate == null && !isShareDue(session)) {
+      return null;
+    }
+    KeyUpdate update = startUpdate(session);
+    update.repeatDueSeconds = clock.getNowSeconds() + REPEAT_SECONDS;
+    return update.share;
+  }
+
+  /** Handles an authentic packet on a final chain. */
+  void handlePacket(ReceiveChain chain, Packet packet) {
+    Session session = chain.channel.session;
+    if (session.getState() != Session.State.ESTABLISHED || chain.sessionId != session.id) {
+      return;
+    }
+    if (chain.generation == session.generation + 1) {
+      finishUpdate(session);
+    }
+    if (packet.keyShare != null && chain.generation == session.generation) {
+      try {
+        applyShare(session, packet.keyShare);
+      } catch (MalformedDataException lowOrderKey) {
+        handshaker.startRecovery(session);
+      }
+    }
+  }
+
+  private void applyShare(Session session, KeyShare peerShare) {
+    KeyUpdate update = startUpdate(session);
+    boolean peerHasShare = peerShare.peerKeyCheck() != 0;
+    if ((peerHasShare && peerShare.peerKeyCheck() != update.share.computeCheck())
+        || (update.privateKey == null && update.share.peerKeyCheck() != peerShare.computeCheck())) {
+      // One side has drawn two shares for this update, so its disk was rolled back or cloned.
+      handshaker.startRecovery(session);
+      return;
+    }
+    if (update.privateKey != null) {
+      deriveKeys(
+          session, update, X25519.agree(update.privateKey, peerShare.publicKey()), peerShare);
+    }
+    if (peerHasShare) {
+      finishUpdate(session);
+    } else {
+      update.repeatDueSeconds = 0;
+      channels.markActive(session.channel, Epochs.NEVER);
+    }
+  }
+
+  private KeyUpdate startUpdate(Session session) {
+    if (session.keyUpdate == null) {
+      byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
+      session.keyUpdate =
+          new KeyUpdate(
+              privateKey,
+              new KeyShare(X25519.generatePublicKey(privateKey), handshaker.getFirstEpoch(), 0));
+    }
+    return session.keyUpdate;
+  }
+
+  private void deriveKeys(
+      Session session, KeyUpdate update, byte[] sharedSecret, KeyShare peerShare) {
+    KeyShare ownShare = update.share;
+    KeyShare first = session.firstInitiator ? ownShare : peerShare;
+    KeyShare second = session.firstInitiator ? peerShare : ownShare;
+    byte[] secret =
+        Kdf.derive(
+            session.getRootKey(),
+            "driftpost update",
+            sharedSecret,
+            first.publicKey(),
+            second.publicKey());
+    int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
+    update.privateKey = null;
+    update.share =
+        new KeyShare(ownShare.publicKey(), ownShare.firstEpoch(), peerShare.computeCheck());
+    update.nextSendKeys = createChain(secret, session.firstInitiator, firstEpoch);
+    KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
+    // The contact cannot have used the chain yet, so earlier epochs need no address tests.
+    receiveKeys.eraseBefore(handshaker.getFirstEpoch());
+    session.addNextReceiveChain(receiveKeys);
+    session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
+    identity.requestErasure();
+    channels.markRekeyed(session.channel);
+  }
+
+  private void finishUpdate(Session session) {
+    KeyChain keys = session.keyUpdate == null ? null : session.keyUpdate.nextSendKeys;
+    if (keys != null) {
+      session.sendChain = new SendChain(keys);
+      session.generation++;
+      session.keyUpdate = null;
+      session.keyUpdateDueSeconds = clock.getNowSeconds() + PERIOD_SECONDS;
+      session.recoveryKeys.confirmNewest();
+      identity.requestErasure();
+    }
+  }
+
+  private static KeyChain createChain(byte[] secret, boolean fromInitiator, int firstEpoch) {
+    return KeyChain.createRatcheted(
+        secret,
+        fromInitiator ? "driftpost update initiator" : "driftpost update responder",
+        firstEpoch);
+  }
+}

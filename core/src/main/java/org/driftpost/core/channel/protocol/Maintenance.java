@@ -1,0 +1,222 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import org.driftpost.core.channel.mailbox.Inbox;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.time.NodeClock;
+
+/** The node-wide tasks: clock corrections, restores, retention, and the daily erasure of keys. */
+public final class Maintenance {
+  /** The weight of one epoch in a channel's moving average of envelopes. */
+  private static final float RATE_WEIGHT = 0.25f;
+
+  /** A contact that is silent this long may have lost a key update in an undetected rollback. */
+  private static final int MAX_UNANSWERED_SECONDS = 10 * Epochs.EPOCH_SECONDS;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Identity identity;
+  private final Channels channels;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Handshaker handshaker;
+  private final Scheduler scheduler;
+  private int checkedEpoch = -1;
+  private int handledCorrectionCount;
+
+  public Maintenance(
+      ChannelStore store,
+      NodeClock clock,
+      Identity identity,
+      Channels channels,
+      Inbox inbox,
+      Outbox outbox,
+      Handshaker handshaker,
+      Scheduler scheduler) {
+    this.store = store;
+    this.clock = clock;
+    this.identity = identity;
+    this.channels = channels;
+    this.inbox = inbox;
+    this.outbox = outbox;
+    this.handshaker = handshaker;
+    this.scheduler = scheduler;
+  }
+
+  /** Returns whether the node may send and deliver. */
+  public boolean isReady() {
+    return clock.isTrusted() && !identity.restorePending;
+  }
+
+  /** Stages only state words on a full disk, where the restore then waits for free space. */
+  public void handleRestore() {
+    inbox.markAllHandedOut();
+    identity.restorePending = true;
+    identity.saveState();
+    catchUp();
+  }
+
+  /**
+   * Applies, and commits, what has waited for the clock or for free space. Cheap if nothing has.
+   */
+  public void catchUp() {
+    if (!clock.isTrusted()) {
+      return;
+    }
+    if (handledCorrectionCount != clock.getCorrectionCount()) {
+      handledCorrectionCount = clock.getCorrectionCount();
+      scheduler.handleClockCorrection();
+      if (identity.handleClockCorrection(clock.getNowSeconds())) {
+        store.commit();
+      }
+    }
+    if (identity.restorePending && store.records.hasDiskSpace()) {
+      finishRestore();
+    }
+    if (inbox.releaseHeld()) {
+      // No cursor may pass a list number that a crash could give to another message.
+      store.commitNow();
+    }
+  }
+
+  private void finishRestore() {
+    inbox.markAllHandedOut();
+    long nowSeconds = clock.getNowSeconds();
+    identity.startRestore(nowSeconds);
+    for (Channel channel : channels.getAll()) {
+      Session session = channel.session;
+      store.commitIfStagingIsFull();
+      handshaker.startInstance(session);
+      if (channel.group != null && channel.group.sendChain != null) {
+        // The chain's next addresses may have been used.
+        channel.group.sendChain = null;
+        outbox.withdrawEnvelopes(channel);
+        channel.group.save(store, channel);
+        channels.markRekeyed(channel);
+      }
+      if (session.rootKey != null && session.getState() != Session.State.REJECTED) {
+        recoverSession(session);
+      }
+      session.invitationRestored = session.invitationSecret != null;
+      for (PendingHandshake handshake : session.handshakes) {
+        if (handshake.kind == ReceiveChain.Kind.INVITATION) {
+          // This epoch's next addresses may have been used before the restore.
+          handshake.dueSeconds = (Epochs.getEpoch(nowSeconds) + 1L) * Epochs.EPOCH_SECONDS;
+        }
+      }
+      channels.save(channel);
+    }
+    // Last, so that a crash between the commits above repeats the restore.
+    store.commitIfStagingIsFull();
+    identity.finishRestore();
+    // A restore that a crash repeats later would refuse the messages created in between.
+    store.commit();
+  }
+
+  /** Does nothing until the confirmed time enters another epoch. */
+  public void runDailyTasks() {
+    int oldestEpoch = Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds());
+    if (oldestEpoch == checkedEpoch) {
+      return;
+    }
+    checkedEpoch = oldestEpoch;
+    outbox.withdrawObsoleteEnvelopes();
+    removeOldMessages();
+    if (oldestEpoch == identity.erasedEpoch) {
+      return;
+    }
+    for (Channel channel : channels.getAll()) {
+      store.commitIfStagingIsFull();
+      if (advanceChannel(channel, oldestEpoch)) {
+        // A crash before the erasure ends must not cancel it.
+        identity.requestErasure();
+      }
+    }
+    if (identity.erasurePending) {
+      store.commitAndErase();
+    }
+    identity.erasurePending = false;
+    identity.erasedEpoch = oldestEpoch;
+    identity.saveState();
+  }
+
+  /** Stages the removal of the messages past the retention, and of what only labelled them. */
+  public void removeOldMessages() {
+    long limitSeconds =
+        clock.getConfirmedSeconds() - (long) identity.getRetentionDays() * Epochs.EPOCH_SECONDS;
+    inbox.removeOld(limitSeconds);
+    outbox.removeOld(limitSeconds);
+    forgetUnusedChannels();
+  }
+
+  /** Stages the removal of the removed contacts that have no history. */
+  public void forgetUnusedChannels() {
+    if (channels.getRemoved().isEmpty()) {
+      return;
+    }
+    Set<Channel> used = new HashSet<>();
+    for (InboxEntry entry :
+        inbox.selectMessages(
+            candidate -> candidate.channel.removed || candidate.getConversation().removed)) {
+      used.add(entry.channel);
+      used.add(entry.getConversation());
+    }
+    outbox
+        .entries
+        .select(entry -> entry.channel.removed && entry.isListed())
+        .forEach(entry -> used.add(entry.channel));
+    for (Channel channel : new ArrayList<>(channels.getRemoved())) {
+      if (!used.contains(channel)) {
+        channels.forget(channel);
+      }
+    }
+  }
+
+  /** Returns whether it dropped a key. */
+  private boolean advanceChannel(Channel channel, int oldestEpoch) {
+    Session session = channel.session;
+    int today = Epochs.getEpoch(clock.getNowSeconds());
+    if (session.sendChain != null && session.sendChain.keys.getFirstEpoch() > today + 1) {
+      // A wrong clock was confirmed and later corrected: today's keys are gone.
+      session.handshakes.clear();
+      session.receiveChains.removeIf(chain -> chain.keys.getFirstEpoch() > today + 1);
+      recoverSession(session);
+      channels.save(channel);
+      return true;
+    }
+    if (session.getState() == Session.State.ESTABLISHED
+        && session.recoveryKeys.hasUpdated()
+        && channel.isUnansweredSince(clock.getConfirmedSeconds() - MAX_UNANSWERED_SECONDS)) {
+      recoverSession(session);
+    }
+    int envelopeCount = 0;
+    for (ReceiveChain chain : session.receiveChains) {
+      // Most envelopes of the day before yesterday have arrived.
+      envelopeCount += chain.getMaxKnownCount(today - 2);
+    }
+    channel.envelopeRate += RATE_WEIGHT * (envelopeCount - channel.envelopeRate);
+    boolean erased = session.eraseKeysBefore(oldestEpoch);
+    channels.save(channel);
+    return erased;
+  }
+
+  /** Rekeys a session. Without space for a handshake, the scheduler does so when there is. */
+  private void recoverSession(Session session) {
+    if (store.reserveSpace(0)) {
+      handshaker.startRecovery(session);
+    } else {
+      session.enter(Session.State.STALE);
+    }
+  }
+}

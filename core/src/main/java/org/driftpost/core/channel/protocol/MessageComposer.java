@@ -1,0 +1,175 @@
+package org.driftpost.core.channel.protocol;
+
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's changes to the outbox. Every method only stages, and a refusal precedes every change.
+ */
+public final class MessageComposer {
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Outbox outbox;
+  private final Transmitter transmitter;
+
+  public MessageComposer(
+      ChannelStore store,
+      NodeClock clock,
+      RandomSource random,
+      Outbox outbox,
+      Transmitter transmitter) {
+    this.store = store;
+    this.clock = clock;
+    this.random = random;
+    this.outbox = outbox;
+    this.transmitter = transmitter;
+  }
+
+  public static void checkMessage(byte[] text, int ttlSeconds) {
+    if (text.length > Messenger.MAX_MESSAGE_BYTES) {
+      throw new RefusedException(
+          "text_too_long",
+          "the message has " + text.length + " bytes; the limit is " + Messenger.MAX_MESSAGE_BYTES);
+    }
+    if (ttlSeconds < 1 || ttlSeconds > Envelope.MAX_TTL_SECONDS) {
+      throw new RefusedException(
+          "the TTL is "
+              + ttlSeconds
+              + " s; it must be between 1 s and "
+              + Envelope.MAX_TTL_SECONDS / Epochs.HOUR_SECONDS
+              + " h");
+    }
+  }
+
+  public long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
+    checkWritable(channel);
+    outbox.requireSpace(1, text.length);
+    OutboxEntry entry = new OutboxEntry(channel);
+    entry.idempotencyHash = idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey);
+    channel.sendOrder.assignNext(entry, random);
+    return transmitter.submit(entry, text, ttlSeconds);
+  }
+
+  /** Sends each of {@code notices} to the recipient at its index: all of them, or none. */
+  public void sendNotices(Channel[] recipients, Notice... notices) {
+    for (Channel recipient : recipients) {
+      checkWritable(recipient);
+      if (!recipient.isOpen()) {
+        throw createBlocked(recipient, "its replacement awaits a decision");
+      }
+    }
+    outbox.requireSpace(notices.length, notices.length * Messenger.MAX_MESSAGE_BYTES);
+    for (int i = 0; i < notices.length; i++) {
+      transmitter.submit(
+          OutboxEntry.createNotice(recipients[i]), notices[i].encode(), Envelope.MAX_TTL_SECONDS);
+    }
+  }
+
+  /** The new message takes the original's position, by which the recipient detects a duplicate. */
+  public long resend(OutboxEntry original) {
+    String key = "driftpost resend " + original.messageId;
+    OutboxEntry repeated = outbox.findByKey(key);
+    if (repeated != null) {
+      return repeated.messageId;
+    }
+    SentMessage.State state = original.getState(clock.getWallSeconds());
+    if (original.hasAnyFlag(OutboxEntry.RESENT)
+        || state == SentMessage.State.QUEUED
+        || state == SentMessage.State.SENT
+        || state == SentMessage.State.DELIVERED) {
+      throw new RefusedException(
+          "already_sent", "the message is pending, delivered or already sent again");
+    }
+    Channel channel = original.channel;
+    checkWritable(channel);
+    byte[] text = original.readText(store);
+    outbox.requireResendSpace(original, text.length);
+    OutboxEntry entry = new OutboxEntry(channel);
+    entry.idempotencyHash = Outbox.hashKey(key);
+    entry.stream = original.stream;
+    entry.sequence = original.sequence;
+    if (state == SentMessage.State.CANCELLED
+        || channel.sendOrder.getWireSequence(entry.stream, entry.sequence) == 0) {
+      channel.sendOrder.assignNext(entry, random);
+    }
+    long messageId =
+        transmitter.submit(
+            entry, text, (int) (original.getExpirySeconds() - original.getCreatedSeconds()));
+    // Making space may have removed the original.
+    if (original.recordId >= 0) {
+      outbox.finish(original, OutboxEntry.RESENT);
+    }
+    return messageId;
+  }
+
+  public void cancel(OutboxEntry entry) {
+    SentMessage.State state = entry.getState(clock.getWallSeconds());
+    if (state == SentMessage.State.QUEUED) {
+      withdraw(entry);
+    } else if (state != SentMessage.State.CANCELLED) {
+      throw new RefusedException(
+          "already_sent",
+          "the message cannot be cancelled: it has left this device, or has expired");
+    }
+  }
+
+  /** Cancels the message if it is queued, and tells the contact not to miss its number. */
+  public void withdraw(OutboxEntry entry) {
+    if (entry.getState(clock.getWallSeconds()) != SentMessage.State.QUEUED) {
+      return;
+    }
+    outbox.finish(entry, OutboxEntry.CANCELLED);
+    if (entry.sequence > 0
+        && entry.channel.group == null
+        && !entry.channel.removed
+        && clock.isTrusted()
+        && store.reserveSpace(2 * Envelope.MAX_BYTES)) {
+      OutboxEntry notice = OutboxEntry.createNotice(entry.channel);
+      notice.stream = entry.stream;
+      notice.sequence = entry.sequence;
+      transmitter.submit(
+          notice,
+          new Notice(Notice.Type.CANCELLATION, null, "", Fields.NO_LONGS).encode(),
+          Envelope.MAX_TTL_SECONDS);
+    }
+  }
+
+  public static void checkWritable(Channel channel) {
+    if (channel.removed) {
+      throw new RefusedException("unknown_contact", "contact '" + channel.name + "' was removed");
+    }
+    if (channel.group != null) {
+      throw createBlocked(channel, "it is a group, to which a message can only be sent anew");
+    }
+    switch (channel.session.getState()) {
+      case NONE -> throw createBlocked(channel, "accept its introduction first");
+      case SUPERSEDED ->
+          throw createBlocked(
+              channel,
+              "it now writes to a device that restored a backup of this one; confirm the contact to take it back");
+      case REJECTED ->
+          throw createBlocked(
+              channel,
+              "someone else used its invitation; remove the contact, and ask for a new one");
+      default -> {}
+    }
+  }
+
+  public static RefusedException createBlocked(Channel channel, String reason) {
+    return new RefusedException(
+        "contact_blocked", "nothing can be sent to '" + channel.name + "': " + reason);
+  }
+}

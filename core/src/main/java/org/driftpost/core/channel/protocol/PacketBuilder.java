@@ -1,0 +1,122 @@
+package org.driftpost.core.channel.protocol;
+
+import org.driftpost.core.channel.mailbox.Receipts;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.Transmission;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.KeyShare;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.time.NodeClock;
+
+/** Creates packets, and fills the space that they leave with what the contact should know. */
+public final class PacketBuilder {
+  private final NodeClock clock;
+  private final ZoneResolver zones;
+  private final Receipts receipts;
+  private final KeyUpdater keyUpdater;
+
+  public PacketBuilder(
+      NodeClock clock, ZoneResolver zones, Receipts receipts, KeyUpdater keyUpdater) {
+    this.clock = clock;
+    this.zones = zones;
+    this.receipts = receipts;
+    this.keyUpdater = keyUpdater;
+  }
+
+  /** Returns a packet that describes this node now, with a status unless it holds a message. */
+  public Packet createPacket(Channel channel, Packet.Kind kind) {
+    Packet packet = new Packet(kind);
+    packet.sealedSeconds = clock.getNowSeconds();
+    packet.hasStatus = !kind.hasMessageId();
+    packet.senderZones = zones.getOwnZones();
+    packet.recipientZonesDigest = Zones.getDigest(channel.zones.peer);
+    packet.replyRequested =
+        channel.zones.isUpdatePending() || channel.session.getState() == Session.State.ANSWERED;
+    return packet;
+  }
+
+  public Packet createHandshake(Channel channel, byte[] message) {
+    Packet packet = createPacket(channel, Packet.Kind.HANDSHAKE);
+    packet.body = message;
+    return packet;
+  }
+
+  /** Returns a packet of at most {@link Packet#MAX_BYTES} for a pending entry. */
+  public Packet createMessage(OutboxEntry entry, byte[] text) {
+    Session session = entry.channel.session;
+    Packet packet =
+        createPacket(
+            entry.channel,
+            entry.hasAnyFlag(OutboxEntry.NOTICE) && !entry.isTeamCopy()
+                ? Packet.Kind.NOTICE
+                : Packet.Kind.MESSAGE);
+    packet.body = text;
+    packet.messageId = entry.messageId;
+    packet.createdSeconds = entry.getCreatedSeconds();
+    packet.expirySeconds = entry.getExpirySeconds();
+    packet.stream = entry.stream;
+    packet.sequence = entry.channel.sendOrder.getWireSequence(entry.stream, entry.sequence);
+    // Before a handshake completes, the two sides may have different root keys.
+    packet.hasExplicitId =
+        session.getState() == Session.State.INITIATED
+            || packet.messageId
+                != HandshakeKeys.deriveMessageId(
+                    session, true, packet.stream, packet.sequence, packet.createdSeconds);
+    if (packet.createdSeconds <= session.restores.peerRestoreSeconds + Packet.MAX_LEAD_SECONDS) {
+      packet.recipientInstance = entry.getTransmission().recipientInstance;
+    }
+    Transmission.GroupLink link = entry.getTransmission().groupLink;
+    if (entry.isTeamCopy() && link != null) {
+      packet.teamTag = link.teamTag();
+      packet.teamSequence = link.number();
+    }
+    return packet;
+  }
+
+  boolean isShareDue(Channel channel) {
+    return keyUpdater.isShareDue(channel.session);
+  }
+
+  /** Returns the size at which {@code packet} saves the envelopes that would otherwise follow. */
+  public int getPreferredBytes(Channel channel, Packet packet, boolean withReceipts) {
+    return packet.getEncodedBytes()
+        + (!packet.hasStatus && needsStatus(channel, packet) ? packet.getStatusBytes() : 0)
+        + (keyUpdater.isShareDue(channel.session) ? KeyShare.OPTION_BYTES : 0)
+        + (withReceipts ? Receipts.getPendingBytes(channel) : 0);
+  }
+
+  /**
+   * Adds options, the most valuable first, up to {@code maxBytes}, and stages them as sent. The
+   * caller saves the channel if the packet gets a key share.
+   */
+  public void fillPacket(Channel channel, Packet packet, int maxBytes, boolean withReceipts) {
+    int receiptBytes = withReceipts ? Receipts.getPendingBytes(channel) : 0;
+    if (needsStatus(channel, packet)) {
+      addStatus(packet, maxBytes);
+    }
+    int shareLimitBytes =
+        keyUpdater.isShareDue(channel.session) ? maxBytes : maxBytes - receiptBytes;
+    if (packet.getEncodedBytes() + KeyShare.OPTION_BYTES <= shareLimitBytes) {
+      packet.keyShare = keyUpdater.takeShare(channel.session);
+    }
+    addStatus(packet, maxBytes - receiptBytes);
+    if (withReceipts) {
+      receipts.fillPacket(channel, packet, maxBytes);
+    }
+    channel.replyPending &= !packet.hasStatus;
+  }
+
+  private static boolean needsStatus(Channel channel, Packet packet) {
+    return packet.replyRequested
+        || channel.replyPending
+        || channel.zones.announced != packet.senderZones;
+  }
+
+  private static void addStatus(Packet packet, int maxBytes) {
+    packet.hasStatus |= packet.getEncodedBytes() + packet.getStatusBytes() <= maxBytes;
+  }
+}

@@ -1,0 +1,193 @@
+package org.driftpost.core.channel.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.driftpost.core.channel.address.AddressTable;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.mailbox.Receipts;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
+public final class Receiver {
+  /** The weight of one envelope in the moving average of a channel's delay is 1 in this many. */
+  private static final int DELAY_AVERAGE_COUNT = 4;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Carrier carrier;
+  private final Channels channels;
+  private final AddressTable addresses;
+  private final Outbox outbox;
+  private final Receipts receipts;
+  private final ZoneUpdater zoneUpdater;
+  private final KeyUpdater keyUpdater;
+  private final Map<Packet.Kind, PacketHandler> handlers = new EnumMap<>(Packet.Kind.class);
+  private @Nullable PacketHandler listHandler;
+
+  public Receiver(
+      ChannelStore store,
+      NodeClock clock,
+      Carrier carrier,
+      Channels channels,
+      AddressTable addresses,
+      Outbox outbox,
+      Receipts receipts,
+      ZoneUpdater zoneUpdater,
+      KeyUpdater keyUpdater) {
+    this.store = store;
+    this.clock = clock;
+    this.carrier = carrier;
+    this.channels = channels;
+    this.addresses = addresses;
+    this.outbox = outbox;
+    this.receipts = receipts;
+    this.zoneUpdater = zoneUpdater;
+    this.keyUpdater = keyUpdater;
+  }
+
+  public void setListHandler(PacketHandler handler) {
+    listHandler = handler;
+  }
+
+  public void setHandler(Packet.Kind kind, PacketHandler handler) {
+    handlers.put(kind, handler);
+  }
+
+  /** Returns whether the envelope was authentic and its address is retired. */
+  public boolean acceptEnvelope(byte[] buffer, int offset) {
+    AddressTable.Match match = addresses.find(Envelope.getAddress(buffer, offset));
+    return match != null
+        && Envelope.isCurrentVersion(buffer[offset])
+        && acceptMatch(match, buffer, offset);
+  }
+
+  private boolean acceptMatch(AddressTable.Match match, byte[] buffer, int offset) {
+    ReceiveWindow window = match.window();
+    int bodyOffset = offset + Envelope.HEADER_BYTES;
+    byte[] plaintext =
+        Siv.open(
+            KeyChain.deriveEnvelopeKey(window.deriveEpochKey()),
+            Arrays.copyOfRange(buffer, offset, bodyOffset),
+            Arrays.copyOfRange(buffer, bodyOffset, offset + Envelope.getLength(buffer[offset])));
+    long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
+    Packet packet =
+        plaintext == null ? null : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
+    if (packet == null) {
+      return false;
+    }
+    packet.envelopeEpoch = window.getEpoch();
+    packet.envelopeIndex = match.index();
+    PacketHandler.Outcome outcome = applyPacket(window.chain, packet);
+    if (outcome == PacketHandler.Outcome.DEFERRED) {
+      return false;
+    }
+    Channel channel = window.chain.channel;
+    addresses.retire(window, match.index());
+    applyPreviousEpochCount(window, packet);
+    if (window.chain.kind.carriesMessages()) {
+      zoneUpdater.handleEnvelope(channel, AddressSpace.getZone(window.space), packet);
+    }
+
+    if (outcome == PacketHandler.Outcome.APPLIED && window.chain.kind.hasVaccines()) {
+      carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+    }
+    int delaySeconds =
+        (int)
+            Math.max(
+                1,
+                Math.min(
+                    Envelope.MAX_REMAINING_SECONDS, clock.getNowSeconds() - packet.sealedSeconds));
+    channel.delaySeconds +=
+        (delaySeconds - channel.delaySeconds)
+            / (channel.delaySeconds == 0 ? 1 : DELAY_AVERAGE_COUNT);
+    channels.save(channel);
+    return true;
+  }
+
+  /** Applies a packet that arrived on {@code chain}. The caller saves the channel. */
+  public PacketHandler.Outcome applyPacket(ReceiveChain chain, Packet packet) {
+    Channel channel = chain.channel;
+    if (!channel.isOpen() || !store.reserveSpace(0)) {
+      return PacketHandler.Outcome.DEFERRED;
+    }
+    if (chain.kind == ReceiveChain.Kind.LIST) {
+      return Objects.requireNonNull(listHandler).handlePacket(chain, packet);
+    }
+    if (packet.sealedSeconds > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
+        || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {
+      return PacketHandler.Outcome.REFUSED;
+    }
+    if (packet.kind.hasMessageId() && !packet.hasExplicitId) {
+      packet.messageId =
+          HandshakeKeys.deriveMessageId(
+              channel.session, false, packet.stream, packet.sequence, packet.createdSeconds);
+    }
+    PacketHandler.Outcome outcome =
+        Objects.requireNonNull(handlers.get(packet.kind)).handlePacket(chain, packet);
+    if (chain.kind.carriesMessages() && outcome != PacketHandler.Outcome.DEFERRED) {
+      applyOptions(chain, packet);
+    } else if (outcome == PacketHandler.Outcome.APPLIED) {
+      applyStatus(channel, packet);
+    }
+    return outcome;
+  }
+
+  /** Applies the acknowledgments, refusals and zones of an authentic packet. */
+  public void applyStatus(Channel channel, Packet packet) {
+    channel.unansweredSinceSeconds = 0;
+    for (int acknowledgment : packet.acknowledgments) {
+      outbox.handleAcknowledgment(channel, acknowledgment);
+    }
+    for (int refusal : packet.refusals) {
+      outbox.handleRefusal(channel, refusal);
+    }
+    zoneUpdater.applyZones(channel, packet);
+  }
+
+  private void applyOptions(ReceiveChain chain, Packet packet) {
+    Session session = chain.channel.session;
+    if (chain.kind == ReceiveChain.Kind.FINAL) {
+      if (session.getState() == Session.State.ANSWERED && session.id == chain.sessionId) {
+        session.confirmAnswer();
+      }
+      session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds));
+      keyUpdater.handlePacket(chain, packet);
+    }
+    applyStatus(chain.channel, packet);
+    if (packet.replyRequested) {
+      receipts.requestReply(chain.channel);
+    }
+  }
+
+  /** A stated count turns the previous epoch's missing envelopes into known gaps. */
+  private void applyPreviousEpochCount(ReceiveWindow window, Packet packet) {
+    ReceiveWindow previous =
+        window.chain.getWindow(window.getEpoch() - 1, AddressSpace.getZone(window.space));
+    if (previous != null
+        && packet.previousEpochCount != Packet.UNKNOWN_COUNT
+        && !previous.isComplete()) {
+      previous.setFinalCount(packet.previousEpochCount);
+      if (packet.previousEpochCount > 0) {
+        addresses.extendTestedRange(previous, packet.previousEpochCount - 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.List;
+import org.driftpost.core.channel.mailbox.Timeouts;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.KeyUpdate;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.time.NodeClock;
+
+/** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
+public final class Scheduler {
+  /** The longest time between two scans of the channels. */
+  private static final int SCAN_PERIOD_SECONDS = Epochs.HOUR_SECONDS;
+
+  /** The pause before a task that lacked space is tried again. */
+  static final int RETRY_SECONDS = 600;
+
+  /** After this many unconfirmed replies, the contact cannot use them, and this node rekeys. */
+  private static final int MAX_REPLY_COUNT = 8;
+
+  /** A lost handshake costs days and a repeat little, so the first comes well before a timeout. */
+  private static final int HANDSHAKE_REPEATS_PER_TIMEOUT = 4;
+
+  private static final int MAX_HANDSHAKE_DOUBLINGS = 8;
+  private static final int MAX_HANDSHAKE_INTERVAL_SECONDS = 2 * Epochs.EPOCH_SECONDS;
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
+  private final Timeouts timeouts;
+  private final Channels channels;
+  private final Transmitter transmitter;
+  private final Handshaker handshaker;
+  private final ZoneUpdater zoneUpdater;
+  private final Resender resender;
+  private int scannedZones = Zones.UNKNOWN;
+
+  public Scheduler(
+      ChannelStore store,
+      NodeClock clock,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      Timeouts timeouts,
+      Channels channels,
+      Transmitter transmitter,
+      Handshaker handshaker,
+      ZoneUpdater zoneUpdater,
+      Resender resender) {
+    this.store = store;
+    this.clock = clock;
+    this.policy = policy;
+    this.zones = zones;
+    this.timeouts = timeouts;
+    this.channels = channels;
+    this.transmitter = transmitter;
+    this.handshaker = handshaker;
+    this.zoneUpdater = zoneUpdater;
+    this.resender = resender;
+  }
+
+  public void runDueTasks() {
+    int ownZones = zones.getOwnZones();
+    if (!isDue(channels.getNextDueSeconds()) && ownZones == scannedZones) {
+      return;
+    }
+    scannedZones = ownZones;
+    channels.active.forEach(channel -> channel.active = hasWork(channel));
+    channels.active.removeIf(channel -> !channel.active);
+    long nextDueSeconds = clock.getNowSeconds() + SCAN_PERIOD_SECONDS;
+    for (Channel channel : channels.getAll()) {
+      nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel, ownZones));
+    }
+    channels.setNextDueSeconds(nextDueSeconds);
+  }
+
+  /** Runs the due tasks of one channel without a scan of the others. */
+  public void runChannelNow(Channel channel) {
+    runChannel(channel, zones.getOwnZones());
+  }
+
+  /** Makes every timer due that a clock set while it was ahead. */
+  void handleClockCorrection() {
+    long limitSeconds = clock.getNowSeconds() + Timeouts.MAX_TIMER_SECONDS;
+    for (Channel channel : channels.getAll()) {
+      Session session = channel.session;
+      channel.resendDueSeconds = 0;
+      channel.receiptDueSeconds = resetBeyond(channel.receiptDueSeconds, limitSeconds);
+      channel.zones.updateDueSeconds = resetBeyond(channel.zones.updateDueSeconds, limitSeconds);
+      channel.zones.peerSeconds =
+          resetBeyond(channel.zones.peerSeconds, clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS);
+      session.keyUpdateDueSeconds =
+          resetBeyond(session.keyUpdateDueSeconds, limitSeconds + KeyUpdater.PERIOD_SECONDS);
+      if (session.keyUpdate != null) {
+        session.keyUpdate.repeatDueSeconds = 0;
+      }
+      for (PendingHandshake handshake : session.handshakes) {
+        handshake.dueSeconds = resetBeyond(handshake.dueSeconds, limitSeconds);
+      }
+    }
+    channels.setNextDueSeconds(0);
+  }
+
+  private static long resetBeyond(long seconds, long limitSeconds) {
+    return seconds > limitSeconds && seconds != Epochs.NEVER ? 0 : seconds;
+  }
+
+  /** Runs the channel's due tasks, and returns when its next one is due. */
+  private long runChannel(Channel channel, int ownZones) {
+    if (channel.session.rootKey == null || !channel.isOpen()) {
+      return Epochs.NEVER;
+    }
+    long retrySeconds = clock.getNowSeconds() + RETRY_SECONDS;
+    if (isDue(getDueSeconds(channel))
+        || zoneUpdater.isOutdated(channel, ownZones)
+        || channel.session.getState() == Session.State.STALE) {
+      store.commitIfStagingIsFull();
+      if (!store.reserveSpace(0)) {
+        // Direct delivery needs no new envelope, so it must not wait for the retry.
+        activateIfPending(channel);
+        return retrySeconds;
+      }
+      // A zone update or a receipt that rides on a re-send saves an envelope.
+      boolean changed = repeatHandshakes(channel.session);
+      changed |= zoneUpdater.startUpdate(channel, ownZones);
+      boolean resent = isDue(channel.resendDueSeconds) && resender.resendMessages(channel);
+      changed |= isDue(channel.zones.updateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
+      changed |= sendReceipts(channel);
+      if (changed) {
+        channels.save(channel);
+      }
+      activateIfPending(channel);
+    }
+    long dueSeconds = getDueSeconds(channel);
+    return isDue(dueSeconds) ? retrySeconds : dueSeconds;
+  }
+
+  private void activateIfPending(Channel channel) {
+    if (!channel.active && hasWork(channel)) {
+      channels.markActive(channel, Epochs.NEVER);
+    }
+  }
+
+  private long getDueSeconds(Channel channel) {
+    long dueSeconds = Math.min(channel.resendDueSeconds, channel.zones.updateDueSeconds);
+    if (needsReceipt(channel)) {
+      dueSeconds = Math.min(dueSeconds, channel.receiptDueSeconds);
+    }
+    for (PendingHandshake handshake : channel.session.handshakes) {
+      dueSeconds = Math.min(dueSeconds, handshake.dueSeconds);
+    }
+    return dueSeconds;
+  }
+
+  private boolean repeatHandshakes(Session session) {
+    PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
+    boolean changed = false;
+    if (session.getState() == Session.State.STALE
+        || (reply != null && reply.sendCount >= MAX_REPLY_COUNT && isDue(reply.dueSeconds))) {
+      handshaker.startRecovery(session);
+      changed = true;
+    }
+    for (PendingHandshake handshake : session.handshakes) {
+      if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(session.channel, handshake)) {
+        long intervalSeconds =
+            (timeouts.getReplyTimeoutSeconds(session.channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
+                << Math.min(handshake.sendCount++, MAX_HANDSHAKE_DOUBLINGS);
+        handshake.dueSeconds =
+            clock.getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS);
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
+  private boolean sendReceipts(Channel channel) {
+    boolean sent = false;
+    while (needsReceipt(channel)
+        && isDue(channel.receiptDueSeconds)
+        && transmitter.sendReceipt(channel)) {
+      sent = true;
+    }
+    return sent;
+  }
+
+  private boolean needsReceipt(Channel channel) {
+    return policy.sendsReceipts() ? channel.hasPendingReceipt() : channel.replyPending;
+  }
+
+  /** Returns whether a direct exchange with the contact would carry anything. */
+  private boolean hasWork(Channel channel) {
+    List<OutboxEntry> pending = channel.pendingMessages;
+    long confirmedSeconds = clock.getConfirmedWallSeconds();
+    while (!pending.isEmpty() && !pending.get(pending.size() - 1).isPending(confirmedSeconds)) {
+      pending.remove(pending.size() - 1);
+    }
+    KeyUpdate update = channel.session.keyUpdate;
+    return channel.isOpen()
+        && (!pending.isEmpty()
+            || !channel.session.handshakes.isEmpty()
+            || needsReceipt(channel)
+            || channel.zones.isUpdatePending()
+            || (update != null && update.nextSendKeys != null));
+  }
+
+  private boolean isDue(long dueSeconds) {
+    return dueSeconds <= clock.getNowSeconds();
+  }
+}

@@ -1,0 +1,292 @@
+package org.driftpost.core.channel.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Transmission;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Siv;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.AddressingPolicy;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+
+/** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
+public final class Transmitter {
+  private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
+
+  /** An envelope, with the address space, index and secret of its address. */
+  private record Sealed(byte[] envelope, int space, int index, long secret) {}
+
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final NodeListener listener;
+  private final Counters counters;
+  private final Carrier carrier;
+  private final AddressingPolicy policy;
+  private final ZoneResolver zones;
+  private final Channels channels;
+  private final Outbox outbox;
+  private final PacketBuilder packets;
+
+  public Transmitter(
+      ChannelStore store,
+      NodeClock clock,
+      RandomSource random,
+      NodeListener listener,
+      Counters counters,
+      Carrier carrier,
+      AddressingPolicy policy,
+      ZoneResolver zones,
+      Channels channels,
+      Outbox outbox,
+      PacketBuilder packets) {
+    this.store = store;
+    this.clock = clock;
+    this.random = random;
+    this.listener = listener;
+    this.counters = counters;
+    this.carrier = carrier;
+    this.policy = policy;
+    this.zones = zones;
+    this.channels = channels;
+    this.outbox = outbox;
+    this.packets = packets;
+  }
+
+  /**
+   * Gives a new entry its ID and lifetime, stores it, and seals it if the channel can send. The
+   * caller has made space in the outbox.
+   */
+  public long submit(OutboxEntry entry, byte[] text, int ttlSeconds) {
+    Channel channel = entry.channel;
+    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
+    entry.messageId =
+        channel.session.rootKey == null || entry.sequence == 0
+            ? random.nextLong()
+            : HandshakeKeys.deriveMessageId(
+                channel.session,
+                true,
+                entry.stream,
+                channel.sendOrder.getWireSequence(entry.stream, entry.sequence),
+                entry.getCreatedSeconds());
+    while (!outbox.isIdAvailable(entry.messageId)) {
+      entry.messageId = random.nextLong();
+    }
+    if (!sendMessage(entry, text, Zones.UNKNOWN)) {
+      outbox.save(entry, text);
+      channels.save(channel);
+    }
+    channel.resendDueSeconds =
+        Math.min(channel.resendDueSeconds, clock.getNowSeconds() + Epochs.HOUR_SECONDS);
+    channels.markActive(channel, channel.resendDueSeconds);
+    channels.markChanged(channel);
+    return entry.messageId;
+  }
+
+  /**
+   * Seals a message for each of the contact's zones outside {@code coveredZones}, and saves the
+   * entry. Returns false, with nothing changed, if the channel cannot send now.
+   */
+  boolean sendMessage(OutboxEntry entry, byte[] text, int coveredZones) {
+    Channel channel = entry.channel;
+    SendChain chain = channel.session.sendChain;
+    int[] destinations = zones.getDestinations(channel);
+    if (chain == null || !channel.isOpen() || !canSend(chain, destinations)) {
+      return false;
+    }
+    Transmission transmission = entry.getTransmission();
+    outbox.startOverIfUnsent(entry);
+    transmission.sessionId = channel.session.id;
+    transmission.sealedSeconds = clock.getNowSeconds();
+    transmission.zones = channel.zones.peer;
+    if (policy.sendsReceipts()) {
+      channel.markUnanswered(clock.getConfirmedSeconds());
+    }
+    for (int zone : destinations) {
+      if (!Zones.covers(coveredZones, zone)) {
+        Packet packet = packets.createMessage(entry, text);
+        Sealed sealed = seal(channel, chain, packet, zone, true);
+        transmission.chainNumber = channel.session.getSendChainNumber();
+        transmission.index = sealed.index();
+        outbox.addEnvelope(entry, sealed.space(), sealed.secret());
+        if (packet.kind == Packet.Kind.MESSAGE) {
+          listener.onEnvelopeCreated(
+              entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
+        }
+        carrier.addOwnEnvelope(sealed.envelope(), false);
+        if (packet.keyShare != null) {
+          channels.save(channel);
+        } else {
+          channels.saveSendCount(channel, sealed.space(), sealed.index() + 1);
+        }
+      }
+    }
+    outbox.save(entry, text);
+    return true;
+  }
+
+  /**
+   * Sends a packet without a message, and returns whether it could. The caller saves the channel.
+   */
+  boolean sendReceipt(Channel channel) {
+    return sendEmptyPackets(channel, zones.getDestinations(channel), true, true);
+  }
+
+  /** As {@link #sendReceipt}, at a message's priority: every later message depends on it. */
+  boolean sendNewHome(Channel channel) {
+    return sendEmptyPackets(channel, zones.getDestinations(channel), true, false);
+  }
+
+  /** Sends only this node's zones, because the contact is in at most one of {@code candidates}. */
+  void sendSearch(Channel channel, int[] candidates) {
+    sendEmptyPackets(channel, candidates, false, true);
+  }
+
+  /** Wraps a Noise message at a fresh address. The caller saves the channel. */
+  boolean sendHandshake(Channel channel, PendingHandshake handshake) {
+    return sendHandshakePackets(
+        channel, handshake.chain, zones.getDestinations(channel), handshake.message);
+  }
+
+  /** Sends a list's signed packet to one zone, and returns its address. */
+  public long sendListPacket(
+      long messageId, Packet packet, KeyChain keys, int epoch, int zone, int index) {
+    byte[] epochKey = keys.deriveEpochKey(epoch);
+    long address =
+        KeyChain.createAddressPrf(epochKey)
+            .apply(
+                AddressSpace.getPrfInput(
+                    AddressSpace.pack(epoch, zones.getSpaceZone(zone)), index));
+    listener.onEnvelopeCreated(messageId, address, zone);
+    carrier.addOwnEnvelope(
+        encrypt(
+            packet,
+            Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()),
+            epochKey,
+            address,
+            zone),
+        false);
+    return address;
+  }
+
+  /** Tells the initiator of {@code sessionId} that its invitation is used. */
+  void sendRejection(Channel channel, SendChain chain, int zone, long sessionId) {
+    sendHandshakePackets(channel, chain, new int[] {zone}, Pack.longToBigEndian(sessionId));
+  }
+
+  private boolean sendHandshakePackets(
+      Channel channel, SendChain chain, int[] destinations, byte[] body) {
+    if (!canSend(chain, destinations)) {
+      return false;
+    }
+    for (int zone : destinations) {
+      Packet packet = packets.createHandshake(channel, body);
+      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, false).envelope(), false);
+    }
+    return true;
+  }
+
+  private boolean sendEmptyPackets(
+      Channel channel, int[] destinations, boolean withOptions, boolean control) {
+    SendChain chain = channel.session.sendChain;
+    if (chain == null || !canSend(chain, destinations)) {
+      return false;
+    }
+    for (int zone : destinations) {
+      Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
+      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), control);
+      counters.add(Counter.RECEIPTS_SENT, 1);
+    }
+    return true;
+  }
+
+  private boolean canSend(SendChain chain, int[] destinations) {
+    for (int zone : destinations) {
+      if (chain.getCount(getSpace(chain, zone)) == SendChain.MAX_INDEX_COUNT) {
+        return false;
+      }
+    }
+    return store.reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+  }
+
+  /**
+   * Returns the address space of the envelopes that leave on {@code chain} for {@code zone} now.
+   */
+  private int getSpace(SendChain chain, int zone) {
+    return AddressSpace.pack(chain.getEpoch(clock.getNowSeconds()), zones.getSpaceZone(zone));
+  }
+
+  private Sealed seal(
+      Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
+    int space = getSpace(chain, zone);
+    int epoch = AddressSpace.getEpoch(space);
+    int index = chain.getCount(space);
+    chain.setCount(space, index + 1);
+    int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
+    packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
+    int packetBytes =
+        withOptions
+            ? packets.getPreferredBytes(channel, packet, policy.sendsReceipts())
+            : packet.getEncodedBytes();
+    int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packetBytes);
+    if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
+        && packet.kind == Packet.Kind.MESSAGE
+        && !packets.isShareDue(channel)) {
+      // The step to the largest class costs more than a receipt of its own.
+      sizeClass =
+          Math.max(
+              sizeClass - 1,
+              Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()));
+    }
+    if (withOptions) {
+      packets.fillPacket(
+          channel,
+          packet,
+          Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES,
+          policy.sendsReceipts());
+    }
+    byte[] epochKey = chain.keys.deriveEpochKey(epoch);
+    long secret = KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
+    return new Sealed(
+        encrypt(packet, sizeClass, epochKey, AddressSpace.computeAddress(space, secret), zone),
+        space,
+        index,
+        secret);
+  }
+
+  private byte[] encrypt(Packet packet, int sizeClass, byte[] epochKey, long address, int zone) {
+    byte[] envelope = Envelope.create(sizeClass, address, drawHeaderExpiry(packet), zone);
+    ByteBuffer plaintext = ByteBuffer.allocate(envelope.length - ENVELOPE_OVERHEAD_BYTES);
+    packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0));
+    byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
+    byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
+    System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
+    return envelope;
+  }
+
+  /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */
+  private long drawHeaderExpiry(Packet packet) {
+    return packet.getEndSeconds()
+        + random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Epochs.HOUR_SECONDS);
+  }
+}

@@ -1,0 +1,25 @@
+package org.driftpost.core.channel.state;
+
+/** What the channels need from the rest of the node. Calls stage changes and do not commit. */
+public interface Carrier {
+  /** Evicts strangers' envelopes until {@code recordBytes} fit; returns false if they cannot. */
+  boolean reserveSpace(int recordBytes);
+
+  /** Starts to carry an envelope of this node; {@code control} if its loss costs little. */
+  void addOwnEnvelope(byte[] envelope, boolean control);
+
+  /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
+  void removeOwnEnvelope(long address);
+
+  /**
+   * Starts to spread the proof that an envelope to or from this node is no longer needed. It must
+   * not leave before the next commit. Its envelope expires by {@code expirySeconds}.
+   */
+  void addOwnVaccine(byte[] vaccine, long expirySeconds);
+
+  /** Returns the home zone, or -1 while it is unknown. */
+  int getHomeZone();
+
+  /** Returns the zone of a stated trip, or -1. */
+  int getTripZone();
+}

@@ -1,0 +1,138 @@
+package org.driftpost.core.channel.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.jspecify.annotations.Nullable;
+
+/** What this node keeps about one contact, across the contact's devices. */
+public final class Channel {
+  /** Random, local and nonzero; inbox, outbox and draft records refer to it. */
+  public final long id;
+
+  public String name;
+
+  /** Whether the contact is removed, and the channel only labels its history. */
+  public boolean removed;
+
+  /** The contact who introduced this one, or 0, and its name at that time. */
+  public long introducerId;
+
+  public String introducerName = "";
+
+  /** An introduction or a replacement that awaits the owner's decision. */
+  public @Nullable Referral referral;
+
+  /** The hashes of the static keys of the contact's replaced devices, the latest first. */
+  public long[] replacedKeyHashes = Fields.NO_LONGS;
+
+  /** Set if this is no contact, but the name and the conversation of a group. */
+  public @Nullable Group group;
+
+  /** The keys shared with the contact's current device. */
+  public Session session = new Session(this);
+
+  public final ZoneState zones = new ZoneState();
+  public final SendOrder sendOrder = new SendOrder();
+  public final ReceiveOrder receiveOrder = new ReceiveOrder();
+
+  public long receiptDueSeconds = Epochs.NEVER;
+
+  /** Whether the contact expects a packet even if no acknowledgment is pending. */
+  public boolean replyPending;
+
+  /** The low 32 bits of the IDs of refused messages that the contact has not been told of. */
+  public int[] pendingRefusals = Packet.NO_IDS;
+
+  /** The confirmed time of the first send since the contact was last heard, or 0. */
+  public long unansweredSinceSeconds;
+
+  /** The moving average of the one-way delay of the contact's envelopes; 0 if unknown. */
+  public int delaySeconds;
+
+  /** The moving average of the contact's envelopes per epoch. */
+  public float envelopeRate = 1;
+
+  // The remaining fields are not stored in the channel record.
+
+  int recordId = -1;
+  public int draftRecordId = -1;
+
+  /** Whether the record has an earlier version, which the next maintenance replaces. */
+  boolean needsMigration;
+
+  /** The {@link Channels#getRevision} of the latest change that the owner can see. */
+  public long revision;
+
+  /** Outbox entries that await a receipt, oldest first. Finished ones are removed lazily. */
+  public final List<OutboxEntry> pendingMessages = new ArrayList<>(0);
+
+  /** Inbox entries whose acknowledgment has not been sent. */
+  public final List<InboxEntry> pendingReceipts = new ArrayList<>(0);
+
+  /** The same for this contact's lists. They start no timer. Removed entries are dropped lazily. */
+  public final List<InboxEntry> pendingListReceipts = new ArrayList<>(0);
+
+  /** The latest list entries whose acknowledgment was sealed in an envelope, oldest first. */
+  public final List<InboxEntry> sealedListReceipts = new ArrayList<>(0);
+
+  /** The acknowledgments last sent, newest first. They are repeated in spare padding. */
+  public int[] recentReceipts = Packet.NO_IDS;
+
+  /** When {@link #pendingMessages} next needs a scan for re-sends. */
+  public long resendDueSeconds;
+
+  /** The bytes of this contact's inbox records that cannot be dropped yet. */
+  public int pinnedInboxBytes;
+
+  /** The highest order key among the messages that were read or handed out. */
+  public long readOrderKey;
+
+  /** Whether the channel is in the list from which direct offers are drawn. */
+  public boolean active;
+
+  public Channel(long id, String name) {
+    this.id = id;
+    this.name = name;
+  }
+
+  public Group getGroup() {
+    return Objects.requireNonNull(group, "the channel is not a group");
+  }
+
+  /** Returns whether packets may pass in either direction. */
+  public boolean isOpen() {
+    return referral == null && !session.isStopped();
+  }
+
+  public boolean hasPendingReceipt() {
+    return replyPending || !pendingReceipts.isEmpty() || pendingRefusals.length > 0;
+  }
+
+  /** Forgets the contact's device: its keys, its zones and every handshake with it. */
+  public void forgetDevice() {
+    session = new Session(this);
+    referral = null;
+    zones.forgetPeer();
+    receiveOrder.startDevice();
+    replyPending = false;
+    pendingRefusals = Packet.NO_IDS;
+    unansweredSinceSeconds = 0;
+    introducerId = 0;
+    introducerName = "";
+  }
+
+  /** Records a send, unless an earlier one is still unanswered. */
+  public void markUnanswered(long confirmedSeconds) {
+    if (unansweredSinceSeconds == 0) {
+      unansweredSinceSeconds = confirmedSeconds;
+    }
+  }
+
+  public boolean isUnansweredSince(long confirmedSeconds) {
+    return unansweredSinceSeconds != 0 && unansweredSinceSeconds <= confirmedSeconds;
+  }
+}

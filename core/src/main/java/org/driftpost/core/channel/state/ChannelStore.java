@@ -1,0 +1,107 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+
+/** The channel layer's access to the record store: it alone reserves space and commits. */
+public final class ChannelStore {
+  /** The most by which one packet or timer can grow the stored state of a channel. */
+  private static final int CHANNEL_GROWTH_BYTES = 1536;
+
+  /** More than one send, invitation or introduction stages. */
+  private static final int MAX_CHANGE_BYTES = 32_000;
+
+  /** For reading and staging. */
+  public final RecordStore records;
+
+  private final Carrier carrier;
+  private int batchDepth;
+
+  public ChannelStore(RecordStore records, Carrier carrier) {
+    this.records = records;
+    this.carrier = carrier;
+  }
+
+  /** Frees space for a record of {@code bodyLength} and for a change of one channel. */
+  public boolean reserveSpace(int bodyLength) {
+    return carrier.reserveSpace(RecordStore.getRecordBytes(bodyLength) + CHANNEL_GROWTH_BYTES);
+  }
+
+  /** As {@link #reserveSpace}, but leaves enough for receipts to arrive in a full store. */
+  public void requireSpace(int bodyLength) {
+    if (!records.hasDiskSpace()) {
+      throw new RefusedException("store_full", "The disk is full: free some space, then try again");
+    }
+    if (!reserveSpace(bodyLength + CHANNEL_GROWTH_BYTES)) {
+      throw new RefusedException(
+          "store_full",
+          "the store is full: its capacity is " + records.getCapacityBytes() + " bytes");
+    }
+  }
+
+  /** In a batch, commits only if the next change might otherwise be refused for lack of space. */
+  public void commit() {
+    if (batchDepth == 0 || !records.canStage(MAX_CHANGE_BYTES)) {
+      records.commit();
+    }
+  }
+
+  /** Commits, also in a batch. */
+  public void commitNow() {
+    records.commit();
+  }
+
+  /** Splits a change of many records into commits that fit beside a full store. */
+  public void commitIfStagingIsFull() {
+    if (!records.canStage(2 * CHANNEL_GROWTH_BYTES)) {
+      records.commit();
+    }
+  }
+
+  /** Commits, then erases every replaced or removed body from the disk. */
+  public void commitAndErase() {
+    records.eraseDeadRecords();
+  }
+
+  public void runBatch(Runnable action) {
+    RuntimeException failure = null;
+    batchDepth++;
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      failure = e;
+    } finally {
+      batchDepth--;
+    }
+    // Not after an Error, which may have interrupted a commit. On a failed store this throws, also
+    // if the action has caught the first exception.
+    commit();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Stages a record, new if {@code recordId} is negative, and returns its ID. */
+  public int put(int recordId, RecordType type, byte[] body, long state) {
+    if (recordId < 0) {
+      return records.insert(type, body, 0, body.length, state);
+    }
+    records.replace(recordId, body);
+    if (records.getState(recordId) != state) {
+      records.setState(recordId, state);
+    }
+    return recordId;
+  }
+
+  public ByteBuffer readBody(int recordId) {
+    byte[] body = new byte[records.getLength(recordId)];
+    records.read(recordId, body, 0);
+    return ByteBuffer.wrap(body);
+  }
+
+  public int getRecordBytes(int recordId) {
+    return RecordStore.getRecordBytes(records.getLength(recordId));
+  }
+}

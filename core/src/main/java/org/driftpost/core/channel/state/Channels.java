@@ -1,0 +1,323 @@
+package org.driftpost.core.channel.state;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's channels and their records. A record's state word holds what a send changes, so that a
+ * send does not rewrite the record: the latest address space of the send chain (32 bits), the
+ * sequence numbers used since the record was written (11) and the space's count (21).
+ */
+public final class Channels {
+  private static final int COUNT_BITS = 21;
+  private static final int MAX_UNSAVED_SEQUENCES = (1 << (Integer.SIZE - COUNT_BITS)) - 1;
+
+  /** Leaves space for a numeric suffix within both limits of a name. */
+  private static final int MAX_SUFFIXED_NAME_BYTES = ContactNames.MAX_CHARACTERS - 8;
+
+  private final ChannelStore store;
+  private final RandomSource random;
+  private final NodeListener listener;
+  private final List<Channel> all = new ArrayList<>();
+  private final Map<String, Channel> byNameKey = new HashMap<>();
+
+  /** Includes the removed channels, and is never iterated. */
+  private final LongObjectHashMap<Channel> byId = new LongObjectHashMap<>();
+
+  private final List<Channel> removed = new ArrayList<>(0);
+
+  /** The channels that may have something to deliver directly, the latest addition last. */
+  public final List<Channel> active = new ArrayList<>();
+
+  private int keyVersion;
+  private long nextDueSeconds;
+
+  /** Starts at random, so that a revision from before a restart is recognized as unknown. */
+  private long revision;
+
+  /** The changes before this revision cannot be listed. */
+  private long oldestRevision;
+
+  public Channels(ChannelStore store, RandomSource random, NodeListener listener) {
+    this.store = store;
+    this.random = random;
+    this.listener = listener;
+    // JSON numbers have 53 bits.
+    revision = (random.nextLong() >>> 12) + 1;
+    oldestRevision = revision;
+    store.records.forEach(RecordType.CHANNEL, this::load);
+    for (Channel channel : all) {
+      Channel introducer = channel.needsMigration ? find(channel.introducerName) : null;
+      if (introducer != null) {
+        channel.introducerId = introducer.id;
+      }
+    }
+  }
+
+  private void load(int recordId, byte[] buffer, int offset, int length) {
+    Channel channel = ChannelCodec.decode(ByteBuffer.wrap(buffer, offset, length));
+    channel.recordId = recordId;
+    long state = store.records.getState(recordId);
+    SendChain chain = channel.session.sendChain;
+    if (state != 0 && chain != null && !channel.needsMigration) {
+      chain.setCount((int) (state >>> Integer.SIZE), (int) state & ((1 << COUNT_BITS) - 1));
+      channel.sendOrder.lastSequence += (int) state >>> COUNT_BITS;
+    }
+    if (!channel.removed && find(channel.name) != null) {
+      channel.name = selectUnusedName(channel.name);
+    }
+    index(channel);
+  }
+
+  private void index(Channel channel) {
+    byId.put(channel.id, channel);
+    if (channel.removed) {
+      removed.add(channel);
+    } else {
+      all.add(channel);
+      byNameKey.put(ContactNames.getKey(channel.name), channel);
+    }
+  }
+
+  /** Returns every channel that is not removed. The caller must not change the list. */
+  public List<Channel> getAll() {
+    return all;
+  }
+
+  public List<Channel> getRemoved() {
+    return removed;
+  }
+
+  public @Nullable Channel find(String name) {
+    return byNameKey.get(ContactNames.getKey(name));
+  }
+
+  /** Also finds a removed channel. */
+  public @Nullable Channel find(long id) {
+    return byId.get(id);
+  }
+
+  public Channel get(String name) {
+    Channel channel = find(name);
+    if (channel == null) {
+      throw new RefusedException("unknown_contact", "there is no contact named '" + name + "'");
+    }
+    return channel;
+  }
+
+  public Channel get(long id) {
+    Channel channel = getIncludingRemoved(id);
+    if (channel.removed) {
+      throw new RefusedException("unknown_contact", "contact '" + channel.name + "' was removed");
+    }
+    return channel;
+  }
+
+  public Channel getIncludingRemoved(long id) {
+    Channel channel = byId.get(id);
+    if (channel == null) {
+      throw new RefusedException(
+          "unknown_contact", "there is no contact with the ID " + Long.toHexString(id));
+    }
+    return channel;
+  }
+
+  /** Returns the channel of a stored message; a removed one, if its own record is gone. */
+  Channel resolve(long id, String storedName) {
+    Channel channel = byId.get(id);
+    if (channel == null) {
+      channel = new Channel(id, storedName);
+      channel.removed = true;
+      index(channel);
+    } else if (channel.name.isEmpty()) {
+      channel.name = storedName;
+    }
+    return channel;
+  }
+
+  /** Matches the contact with that name, or else the removed ones; every channel for null. */
+  public Predicate<Channel> createNameFilter(@Nullable String name) {
+    if (name == null) {
+      return channel -> true;
+    }
+    Channel live = find(name);
+    if (live != null) {
+      return live::equals;
+    }
+    Set<Channel> matches = new HashSet<>(removed);
+    matches.removeIf(
+        channel -> !ContactNames.getKey(channel.name).equals(ContactNames.getKey(name)));
+    return matches::contains;
+  }
+
+  /** Returns a channel that exists once it is saved. Refuses an invalid or used name. */
+  public Channel create(String name) {
+    return new Channel(random.nextLong() | 1, checkName(name, null));
+  }
+
+  public void rename(Channel channel, String newName) {
+    String name = checkName(newName, channel);
+    byNameKey.remove(ContactNames.getKey(channel.name));
+    byNameKey.put(ContactNames.getKey(name), channel);
+    channel.name = name;
+  }
+
+  /** Returns {@code name}, with a numeric suffix if it is in use. */
+  public String selectUnusedName(String name) {
+    String candidate = name;
+    for (int number = 2; find(candidate) != null; number++) {
+      candidate = name + "-" + number;
+      if (!ContactNames.isValid(candidate)) {
+        candidate = ContactNames.truncate(name, MAX_SUFFIXED_NAME_BYTES) + "-" + number;
+      }
+    }
+    return candidate;
+  }
+
+  private String checkName(String typedName, @Nullable Channel owner) {
+    String name = ContactNames.normalize(typedName);
+    if (!ContactNames.isValid(name)) {
+      throw new RefusedException(
+          "name_invalid",
+          "a contact name must have 1 to "
+              + ContactNames.MAX_CHARACTERS
+              + " characters and no control characters");
+    }
+    Channel holder = find(name);
+    if (holder != null && !holder.equals(owner)) {
+      throw new RefusedException(
+          "name_taken",
+          "a contact named '"
+              + holder.name
+              + "' exists; use another name, or rename or remove that contact first");
+    }
+    return name;
+  }
+
+  /** Stages the whole record. The caller has reserved space for its growth. */
+  public void save(Channel channel) {
+    channel.session.checkInvariants();
+    boolean isNew = channel.recordId < 0;
+    channel.recordId =
+        store.put(channel.recordId, RecordType.CHANNEL, ChannelCodec.encode(channel), 0);
+    channel.sendOrder.savedSequence = channel.sendOrder.lastSequence;
+    channel.needsMigration = false;
+    if (isNew) {
+      index(channel);
+    }
+  }
+
+  /** Stages a change of nothing but the sequence number and the count of {@code space}. */
+  public void saveSendCount(Channel channel, int space, int count) {
+    long state = store.records.getState(channel.recordId);
+    int unsavedCount = channel.sendOrder.lastSequence - channel.sendOrder.savedSequence;
+    if ((state == 0 || (int) (state >>> Integer.SIZE) == space)
+        && unsavedCount >= 0
+        && unsavedCount <= MAX_UNSAVED_SEQUENCES
+        && !channel.needsMigration) {
+      store.records.setState(
+          channel.recordId,
+          (long) space << Integer.SIZE | (long) unsavedCount << COUNT_BITS | count);
+    } else {
+      save(channel);
+    }
+  }
+
+  /** Stages that the channel loses its keys, and keeps only its ID and name. */
+  public void remove(Channel channel) {
+    all.remove(channel);
+    active.remove(channel);
+    byNameKey.remove(ContactNames.getKey(channel.name));
+    channel.forgetDevice();
+    channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
+    channel.replacedKeyHashes = Fields.NO_LONGS;
+    channel.removed = true;
+    removed.add(channel);
+    try {
+      save(channel);
+    } catch (RefusedException storeIsFull) {
+      // The messages keep the name that the contact had when they were stored.
+      removeRecord(channel);
+    }
+    markRekeyed(channel);
+  }
+
+  /** Stages that a removed channel, which no listed message refers to, is gone. */
+  public void forget(Channel channel) {
+    assert channel.removed : "only a removed channel can be forgotten";
+    removeRecord(channel);
+    removed.remove(channel);
+    byId.remove(channel.id);
+    markChanged(channel);
+    oldestRevision = revision;
+  }
+
+  private void removeRecord(Channel channel) {
+    if (channel.recordId >= 0) {
+      store.records.remove(channel.recordId);
+      channel.recordId = -1;
+    }
+  }
+
+  /** Records a change that the owner can see. */
+  public void markChanged(Channel channel) {
+    channel.revision = ++revision;
+    listener.onMessengerChanged();
+  }
+
+  public long getRevision() {
+    return revision;
+  }
+
+  public boolean canListChangesSince(long earlierRevision) {
+    return earlierRevision >= oldestRevision && earlierRevision <= revision;
+  }
+
+  /** Records that a channel's chains changed, which outdates cached addresses. */
+  public void markRekeyed(Channel channel) {
+    keyVersion++;
+    markChanged(channel);
+  }
+
+  public int getKeyVersion() {
+    return keyVersion;
+  }
+
+  /** Records that {@code channel} has something for its contact, and a task at that time. */
+  public void markActive(Channel channel, long dueSeconds) {
+    if (channel.active) {
+      active.remove(active.lastIndexOf(channel));
+    }
+    active.add(channel);
+    channel.active = true;
+    nextDueSeconds = Math.min(nextDueSeconds, dueSeconds);
+  }
+
+  /** Makes the scheduler examine the channel's pending messages at its next run. */
+  public void requestResendScan(Channel channel) {
+    channel.resendDueSeconds = 0;
+    markActive(channel, 0);
+  }
+
+  public long getNextDueSeconds() {
+    return nextDueSeconds;
+  }
+
+  public void setNextDueSeconds(long seconds) {
+    nextDueSeconds = seconds;
+  }
+}

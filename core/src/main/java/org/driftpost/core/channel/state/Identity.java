@@ -1,0 +1,179 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/** The node's static key and the channel layer's node-wide values, in one record. */
+public final class Identity {
+  private static final int VERSION = 2;
+  private static final int ENCODED_BYTES = 1 + Fields.KEY_BYTES + 4 + 8 + 2;
+  private static final int RESTORE_PENDING = 1;
+  private static final int ERASURE_PENDING = 2;
+
+  /** No node lists more than 2 to this power messages a second, on average. */
+  private static final int LIST_NUMBER_RATE_BITS = 10;
+
+  private final ChannelStore store;
+  private int recordId = -1;
+  private byte[] privateKey = new byte[0];
+  private byte @Nullable [] publicKey;
+
+  /** A message that expires at or before this time may have left the deduplication record. */
+  public long deduplicationFloorSeconds;
+
+  /** When the latest restore took effect, or 0. */
+  private long restoreSeconds;
+
+  /** The highest number of an inbox or outbox entry so far. */
+  private long lastListNumber;
+
+  private int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
+
+  /** The keys before this epoch are erased. */
+  public int erasedEpoch;
+
+  /** Whether a restore awaits a trusted clock or free space. */
+  public boolean restorePending;
+
+  /** Whether a secret was dropped since old records were last erased from disk. */
+  public boolean erasurePending;
+
+  public Identity(ChannelStore store, RandomSource random, boolean create, Channels channels) {
+    this.store = store;
+    store.records.forEach(RecordType.IDENTITY, this::decode);
+    if (recordId >= 0) {
+      return;
+    }
+    // The record is new or damaged. Every channel that depends on the key holds a copy of it.
+    privateKey = random.nextBytes(Fields.KEY_BYTES);
+    for (Channel channel : channels.getAll()) {
+      if (channel.session.staticPrivateKey != null) {
+        privateKey = channel.session.staticPrivateKey;
+      }
+    }
+    restorePending = !create;
+    saveBody();
+  }
+
+  public byte[] getPrivateKey() {
+    return privateKey;
+  }
+
+  public byte[] getPublicKey() {
+    if (publicKey == null) {
+      publicKey = X25519.generatePublicKey(privateKey);
+    }
+    return publicKey;
+  }
+
+  public void requestErasure() {
+    if (!erasurePending) {
+      erasurePending = true;
+      saveState();
+    }
+  }
+
+  /** Stages the state word: the deduplication floor, the erased epoch and the flags. */
+  public void saveState() {
+    store.records.setState(recordId, encodeState());
+  }
+
+  public long getRestoreSeconds() {
+    return restoreSeconds;
+  }
+
+  /** Skips every list number that the state before the restore can have used. */
+  public void startRestore(long nowSeconds) {
+    restoreSeconds = nowSeconds;
+    raiseListNumber(nowSeconds << LIST_NUMBER_RATE_BITS);
+  }
+
+  public void finishRestore() {
+    restorePending = false;
+    saveBody();
+  }
+
+  /**
+   * A restore under a clock that was ahead would otherwise refuse messages until that date. Returns
+   * whether it staged a change.
+   */
+  public boolean handleClockCorrection(long nowSeconds) {
+    if (restoreSeconds <= nowSeconds) {
+      return false;
+    }
+    restoreSeconds = nowSeconds;
+    saveBodyIfPossible();
+    return true;
+  }
+
+  public long takeListNumber() {
+    return ++lastListNumber;
+  }
+
+  public void raiseListNumber(long number) {
+    lastListNumber = Math.max(lastListNumber, number);
+  }
+
+  /** Keeps the newest entry's number from being used again after its record is removed. */
+  public void handleEntryRemoval(long listNumber) {
+    if (listNumber == lastListNumber) {
+      saveBodyIfPossible();
+    }
+  }
+
+  public int getRetentionDays() {
+    return retentionDays;
+  }
+
+  public void setRetentionDays(int days) {
+    retentionDays = days;
+    saveBody();
+  }
+
+  private void saveBody() {
+    recordId = store.put(recordId, RecordType.IDENTITY, encodeBody(), encodeState());
+  }
+
+  private void saveBodyIfPossible() {
+    recordId = store.records.tryPut(recordId, RecordType.IDENTITY, encodeBody());
+  }
+
+  private byte[] encodeBody() {
+    return ByteBuffer.allocate(ENCODED_BYTES)
+        .put((byte) VERSION)
+        .put(privateKey)
+        .putInt((int) restoreSeconds)
+        .putLong(lastListNumber)
+        .putShort((short) retentionDays)
+        .array();
+  }
+
+  private long encodeState() {
+    return deduplicationFloorSeconds << 32
+        | (long) erasedEpoch << 16
+        | (restorePending ? RESTORE_PENDING : 0)
+        | (erasurePending ? ERASURE_PENDING : 0);
+  }
+
+  private void decode(int id, byte[] buffer, int offset, int length) {
+    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
+    int version = Fields.getVersion(input, VERSION);
+    recordId = id;
+    privateKey = Fields.getBytes(input, Fields.KEY_BYTES);
+    restoreSeconds = Fields.getSeconds(input);
+    if (version > 1) {
+      lastListNumber = input.getLong();
+      retentionDays = Fields.getUnsignedShort(input);
+    }
+    long state = store.records.getState(id);
+    deduplicationFloorSeconds = state >>> 32;
+    erasedEpoch = (int) (state >>> 16) & 0xffff;
+    restorePending = (state & RESTORE_PENDING) != 0;
+    erasurePending = (state & ERASURE_PENDING) != 0;
+  }
+}

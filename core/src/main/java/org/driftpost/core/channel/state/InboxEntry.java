@@ -1,0 +1,152 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.jspecify.annotations.Nullable;
+
+/** A delivered message, and the codec of its {@code INBOX} record. */
+public final class InboxEntry extends MessageEntry {
+  /** {@code receive} has returned it, or never will. */
+  public static final int HANDED_OUT = 1;
+
+  /** It has no text, and serves only deduplication. */
+  public static final int HIDDEN = 2;
+
+  public static final int RECEIPT_PENDING = 4;
+  public static final int UNREAD = 8;
+  public static final int LATE = 16;
+
+  /** It is dated too far in the future to be shown yet. */
+  public static final int HELD = 32;
+
+  private static final int VERSION = 2;
+  private static final int FIXED_BYTES = 1 + 8 + 8 + 3 * 4;
+
+  /** The most by which delivery ends before the expiry, to allow for a slow clock. */
+  private static final int MAX_EXPIRY_MARGIN_SECONDS = 15 * 60;
+
+  private static final int TTL_PER_EXPIRY_MARGIN = 10;
+
+  /** See {@link ReceiveOrder}. */
+  public long orderKey;
+
+  /** The team that the contact wrote to, or null. */
+  public @Nullable Channel team;
+
+  private int deliveredSeconds;
+
+  private InboxEntry(Channel channel) {
+    super(channel);
+  }
+
+  public InboxEntry(Channel channel, Packet packet, long nowSeconds) {
+    super(channel);
+    messageId = packet.messageId;
+    setLifetime(packet.createdSeconds, packet.expirySeconds);
+    deliveredSeconds = (int) nowSeconds;
+  }
+
+  /** Returns the time from which a message is neither delivered nor handed out. */
+  public static long getDeadlineSeconds(long createdSeconds, long expirySeconds) {
+    return expirySeconds
+        - Math.min(
+            MAX_EXPIRY_MARGIN_SECONDS, (expirySeconds - createdSeconds) / TTL_PER_EXPIRY_MARGIN);
+  }
+
+  public long getDeadlineSeconds() {
+    return getDeadlineSeconds(getCreatedSeconds(), getExpirySeconds());
+  }
+
+  @Override
+  public boolean isListed() {
+    return recordId >= 0 && !hasAnyFlag(HIDDEN | HELD);
+  }
+
+  @Override
+  public Channel getConversation() {
+    return team == null ? channel : team;
+  }
+
+  @Override
+  public long getStoredSeconds() {
+    return Integer.toUnsignedLong(deliveredSeconds);
+  }
+
+  /** The name serves only if the channel's record is lost. Without a text, it is omitted too. */
+  public byte[] encode(byte @Nullable [] text) {
+    ByteBuffer output =
+        ByteBuffer.allocate(
+            FIXED_BYTES
+                + 2
+                + ContactNames.MAX_BYTES
+                + Messenger.MAX_MESSAGE_BYTES
+                + 2 * Fields.MAX_VARINT_BYTES
+                + 1
+                + 8);
+    output.put((byte) VERSION).putLong(channel.id).putLong(messageId);
+    output
+        .putInt((int) getExpirySeconds())
+        .putInt((int) getCreatedSeconds())
+        .putInt(deliveredSeconds);
+    Fields.putString(output, text == null ? "" : channel.name);
+    Fields.putOptional(output, text);
+    Fields.putVarints(output, (int) (orderKey >>> Integer.SIZE), (int) orderKey);
+    Fields.putLongList(
+        output, team == null || text == null ? Fields.NO_LONGS : new long[] {team.id});
+    return Fields.toArray(output);
+  }
+
+  public static InboxEntry decode(ByteBuffer input, Channels channels) {
+    int version = Fields.getVersion(input, VERSION);
+    long channelId = input.getLong();
+    long messageId = input.getLong();
+    long expirySeconds = Fields.getSeconds(input);
+    long createdSeconds = Fields.getSeconds(input);
+    int deliveredSeconds = input.getInt();
+    InboxEntry entry = new InboxEntry(channels.resolve(channelId, Fields.getString(input)));
+    entry.messageId = messageId;
+    entry.setLifetime(createdSeconds, expirySeconds);
+    entry.deliveredSeconds = deliveredSeconds;
+    // Skipping the text finds a truncated record now, not in a later listing.
+    Fields.skipVariable(input);
+    entry.orderKey =
+        version == 1
+            ? createdSeconds
+            : (long) Fields.getVarint(input) << Integer.SIZE
+                | Integer.toUnsignedLong(Fields.getVarint(input));
+    for (long teamId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
+      entry.team = channels.resolve(teamId, "");
+    }
+    return entry;
+  }
+
+  public byte[] readText(ChannelStore store) {
+    ByteBuffer input = store.readBody(recordId);
+    Fields.getBytes(input, FIXED_BYTES);
+    Fields.skipVariable(input);
+    return Fields.getVariable(input);
+  }
+
+  public ReceivedMessage readMessage(ChannelStore store, Channels channels) {
+    Channel conversation = getConversation();
+    Channel author = channel.group == null ? null : channels.find(channel.group.ownerId);
+    return new ReceivedMessage(
+        messageId,
+        conversation.name,
+        readText(store),
+        getCreatedSeconds(),
+        getStoredSeconds(),
+        getExpirySeconds(),
+        getListNumber(),
+        conversation.id,
+        orderKey,
+        conversation.receiveOrder.countMissingBefore(orderKey),
+        hasAnyFlag(LATE),
+        hasAnyFlag(UNREAD),
+        author == null ? channel.name : author.name);
+  }
+}

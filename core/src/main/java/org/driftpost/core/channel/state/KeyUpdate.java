@@ -1,0 +1,43 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.KeyShare;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one Diffie-Hellman exchange within an established session. */
+public final class KeyUpdate {
+  /** Erased once the contact's share has arrived. */
+  public byte @Nullable [] privateKey;
+
+  /** This node's share, which states whether the contact's has arrived. */
+  public KeyShare share;
+
+  /** Set once the contact's share has arrived. */
+  public @Nullable KeyChain nextSendKeys;
+
+  /** When the share is next worth a larger envelope. Not stored. */
+  public long repeatDueSeconds;
+
+  public KeyUpdate(byte @Nullable [] privateKey, KeyShare share) {
+    this.privateKey = privateKey;
+    this.share = share;
+  }
+
+  void encode(ByteBuffer output) {
+    Fields.putOptional(output, privateKey);
+    share.encode(output);
+    if (nextSendKeys != null) {
+      nextSendKeys.encode(output);
+    }
+  }
+
+  static KeyUpdate decode(ByteBuffer input) {
+    KeyUpdate update = new KeyUpdate(Fields.getOptional(input), KeyShare.decode(input));
+    if (update.privateKey == null) {
+      update.nextSendKeys = KeyChain.decode(input);
+    }
+    return update;
+  }
+}

@@ -1,0 +1,176 @@
+package org.driftpost.core.channel.state;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Objects;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
+
+/** A sent message or notice, and the codec of its {@code OUTBOX} record. */
+public final class OutboxEntry extends MessageEntry {
+  /** A copy of an envelope has left this node. */
+  public static final int SENT = 1;
+
+  public static final int DELIVERED = 2;
+
+  /** It is not listed: a notice, or one member's copy of a team's message. */
+  public static final int NOTICE = 4;
+
+  public static final int REFUSED = 8;
+  public static final int CANCELLED = 16;
+  public static final int RESENT = 32;
+
+  /** The contact was given it in a direct exchange. */
+  public static final int SENT_DIRECTLY = 64;
+
+  public static final int LEFT = SENT | SENT_DIRECTLY;
+  public static final int FINISHED = DELIVERED | REFUSED | CANCELLED;
+
+  /** The bytes of a record with one envelope, apart from the name and the text. */
+  public static final int TYPICAL_OVERHEAD_BYTES = 80;
+
+  private static final int VERSION = 2;
+  private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
+
+  /** Version 1 has its latest envelope here, between the expiry and the creation time. */
+  private static final int VERSION_1_ENVELOPE_BYTES = 8 + 8 + 4 * 4 + 1;
+
+  /**
+   * The members that a message to a group was for, and the indexes of those that acknowledged it.
+   */
+  public record GroupProgress(int recipientCount, BitSet delivered) {}
+
+  public @Nullable GroupProgress progress;
+
+  public long idempotencyHash;
+
+  /** The position in the order of writing; see {@link SendOrder}. */
+  public int stream;
+
+  public int sequence;
+
+  /** Null once the message is finished, or long expired. */
+  public @Nullable Transmission transmission = new Transmission();
+
+  public OutboxEntry(Channel channel) {
+    super(channel);
+  }
+
+  public static OutboxEntry createNotice(Channel channel) {
+    OutboxEntry entry = new OutboxEntry(channel);
+    entry.state = NOTICE;
+    return entry;
+  }
+
+  public boolean isTeamCopy() {
+    return transmission != null
+        && transmission.groupLink != null
+        && transmission.groupLink.teamTag() != 0;
+  }
+
+  public boolean isPending(long nowSeconds) {
+    return transmission != null && getExpirySeconds() > nowSeconds;
+  }
+
+  /** Call it only for a pending entry. */
+  public Transmission getTransmission() {
+    return Objects.requireNonNull(transmission, "the message is not pending");
+  }
+
+  @Override
+  public boolean isListed() {
+    return recordId >= 0 && !hasAnyFlag(NOTICE);
+  }
+
+  @Override
+  public long getStoredSeconds() {
+    return getCreatedSeconds();
+  }
+
+  /** Returns whether the recipient refused the message, and it has not been sent again. */
+  public boolean isRefused() {
+    return hasAnyFlag(REFUSED) && !hasAnyFlag(DELIVERED | RESENT);
+  }
+
+  public SentMessage.State getState(long wallSeconds) {
+    if (hasAnyFlag(FINISHED)) {
+      return hasAnyFlag(DELIVERED)
+          ? SentMessage.State.DELIVERED
+          : hasAnyFlag(REFUSED) ? SentMessage.State.REFUSED : SentMessage.State.CANCELLED;
+    }
+    if (getExpirySeconds() <= wallSeconds) {
+      return SentMessage.State.UNCONFIRMED;
+    }
+    return hasAnyFlag(LEFT) ? SentMessage.State.SENT : SentMessage.State.QUEUED;
+  }
+
+  /** The name serves only if the channel's record is lost. */
+  public byte[] encode(byte[] text) {
+    Transmission envelopes = transmission == null ? new Transmission() : transmission;
+    byte[] delivered = progress == null ? new byte[0] : progress.delivered().toByteArray();
+    ByteBuffer output =
+        ByteBuffer.allocate(
+            FIXED_BYTES
+                + 2
+                + ContactNames.MAX_BYTES
+                + text.length
+                + 4 * Fields.MAX_VARINT_BYTES
+                + delivered.length
+                + envelopes.getMaxEncodedBytes());
+    output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
+    output.putInt((int) getExpirySeconds()).putInt((int) getCreatedSeconds());
+    Fields.putString(output, channel.name);
+    Fields.putVariable(output, text);
+    Fields.putVarints(output, stream, sequence, progress == null ? 0 : progress.recipientCount());
+    if (progress != null) {
+      Fields.putVarint(output, delivered.length);
+      output.put(delivered);
+    }
+    envelopes.encode(output);
+    return Fields.toArray(output);
+  }
+
+  /** Adds to {@code obsoleteAddresses} a version 1 envelope, which no contact opens any more. */
+  public static OutboxEntry decode(
+      ByteBuffer input, Channels channels, LongArrayList obsoleteAddresses) {
+    int version = Fields.getVersion(input, VERSION);
+    long channelId = input.getLong();
+    long messageId = input.getLong();
+    long idempotencyHash = input.getLong();
+    long expirySeconds = Fields.getSeconds(input);
+    if (version == 1) {
+      obsoleteAddresses.add(
+          Pack.bigEndianToLong(Fields.getBytes(input, VERSION_1_ENVELOPE_BYTES), Long.BYTES));
+    }
+    long createdSeconds = Fields.getSeconds(input);
+    OutboxEntry entry = new OutboxEntry(channels.resolve(channelId, Fields.getString(input)));
+    entry.messageId = messageId;
+    entry.idempotencyHash = idempotencyHash;
+    entry.setLifetime(createdSeconds, expirySeconds);
+    Fields.skipVariable(input);
+    if (version > 1) {
+      entry.stream = Fields.getVarint(input);
+      entry.sequence = Fields.getVarint(input);
+      int recipientCount = Fields.getVarint(input);
+      if (recipientCount > 0) {
+        entry.progress =
+            new GroupProgress(
+                recipientCount, BitSet.valueOf(Fields.getBytes(input, Fields.getVarint(input))));
+      }
+      entry.getTransmission().decode(input);
+    }
+    entry.getTransmission().loaded = true;
+    return entry;
+  }
+
+  public byte[] readText(ChannelStore store) {
+    ByteBuffer input = store.readBody(recordId);
+    Fields.getBytes(input, FIXED_BYTES - 1 + (input.get() == 1 ? VERSION_1_ENVELOPE_BYTES : 0));
+    Fields.skipVariable(input);
+    return Fields.getVariable(input);
+  }
+}

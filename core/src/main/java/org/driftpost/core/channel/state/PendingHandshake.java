@@ -1,0 +1,71 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.wire.Fields;
+
+/** A Noise message that this node repeats until the contact proves that it arrived. */
+public final class PendingHandshake {
+  /** The kind of the contact's chain that the message arrives on. */
+  public final ReceiveChain.Kind kind;
+
+  public final long sessionId;
+  public final SendChain chain;
+  public final byte[] message;
+
+  /** The inputs from which an initiator rebuilds its Noise state; empty for a reply. */
+  public final byte[] initiatorSecrets;
+
+  public long dueSeconds;
+  public int sendCount;
+
+  /** The contact's newest instance when this handshake began; see {@link RestoreState}. */
+  public int newestPeerInstance;
+
+  public PendingHandshake(
+      ReceiveChain.Kind kind,
+      long sessionId,
+      SendChain chain,
+      byte[] message,
+      byte[] initiatorSecrets) {
+    this.kind = kind;
+    this.sessionId = sessionId;
+    this.chain = chain;
+    this.message = message;
+    this.initiatorSecrets = initiatorSecrets;
+  }
+
+  int getEncodedBytes() {
+    return 1
+        + 8
+        + chain.getEncodedBytes()
+        + 2
+        + message.length
+        + initiatorSecrets.length
+        + 4
+        + 1
+        + 4;
+  }
+
+  void encode(ByteBuffer output) {
+    output.put((byte) kind.ordinal()).putLong(sessionId);
+    chain.encode(output);
+    Fields.putVariable(output, message);
+    Fields.putVariable(output, initiatorSecrets);
+    output.putInt((int) dueSeconds).put((byte) Math.min(sendCount, Byte.MAX_VALUE));
+    output.putInt(newestPeerInstance);
+  }
+
+  static PendingHandshake decode(ByteBuffer input, int version) {
+    PendingHandshake handshake =
+        new PendingHandshake(
+            ReceiveChain.Kind.values()[input.get()],
+            input.getLong(),
+            SendChain.decode(input),
+            Fields.getVariable(input),
+            Fields.getVariable(input));
+    handshake.dueSeconds = Fields.getSeconds(input);
+    handshake.sendCount = input.get();
+    handshake.newestPeerInstance = version == 1 ? 0 : input.getInt();
+    return handshake;
+  }
+}

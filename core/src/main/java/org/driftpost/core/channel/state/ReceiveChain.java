@@ -1,0 +1,157 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of a {@link KeyChain}, with one {@link ReceiveWindow} per {@link AddressSpace}.
+ */
+public final class ReceiveChain {
+  /** What a chain carries. The ordinal is stored, so new kinds go last. */
+  public enum Kind {
+    /** Message 1 of the first handshake, under the invitation's secret. */
+    INVITATION,
+    /** Message 1 of a later handshake, under the session's root key. */
+    RECOVERY,
+    /** Message 2 of a handshake, under the early secret. */
+    REPLY,
+    /** The initiator's packets before message 2, under the early secret. */
+    EARLY,
+    /** Packets under the keys of a completed handshake. */
+    FINAL,
+    /** The inviter's report that its invitation is used, under the invitation's secret. */
+    REJECTION,
+    /** The signed messages of an announcement list, under a key that all its members have. */
+    LIST;
+
+    /** Returns false if a second device may listen too, and needs its own copy. */
+    public boolean hasVaccines() {
+      return this != INVITATION && this != RECOVERY && this != LIST;
+    }
+
+    public boolean carriesMessages() {
+      return this == EARLY || this == FINAL;
+    }
+  }
+
+  private static final int UNLIMITED_EPOCH = 0xffff;
+  private static final int END_OF_WINDOWS = -1;
+
+  public final Channel channel;
+  public final Kind kind;
+  public final long sessionId;
+
+  /** The key updates since the handshake {@link #sessionId}. */
+  public final int generation;
+
+  public final KeyChain keys;
+  private final List<ReceiveWindow> windows = new ArrayList<>(5);
+  private int lastEpoch = UNLIMITED_EPOCH;
+
+  ReceiveChain(Channel channel, Kind kind, long sessionId, int generation, KeyChain keys) {
+    this.generation = generation;
+    this.channel = channel;
+    this.kind = kind;
+    this.sessionId = sessionId;
+    this.keys = keys;
+  }
+
+  /** Returns the window of an address space, or null if the chain has no key for {@code epoch}. */
+  public @Nullable ReceiveWindow getWindow(int epoch, int zone) {
+    int space = AddressSpace.pack(epoch, zone);
+    if (epoch < keys.getFirstEpoch() || epoch > lastEpoch) {
+      return null;
+    }
+    for (int i = windows.size() - 1; i >= 0; i--) {
+      if (windows.get(i).space == space) {
+        return windows.get(i);
+      }
+    }
+    ReceiveWindow window = new ReceiveWindow(this, space);
+    windows.add(window);
+    return window;
+  }
+
+  /** Returns how many envelopes the contact is known to have sent to one zone in {@code epoch}. */
+  public int getMaxKnownCount(int epoch) {
+    int count = 0;
+    for (ReceiveWindow window : windows) {
+      count = Math.max(count, window.getEpoch() == epoch ? window.getKnownCount() : 0);
+    }
+    return count;
+  }
+
+  /** Records that the contact sends nothing on this chain after {@code epoch}. */
+  public void endAfter(int epoch) {
+    lastEpoch = Math.min(lastEpoch, epoch);
+  }
+
+  public boolean hasEnded() {
+    return lastEpoch != UNLIMITED_EPOCH;
+  }
+
+  boolean endsBefore(int epoch) {
+    return lastEpoch < epoch;
+  }
+
+  /** Returns whether the channel still holds this chain; a cached address can outlive it. */
+  boolean isLive() {
+    return channel.session.receiveChains.contains(this);
+  }
+
+  /** Erases the keys and windows before {@code epoch}; returns whether there were any keys. */
+  boolean eraseBefore(int epoch) {
+    windows.removeIf(window -> window.getEpoch() < epoch);
+    return keys.eraseBefore(epoch);
+  }
+
+  void clearWindows() {
+    windows.clear();
+  }
+
+  int getMaxEncodedBytes() {
+    int bytes = 1 + 8 + Fields.MAX_VARINT_BYTES + KeyChain.ENCODED_BYTES + 2 + 4;
+    for (ReceiveWindow window : windows) {
+      bytes += window.getMaxEncodedBytes();
+    }
+    return bytes;
+  }
+
+  void encode(ByteBuffer output) {
+    output.put((byte) kind.ordinal()).putLong(sessionId);
+    Fields.putVarint(output, generation);
+    keys.encode(output);
+    output.putShort((short) lastEpoch);
+    for (ReceiveWindow window : windows) {
+      if (!window.isEmpty()) {
+        output.putInt(window.space);
+        window.encode(output);
+      }
+    }
+    output.putInt(END_OF_WINDOWS);
+  }
+
+  static ReceiveChain decode(ByteBuffer input, Channel channel, int version) {
+    Kind kind = Kind.values()[input.get()];
+    ReceiveChain chain =
+        new ReceiveChain(
+            channel,
+            kind,
+            input.getLong(),
+            version == 1 ? 0 : Fields.getVarint(input),
+            KeyChain.decode(input));
+    chain.lastEpoch = Fields.getUnsignedShort(input);
+    int space;
+    while ((space = input.getInt()) != END_OF_WINDOWS) {
+      ReceiveWindow window = new ReceiveWindow(chain, space);
+      window.decode(input);
+      chain.windows.add(window);
+    }
+    return chain;
+  }
+}

@@ -1,0 +1,156 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.crypto.AddressPrf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The retired and the outstanding addresses of one {@link AddressSpace} of a {@link ReceiveChain}.
+ */
+public final class ReceiveWindow {
+  /** A gap further than this below the highest known index is given up; a re-send fills it. */
+  private static final int MAX_GAP_DISTANCE = 2000;
+
+  public final ReceiveChain chain;
+  public final int space;
+
+  /** The indexes in [{@code testedStart}, {@code testedEnd}) are part of every address test. */
+  public int testedStart;
+
+  public int testedEnd;
+
+  private @Nullable BitSet retired;
+  private @Nullable AddressPrf addressPrf;
+  private long directAddress;
+
+  // Most windows contribute one address to every ranking; this spares their key schedule.
+  private long cachedAddress;
+  private int cachedIndex = -1;
+
+  private int knownCount;
+  private boolean complete;
+
+  ReceiveWindow(ReceiveChain chain, int space) {
+    this.chain = chain;
+    this.space = space;
+  }
+
+  public int getEpoch() {
+    return AddressSpace.getEpoch(space);
+  }
+
+  public long computeAddress(int index) {
+    if (index != cachedIndex) {
+      cachedAddress = toAddress(computeSecret(index));
+      cachedIndex = index;
+    }
+    return cachedAddress;
+  }
+
+  /** A list's addresses have no known preimage, so that no member can vaccinate a message. */
+  public long toAddress(long secret) {
+    return chain.kind == ReceiveChain.Kind.LIST
+        ? secret
+        : AddressSpace.computeAddress(space, secret);
+  }
+
+  public byte[] createVaccine(int index) {
+    return AddressSpace.createVaccine(space, computeSecret(index));
+  }
+
+  private long computeSecret(int index) {
+    return getAddressPrf().apply(AddressSpace.getPrfInput(space, index));
+  }
+
+  /** Returns how many addresses the contact is known to have used. */
+  public int getKnownCount() {
+    return knownCount;
+  }
+
+  /** Returns whether the contact has stated the final count of this epoch. */
+  public boolean isComplete() {
+    return complete;
+  }
+
+  boolean isEmpty() {
+    return knownCount == 0 && !complete;
+  }
+
+  public boolean isRetired(int index) {
+    return index < knownCount - MAX_GAP_DISTANCE || (retired != null && retired.get(index));
+  }
+
+  /** Returns the highest outstanding index below {@code index}, or -1. */
+  public int findGapBelow(int index) {
+    int gap = retired == null ? index - 1 : retired.previousClearBit(index - 1);
+    return gap < knownCount - MAX_GAP_DISTANCE ? -1 : gap;
+  }
+
+  public void retire(int index) {
+    if (retired == null) {
+      retired = new BitSet();
+    }
+    retired.set(index);
+    complete &= index < knownCount;
+    knownCount = Math.max(knownCount, index + 1);
+  }
+
+  public void setFinalCount(int count) {
+    complete = count >= knownCount;
+    knownCount = Math.max(knownCount, count);
+  }
+
+  public AddressPrf getAddressPrf() {
+    if (addressPrf == null) {
+      addressPrf = KeyChain.createAddressPrf(deriveEpochKey());
+      directAddress = addressPrf.apply(KeyChain.DIRECT_INDEX);
+    }
+    return addressPrf;
+  }
+
+  public long getDirectAddress() {
+    getAddressPrf();
+    return directAddress;
+  }
+
+  public byte[] deriveEpochKey() {
+    return chain.keys.deriveEpochKey(getEpoch());
+  }
+
+  /** Returns whether the keys of this window still exist. */
+  public boolean isLive() {
+    return chain.isLive() && getEpoch() >= chain.keys.getFirstEpoch();
+  }
+
+  int getMaxEncodedBytes() {
+    return 4 + 4 + 1 + Math.min(knownCount, MAX_GAP_DISTANCE) / Byte.SIZE + 1;
+  }
+
+  /** Writes the count, and a bitmap of the gaps in descending order from the count. */
+  void encode(ByteBuffer output) {
+    BitSet gaps = new BitSet();
+    for (int gap = findGapBelow(knownCount); gap >= 0; gap = findGapBelow(gap)) {
+      gaps.set(knownCount - 1 - gap);
+    }
+    output.putInt(knownCount << 1 | (complete ? 1 : 0));
+    Fields.putVariable(output, gaps.toByteArray());
+  }
+
+  void decode(ByteBuffer input) {
+    int word = input.getInt();
+    knownCount = word >>> 1;
+    complete = (word & 1) != 0;
+    BitSet gaps = BitSet.valueOf(Fields.getVariable(input));
+    if (knownCount > 0) {
+      retired = new BitSet();
+      retired.set(0, knownCount);
+      for (int bit = gaps.nextSetBit(0); bit >= 0; bit = gaps.nextSetBit(bit + 1)) {
+        retired.clear(knownCount - 1 - bit);
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.platform.RandomSource;
+
+/**
+ * Numbers the messages to one contact. A restore may have rolled the counter back, so it starts a
+ * new stream of numbers.
+ */
+public final class SendOrder {
+  private static final int MAX_STREAM = 0xffff;
+  private static final int MAX_ADVANCE = 10_000;
+
+  public int stream;
+  public int lastSequence;
+
+  /** The {@link #lastSequence} in the channel record; the state word holds the difference. */
+  int savedSequence;
+
+  /** The contact's current device counts the messages of this stream from after the base. */
+  private int baseStream;
+
+  private int baseSequence;
+
+  public void startStream(RandomSource random) {
+    stream = (stream + random.nextInt(MAX_STREAM - 1)) % MAX_STREAM + 1;
+    lastSequence = 0;
+  }
+
+  /** Gives {@code entry} the next number. The caller saves the channel. */
+  public void assignNext(OutboxEntry entry, RandomSource random) {
+    if (lastSequence == Packet.MAX_SEQUENCE) {
+      startStream(random);
+    }
+    entry.stream = stream;
+    entry.sequence = ++lastSequence;
+  }
+
+  /** Keeps a team's numbers a Lamport clock, which a member cannot exhaust with one message. */
+  public void advanceTo(int sequence) {
+    lastSequence = Math.max(lastSequence, Math.min(sequence, lastSequence + MAX_ADVANCE));
+  }
+
+  /** Renumbers for a new device, which must not take earlier messages for missing ones. */
+  public void startDevice(List<OutboxEntry> pending) {
+    baseStream = stream;
+    baseSequence = lastSequence;
+    for (OutboxEntry entry : pending) {
+      if (entry.stream == stream && entry.sequence > 0) {
+        baseSequence = Math.min(baseSequence, entry.sequence - 1);
+      }
+    }
+  }
+
+  /** Returns the number that the contact's current device is told; 0 for none. */
+  public int getWireSequence(int messageStream, int sequence) {
+    return messageStream == baseStream ? Math.max(0, sequence - baseSequence) : sequence;
+  }
+
+  void encode(ByteBuffer output) {
+    Fields.putVarints(output, stream, lastSequence, baseStream, baseSequence);
+  }
+
+  void decode(ByteBuffer input) {
+    stream = Fields.getVarint(input);
+    lastSequence = Fields.getVarint(input);
+    savedSequence = lastSequence;
+    baseStream = Fields.getVarint(input);
+    baseSequence = Fields.getVarint(input);
+  }
+}

@@ -1,0 +1,327 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.jspecify.annotations.Nullable;
+
+/** The keys shared with one device of a contact, and the state machine of their handshake. */
+public final class Session {
+  /** The ordinal is stored, so new states go last. */
+  public enum State {
+    /** No keys: the contact is new, introduced or removed. */
+    NONE,
+    /** This node listens for the holder of its invitation. */
+    INVITED,
+    /** It repeats a message 1, and sends on that handshake's early chain. */
+    INITIATED,
+    /** It repeats a message 2, and sends on the final chain. */
+    ANSWERED,
+    ESTABLISHED,
+    /** The send chain's addresses may be used up, and a recovery handshake awaits free space. */
+    STALE,
+    /** The contact has switched to a device that restored a backup of this node. */
+    SUPERSEDED,
+    /** The inviter has reported that someone else used the invitation. */
+    REJECTED;
+
+    boolean canEnter(State next) {
+      return switch (this) {
+        case NONE -> next == INVITED || next == INITIATED || next == ESTABLISHED;
+        case INVITED -> next == INITIATED || next == ANSWERED;
+        case INITIATED -> next != NONE && next != INVITED;
+        case ANSWERED -> next == ESTABLISHED || ESTABLISHED.canEnter(next);
+        case ESTABLISHED -> next == INITIATED || next == STALE || next == SUPERSEDED;
+        case STALE, SUPERSEDED -> next == INITIATED || next == STALE;
+        case REJECTED -> false;
+      };
+    }
+
+    boolean hasSendChain() {
+      return this == INITIATED || this == ANSWERED || this == ESTABLISHED;
+    }
+  }
+
+  /** More chains than crossed and repeated handshakes need; the oldest is dropped beyond it. */
+  private static final int MAX_RECEIVE_CHAINS = 12;
+
+  private static final int HAS_KEY_UPDATE = 1;
+  private static final int HAS_USED_INVITATION = 2;
+
+  public final Channel channel;
+  private State state = State.NONE;
+
+  /** This node's static private key; null on an imported channel, which derives its own. */
+  public byte @Nullable [] staticPrivateKey;
+
+  public byte @Nullable [] peerStaticKey;
+
+  /** The secret of this node's invitation, until it is used. */
+  public byte @Nullable [] invitationSecret;
+
+  /** The invitation's first epoch; 0 if release 0.1.0 created it. */
+  public int invitationEpoch;
+
+  /** Whether the invitation comes from a backup, and so may have been used since. */
+  public boolean invitationRestored;
+
+  public @Nullable UsedInvitation usedInvitation;
+
+  /** The hash of the accepted invitation's secret, to refuse a second use. */
+  public long acceptedInvitationHash;
+
+  /** Fixed by the first handshake, so that every backup of the channel holds it. */
+  public byte @Nullable [] rootKey;
+
+  /** Whether this node began the first handshake, which selects its direction of derived keys. */
+  public boolean firstInitiator;
+
+  /** Identifies the handshake that keys {@link #sendChain}. */
+  public long id;
+
+  /** The key updates of {@link #sendChain} since that handshake. */
+  public int generation;
+
+  public @Nullable SendChain sendChain;
+
+  /** Outlives each recovery handshake, so that the next one uses new addresses. */
+  public @Nullable SendChain recoverySendChain;
+
+  /** In the order in which this node learned of their keys, after the recovery chain. */
+  public final List<ReceiveChain> receiveChains = new ArrayList<>(2);
+
+  public final List<PendingHandshake> handshakes = new ArrayList<>(0);
+  public final RecoveryKeys recoveryKeys = new RecoveryKeys();
+  public final RestoreState restores = new RestoreState();
+  public @Nullable KeyUpdate keyUpdate;
+  public long keyUpdateDueSeconds;
+
+  Session(Channel channel) {
+    this.channel = channel;
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  /** Returns whether the session has ended until the owner acts. */
+  public boolean isStopped() {
+    return state == State.SUPERSEDED || state == State.REJECTED;
+  }
+
+  public byte[] getRootKey() {
+    return Objects.requireNonNull(rootKey, "a session has no rootKey before its first handshake");
+  }
+
+  /** Enters a state without a send chain. */
+  public void enter(State next) {
+    setState(next);
+    sendChain = null;
+    id = 0;
+    keyUpdate = null;
+    // The contact lacks the root key until the first handshake has reached it.
+    handshakes.removeIf(
+        handshake -> next == State.REJECTED || handshake.kind != ReceiveChain.Kind.INVITATION);
+  }
+
+  /** Enters a state that sends with the {@code keys} of the handshake {@code sessionId}. */
+  public void enter(State next, long sessionId, KeyChain keys) {
+    setState(next);
+    sendChain = new SendChain(keys);
+    id = sessionId;
+    generation = 0;
+    keyUpdate = null;
+    channel.resendDueSeconds = 0;
+  }
+
+  /** Ends the state {@link State#ANSWERED}: the contact has proved that it has the final keys. */
+  public void confirmAnswer() {
+    setState(State.ESTABLISHED);
+    handshakes.clear();
+  }
+
+  private void setState(State next) {
+    assert state.canEnter(next) : "a session cannot go from " + state + " to " + next;
+    state = next;
+  }
+
+  void checkInvariants() {
+    assert state.hasSendChain() == (sendChain != null) : "the send chain contradicts " + state;
+    assert (rootKey == null) == (state == State.NONE || state == State.INVITED)
+        : "the root key contradicts " + state;
+    assert (state == State.ANSWERED) == (findHandshake(ReceiveChain.Kind.REPLY) != null)
+        : "the pending reply contradicts " + state;
+    assert state != State.ESTABLISHED || handshakes.isEmpty() : "a handshake outlived its session";
+    assert keyUpdate == null || state == State.ESTABLISHED : "a key update runs in " + state;
+  }
+
+  /** Adds a chain, unless one of this kind and session exists. */
+  public void addReceiveChain(ReceiveChain.Kind kind, long sessionId, KeyChain keys) {
+    if (findReceiveChain(kind, sessionId) != null) {
+      return;
+    }
+    dropChainIfFull();
+    int index = kind == ReceiveChain.Kind.RECOVERY ? 0 : receiveChains.size();
+    ReceiveChain reply = findReceiveChain(ReceiveChain.Kind.REPLY, sessionId);
+    if (reply != null) {
+      // A session seen while the reply was in transit may be newer than the reply.
+      index = receiveChains.indexOf(reply) + 1;
+    }
+    receiveChains.add(index, new ReceiveChain(channel, kind, sessionId, 0, keys));
+  }
+
+  /** Listens on the chain that the running key update has derived. */
+  public void addNextReceiveChain(KeyChain keys) {
+    dropChainIfFull();
+    receiveChains.add(new ReceiveChain(channel, ReceiveChain.Kind.FINAL, id, generation + 1, keys));
+  }
+
+  public @Nullable ReceiveChain findReceiveChain(ReceiveChain.Kind kind, long sessionId) {
+    for (ReceiveChain chain : receiveChains) {
+      if (chain.kind == kind && chain.sessionId == sessionId) {
+        return chain;
+      }
+    }
+    return null;
+  }
+
+  /** Records that the contact knew {@code chain} in {@code epoch}, and left all earlier ones. */
+  public void endChainsBefore(ReceiveChain chain, int epoch) {
+    for (ReceiveChain earlier : receiveChains.subList(0, receiveChains.indexOf(chain))) {
+      boolean reportsReuse = earlier.kind == ReceiveChain.Kind.INVITATION && usedInvitation != null;
+      if (earlier.kind != ReceiveChain.Kind.RECOVERY && !reportsReuse) {
+        earlier.endAfter(epoch);
+      }
+    }
+  }
+
+  public @Nullable PendingHandshake findHandshake(ReceiveChain.Kind kind) {
+    for (PendingHandshake handshake : handshakes) {
+      if (handshake.kind == kind) {
+        return handshake;
+      }
+    }
+    return null;
+  }
+
+  /** Tells apart the send chains of one handshake: the early one, and each final one. */
+  public int getSendChainNumber() {
+    return state == State.INITIATED ? 0 : 1 + generation;
+  }
+
+  /** Returns whether the send chain descends from the handshake {@code sessionId}. */
+  public boolean sendsOn(long sessionId) {
+    return sendChain != null && sessionId == id;
+  }
+
+  /** Erases the keys of the epochs before {@code epoch}, and returns whether there were any. */
+  public boolean eraseKeysBefore(int epoch) {
+    boolean erased = receiveChains.removeIf(chain -> chain.endsBefore(epoch));
+    for (ReceiveChain chain : receiveChains) {
+      erased |= chain.eraseBefore(epoch);
+    }
+    for (PendingHandshake handshake : handshakes) {
+      erased |= handshake.chain.eraseBefore(epoch);
+    }
+    if (recoverySendChain != null) {
+      recoverySendChain.eraseBefore(epoch);
+    }
+    if (findReceiveChain(ReceiveChain.Kind.INVITATION, 0) == null) {
+      usedInvitation = null;
+    }
+    if (keyUpdate != null && keyUpdate.nextSendKeys != null) {
+      erased |= keyUpdate.nextSendKeys.eraseBefore(epoch);
+    }
+    return (sendChain != null && sendChain.eraseBefore(epoch)) || erased;
+  }
+
+  /**
+   * Derives the state that a version 1 record implies. Addresses have a new derivation, so their
+   * counts restart, and pending handshakes are sealed again.
+   */
+  void migrateVersion1() {
+    if (sendChain == null) {
+      state = rootKey == null ? State.INVITED : State.STALE;
+      handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
+    } else {
+      boolean isFinal = (id & 1) != 0;
+      state =
+          !isFinal
+              ? State.INITIATED
+              : findHandshake(ReceiveChain.Kind.REPLY) != null ? State.ANSWERED : State.ESTABLISHED;
+      sendChain.clearCounts();
+    }
+    id &= ~1L;
+    if (recoverySendChain != null) {
+      recoverySendChain.clearCounts();
+    }
+    receiveChains.forEach(ReceiveChain::clearWindows);
+    for (PendingHandshake handshake : handshakes) {
+      handshake.chain.clearCounts();
+      handshake.dueSeconds = 0;
+    }
+  }
+
+  /** Writes the fields that version 2 of the channel record adds. */
+  void encodeExtension(ByteBuffer output) {
+    int flags =
+        (keyUpdate != null ? HAS_KEY_UPDATE : 0)
+            | (usedInvitation != null ? HAS_USED_INVITATION : 0);
+    Fields.putVarints(output, state.ordinal(), flags, generation, invitationEpoch);
+    output.putInt((int) keyUpdateDueSeconds);
+    recoveryKeys.encode(output);
+    restores.encode(output);
+    if (keyUpdate != null) {
+      keyUpdate.encode(output);
+    }
+    if (usedInvitation != null) {
+      usedInvitation.rejectionChain().encode(output.putLong(usedInvitation.sessionId()));
+    }
+  }
+
+  void decodeExtension(ByteBuffer input) {
+    state = State.values()[Fields.getVarint(input)];
+    int flags = Fields.getVarint(input);
+    generation = Fields.getVarint(input);
+    invitationEpoch = Fields.getVarint(input);
+    keyUpdateDueSeconds = Fields.getSeconds(input);
+    recoveryKeys.decode(input);
+    restores.decode(input);
+    if ((flags & HAS_KEY_UPDATE) != 0) {
+      keyUpdate = KeyUpdate.decode(input);
+    }
+    if ((flags & HAS_USED_INVITATION) != 0) {
+      usedInvitation = new UsedInvitation(input.getLong(), SendChain.decode(input));
+    }
+  }
+
+  /** Returns an upper bound for the encoded chains and handshakes. */
+  int getMaxChainBytes() {
+    int bytes =
+        (sendChain == null ? 0 : sendChain.getEncodedBytes())
+            + (recoverySendChain == null ? 0 : recoverySendChain.getEncodedBytes())
+            + (usedInvitation == null ? 0 : usedInvitation.rejectionChain().getEncodedBytes());
+    for (ReceiveChain chain : receiveChains) {
+      bytes += chain.getMaxEncodedBytes();
+    }
+    for (PendingHandshake handshake : handshakes) {
+      bytes += handshake.getEncodedBytes();
+    }
+    return bytes;
+  }
+
+  private void dropChainIfFull() {
+    if (receiveChains.size() >= MAX_RECEIVE_CHAINS) {
+      receiveChains.stream().filter(this::isDroppable).findFirst().ifPresent(receiveChains::remove);
+    }
+  }
+
+  private boolean isDroppable(ReceiveChain chain) {
+    return chain.kind == ReceiveChain.Kind.REPLY
+        ? handshakes.stream().noneMatch(handshake -> handshake.sessionId == chain.sessionId)
+        : chain.kind != ReceiveChain.Kind.RECOVERY;
+  }
+}

@@ -1,0 +1,82 @@
+package org.driftpost.core.channel.state;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.policy.AddressingPolicy;
+
+/** Chooses the zones in which this node receives, and those to which it sends. */
+public final class ZoneResolver {
+  private final AddressingPolicy policy;
+  private final ZoneMap map;
+  private final Carrier carrier;
+
+  public ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier) {
+    this.policy = policy;
+    this.map = map;
+    this.carrier = carrier;
+  }
+
+  /** Returns this node's packed {@link Zones}. */
+  public int getOwnZones() {
+    return Zones.pack(carrier.getHomeZone(), carrier.getTripZone());
+  }
+
+  public boolean isInNetwork(int zone) {
+    return zone < map.getZoneCount();
+  }
+
+  /** Returns whether contacts tell each other when their zones change. */
+  public boolean tracksContacts() {
+    return policy.routesByZone() && policy.sendsReceipts();
+  }
+
+  /** Returns the zone of the address space of the envelopes for {@code zone}. */
+  public int getSpaceZone(int zone) {
+    return policy.routesByZone() ? zone : 0;
+  }
+
+  /** Returns the zones of the address spaces to test: this node's, and the one it last named. */
+  public IntArrayList getReceivingZones(Channel channel) {
+    int ownZones = getOwnZones();
+    IntArrayList zones = new IntArrayList(3);
+    for (int zone :
+        new int[] {
+          Zones.getHome(ownZones), Zones.getTrip(ownZones), Zones.getHome(channel.zones.announced)
+        }) {
+      int spaceZone = getSpaceZone(zone);
+      if (spaceZone != Zones.NONE && !zones.contains(spaceZone)) {
+        zones.add(spaceZone);
+      }
+    }
+    return zones;
+  }
+
+  /** Returns the contact's trip zone, if there is one, and its home zone. */
+  public int[] getDestinations(Channel channel) {
+    int home = resolveZone(Zones.getHome(channel.zones.peer));
+    int trip = resolveZone(Zones.getTrip(channel.zones.peer));
+    return trip == Zones.NONE || getSpaceZone(trip) == getSpaceZone(home)
+        ? new int[] {home}
+        : new int[] {trip, home};
+  }
+
+  /** Returns up to {@code maxCount} zones around {@code origin}, the fewest steps away first. */
+  public int[] findNearby(int origin, int maxCount) {
+    IntArrayList zones = IntArrayList.from(origin);
+    for (int i = 0; i < zones.size() && isInNetwork(origin); i++) {
+      for (int neighbor : map.getNeighbors(zones.get(i))) {
+        if (zones.size() <= maxCount && !zones.contains(neighbor)) {
+          zones.add(neighbor);
+        }
+      }
+    }
+    return Arrays.copyOfRange(zones.buffer, 1, zones.size());
+  }
+
+  /** Replaces a zone that the network has retired. One that this node does not know yet stays. */
+  private int resolveZone(int zone) {
+    return isInNetwork(zone) ? map.resolveZone(zone) : zone;
+  }
+}

@@ -1,0 +1,85 @@
+package org.driftpost.core.channel.wire;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The number and sizes of the slots that one side sends in a round of direct delivery. They depend
+ * only on the link, so that an observer of frame lengths cannot tell whether two phones are
+ * contacts. Slot 0 is the offer.
+ */
+public final class DirectSlots {
+  /** Any number of slots without padding, for a network that does not hide contacts. */
+  public static final DirectSlots UNPADDED = new DirectSlots(null);
+
+  private static final int OFFER_SLOT_BYTES = Short.BYTES + DirectRecords.OFFER_BYTES;
+
+  /** Six acknowledgments, or the answers to two handshake chains. */
+  private static final int RECEIPT_SLOT_BYTES = 56;
+
+  /** The longest message, or two of mean length. */
+  private static final int MIN_DATA_SLOT_BYTES =
+      Short.BYTES
+          + DirectRecords.SEALED_OVERHEAD_BYTES
+          + DirectRecords.ITEM_PREFIX_BYTES
+          + Packet.MAX_BYTES;
+
+  private static final int MAX_DATA_SLOT_BYTES = 1200;
+  private static final int MAX_UNPADDED_SLOT_BYTES = 2400;
+
+  /** The least exchange that delivers and acknowledges: an answer, packets, and their receipts. */
+  private static final DirectSlots SLOW =
+      new DirectSlots(
+          new int[] {
+            OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES
+          });
+
+  private static final int MIN_FAST_BYTES_PER_SECOND = 20_000;
+
+  /** Enough turns for a recovery handshake, the messages that waited for it, and their receipts. */
+  private static final int FAST_SLOT_COUNT = 13;
+
+  /** On a fast link, one slot takes this fraction of a second, within the limits of its size. */
+  private static final int FAST_SLOTS_PER_SECOND = 400;
+
+  private final int @Nullable [] sizes;
+
+  private DirectSlots(int @Nullable [] sizes) {
+    this.sizes = sizes;
+  }
+
+  public static DirectSlots createPadded(long bytesPerSecond) {
+    if (bytesPerSecond < MIN_FAST_BYTES_PER_SECOND) {
+      return SLOW;
+    }
+    int[] sizes = new int[FAST_SLOT_COUNT];
+    Arrays.fill(
+        sizes,
+        (int)
+            Math.max(
+                MIN_DATA_SLOT_BYTES,
+                Math.min(MAX_DATA_SLOT_BYTES, bytesPerSecond / FAST_SLOTS_PER_SECOND)));
+    sizes[0] = OFFER_SLOT_BYTES;
+    return new DirectSlots(sizes);
+  }
+
+  public boolean isPadded() {
+    return sizes != null;
+  }
+
+  /** Returns whether slot {@code index} may leave. Padded slots alternate with the peer's. */
+  public boolean isDue(int index, int receivedCount) {
+    return sizes == null || (index < sizes.length && index <= receivedCount);
+  }
+
+  /** Unpadded slots start small, so that a short encounter commits something, and then double. */
+  public int getBytes(int index) {
+    if (sizes != null) {
+      return sizes[index];
+    }
+    return index == 0
+        ? OFFER_SLOT_BYTES
+        : Math.min(
+            MAX_UNPADDED_SLOT_BYTES, MIN_DATA_SLOT_BYTES << Math.min(Byte.SIZE, (index - 1) / 2));
+  }
+}

@@ -1,0 +1,63 @@
+package org.driftpost.core.channel.wire;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a notice packet.
+ *
+ * @param invitation the keys of an introduced device; null unless the type is an introduction
+ * @param name the introducer's name for that contact
+ * @param replacedKeyHashes identify the contact's devices that have been replaced
+ */
+public record Notice(
+    Type type, @Nullable Invitation invitation, String name, long[] replacedKeyHashes) {
+  /** The ordinal is the wire code. */
+  public enum Type {
+    INTRODUCTION_TO_RESPONDER,
+    INTRODUCTION_TO_INITIATOR,
+    REPLACEMENT,
+    /** Takes the sequence number of a cancelled message, so that no gap is shown. */
+    CANCELLATION
+  }
+
+  public static final int MAX_REPLACED_KEYS = 3;
+  private static final int MAX_NAME_BYTES =
+      Messenger.MAX_MESSAGE_BYTES - 3 - Invitation.ENCODED_BYTES - MAX_REPLACED_KEYS * Long.BYTES;
+
+  public byte[] encode() {
+    ByteBuffer output = ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put((byte) type.ordinal());
+    if (invitation != null) {
+      invitation.encode(output);
+      Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES));
+    }
+    Fields.putLongList(output, replacedKeyHashes);
+    return Fields.toArray(output);
+  }
+
+  /** Returns null if {@code body} is malformed, or of a type that a later release added. */
+  public static @Nullable Notice decode(byte[] body) {
+    try {
+      ByteBuffer input = ByteBuffer.wrap(body);
+      int code = Fields.getUnsignedByte(input);
+      if (code >= Type.values().length) {
+        return null;
+      }
+      Type type = Type.values()[code];
+      boolean introduces =
+          type == Type.INTRODUCTION_TO_RESPONDER || type == Type.INTRODUCTION_TO_INITIATOR;
+      // An introduction that release 0.1.0 stored ends after the name.
+      return new Notice(
+          type,
+          introduces ? Invitation.decode(input) : null,
+          introduces ? ContactNames.normalize(Fields.getString(input)) : "",
+          input.hasRemaining() ? Fields.getLongList(input) : Fields.NO_LONGS);
+    } catch (BufferUnderflowException | RefusedException malformed) {
+      return null;
+    }
+  }
+}

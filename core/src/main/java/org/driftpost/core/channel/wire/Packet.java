@@ -1,0 +1,308 @@
+package org.driftpost.core.channel.wire;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.envelope.Envelope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The plaintext of an envelope or of a direct slot; see docs/protocol/channels.md. A few mandatory
+ * bytes are followed by tagged options, most of which use space that would otherwise be padding.
+ */
+public final class Packet {
+  /** What the body holds. The ordinal is the wire code. */
+  public enum Kind {
+    /** No body: only options. */
+    RECEIPT,
+    MESSAGE,
+    /** A message to the contact's node, which its owner does not read. */
+    NOTICE,
+    HANDSHAKE;
+
+    public boolean hasMessageId() {
+      return this == MESSAGE || this == NOTICE;
+    }
+  }
+
+  /**
+   * How far ahead of this node's clock a message may be dated and still be shown. A restored node
+   * can therefore tell which messages its earlier state may have shown.
+   */
+  public static final int MAX_LEAD_SECONDS = 15 * 60;
+
+  /** The {@link #previousEpochCount} that states nothing. */
+  public static final int UNKNOWN_COUNT = 255;
+
+  /** The largest {@link #sequence}, which takes 3 bytes. */
+  public static final int MAX_SEQUENCE = (1 << 21) - 1;
+
+  /** The longest text with every option that it cannot do without, unless it is signed. */
+  static final int MAX_BYTES = 2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + 8;
+
+  public static final int[] NO_IDS = new int[0];
+
+  private static final int SLACK_BITS = 14;
+  private static final int MAX_ID_COUNT = 63;
+
+  private static final int TAG_STATUS = 1;
+  private static final int TAG_TRIP = 2;
+  private static final int TAG_REPLY_REQUESTED = 3;
+  private static final int TAG_TTL = 4;
+  private static final int TAG_SEALING_TIME = 5;
+  private static final int TAG_MESSAGE_ID = 6;
+  private static final int TAG_STREAM = 7;
+  private static final int TAG_KEY_SHARE = 8;
+  private static final int TAG_RECIPIENT_INSTANCE = 9;
+  private static final int TAG_TEAM = 10;
+  private static final int TAG_SIGNATURE = 11;
+
+  // The low 6 bits of these tags count the IDs that follow.
+  private static final int TAG_ACKNOWLEDGMENTS = 0x80;
+  private static final int TAG_REFUSALS = 0xc0;
+
+  public final Kind kind;
+  public long sealedSeconds;
+  public boolean replyRequested;
+
+  /** Whether the next three fields are present. */
+  public boolean hasStatus;
+
+  public int senderZones = Zones.UNKNOWN;
+
+  /** The digest of the recipient's zones, as the sender knows them. */
+  public int recipientZonesDigest;
+
+  public int previousEpochCount = UNKNOWN_COUNT;
+
+  /** Whether {@link #messageId} is transmitted. Otherwise the recipient derives it. */
+  public boolean hasExplicitId;
+
+  public long messageId;
+
+  /** Identifies the sender's run of sequence numbers, which a restore ends. */
+  public int stream;
+
+  /** The message's position in the order of writing, from 1; 0 if it has none. */
+  public int sequence;
+
+  /** The recipient's instance that the sender knew before any copy left, or 0. */
+  public int recipientInstance;
+
+  /** Not transmitted: the most by which the sender's clock is ahead, as far as that matters. */
+  public long maxSenderLeadSeconds = MAX_LEAD_SECONDS;
+
+  public long createdSeconds;
+  public long expirySeconds;
+  public byte[] body = new byte[0];
+  public @Nullable KeyShare keyShare;
+
+  /** The team that the message is for, or 0, and the writer's Lamport clock in it. */
+  public int teamTag;
+
+  public int teamSequence;
+
+  /** By the owner of an announcement list. */
+  public byte @Nullable [] signature;
+
+  /** Not transmitted: the epoch and index of the address of the packet's envelope. */
+  public int envelopeEpoch;
+
+  public int envelopeIndex;
+
+  /** The low 32 bits of the IDs of delivered messages. */
+  public int[] acknowledgments = NO_IDS;
+
+  /** The same for messages that the recipient will never deliver. */
+  public int[] refusals = NO_IDS;
+
+  public Packet(Kind kind) {
+    this.kind = kind;
+  }
+
+  /** Returns the exact time at which the packet becomes useless. */
+  public long getEndSeconds() {
+    return kind.hasMessageId() ? expirySeconds : sealedSeconds + Envelope.MAX_TTL_SECONDS;
+  }
+
+  /** Returns how many IDs one list can hold in {@code spareBytes}. */
+  public static int getIdCapacity(int spareBytes) {
+    return Math.max(0, Math.min(MAX_ID_COUNT, (spareBytes - 1) / Integer.BYTES));
+  }
+
+  public static int getIdListBytes(int count) {
+    return count == 0 ? 0 : 1 + count * Integer.BYTES;
+  }
+
+  public int getStatusBytes() {
+    return 1 + 4 + (hasTrip() ? 1 + 2 : 0);
+  }
+
+  public int getEncodedBytes() {
+    int bytes = 2 + (kind == Kind.RECEIPT ? 0 : 1 + body.length);
+    if (kind.hasMessageId()) {
+      bytes += Fields.getVarintBytes(sequence);
+      bytes += hasCustomTtl() ? 1 + 3 : 0;
+      bytes += sealedSeconds != createdSeconds ? 1 + 4 : 0;
+      bytes += hasExplicitId ? 1 + 8 : 0;
+      bytes += stream != 0 ? 1 + 2 : 0;
+      bytes += recipientInstance != 0 ? 1 + 4 : 0;
+      bytes += teamTag != 0 ? 1 + 4 + Fields.getVarintBytes(teamSequence) : 0;
+      bytes += signature != null ? 1 + signature.length : 0;
+    }
+    return bytes
+        + (hasStatus ? getStatusBytes() : 0)
+        + (replyRequested ? 1 : 0)
+        + (keyShare != null ? KeyShare.OPTION_BYTES : 0)
+        + getIdListBytes(acknowledgments.length)
+        + getIdListBytes(refusals.length);
+  }
+
+  /** {@code referenceSeconds} follows {@link #getEndSeconds} by at most 4 hours. */
+  public void encode(ByteBuffer output, long referenceSeconds) {
+    long slackSeconds = referenceSeconds - getEndSeconds();
+    assert slackSeconds >>> SLACK_BITS == 0 : "slackSeconds " + slackSeconds + " exceeds its field";
+    output.putShort((short) (kind.ordinal() << SLACK_BITS | (int) slackSeconds));
+    if (kind.hasMessageId()) {
+      Fields.putVarint(output, sequence);
+    }
+    if (kind != Kind.RECEIPT) {
+      Fields.putVariable(output, body);
+    }
+    if (hasStatus) {
+      output.put((byte) TAG_STATUS).putShort((short) Zones.getHome(senderZones));
+      output.put((byte) recipientZonesDigest).put((byte) previousEpochCount);
+      if (hasTrip()) {
+        output.put((byte) TAG_TRIP).putShort((short) Zones.getTrip(senderZones));
+      }
+    }
+    if (replyRequested) {
+      output.put((byte) TAG_REPLY_REQUESTED);
+    }
+    if (kind.hasMessageId()) {
+      encodeMessageOptions(output);
+    }
+    if (keyShare != null) {
+      keyShare.encode(output.put((byte) TAG_KEY_SHARE));
+    }
+    putIds(output, TAG_ACKNOWLEDGMENTS, acknowledgments);
+    putIds(output, TAG_REFUSALS, refusals);
+  }
+
+  /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
+  public static @Nullable Packet decode(ByteBuffer input, long referenceSeconds) {
+    try {
+      int head = Fields.getUnsignedShort(input);
+      Packet packet = new Packet(Kind.values()[head >>> SLACK_BITS]);
+      packet.expirySeconds = referenceSeconds - (head & ((1 << SLACK_BITS) - 1));
+      packet.createdSeconds = packet.expirySeconds - Envelope.MAX_TTL_SECONDS;
+      if (packet.kind.hasMessageId()) {
+        packet.sequence = Fields.getVarint(input);
+      }
+      if (packet.kind != Kind.RECEIPT) {
+        packet.body = Fields.getVariable(input);
+      }
+      packet.decodeOptions(input);
+      boolean valid =
+          packet.body.length <= Messenger.MAX_MESSAGE_BYTES
+              && packet.sequence >= 0
+              && packet.sequence <= MAX_SEQUENCE
+              && packet.createdSeconds > 0
+              && packet.expirySeconds - packet.createdSeconds <= Envelope.MAX_TTL_SECONDS;
+      return valid ? packet : null;
+    } catch (BufferUnderflowException e) {
+      return null;
+    }
+  }
+
+  private void encodeMessageOptions(ByteBuffer output) {
+    if (hasCustomTtl()) {
+      output.putInt(TAG_TTL << 24 | (int) (expirySeconds - createdSeconds));
+    }
+    if (sealedSeconds != createdSeconds) {
+      output.put((byte) TAG_SEALING_TIME).putInt((int) sealedSeconds);
+    }
+    if (hasExplicitId) {
+      output.put((byte) TAG_MESSAGE_ID).putLong(messageId);
+    }
+    if (stream != 0) {
+      output.put((byte) TAG_STREAM).putShort((short) stream);
+    }
+    if (recipientInstance != 0) {
+      output.put((byte) TAG_RECIPIENT_INSTANCE).putInt(recipientInstance);
+    }
+    if (teamTag != 0) {
+      Fields.putVarint(output.put((byte) TAG_TEAM).putInt(teamTag), teamSequence);
+    }
+    if (signature != null) {
+      output.put((byte) TAG_SIGNATURE).put(signature);
+    }
+  }
+
+  /** Stops at the padding's first zero, or at a tag of a later release. */
+  private void decodeOptions(ByteBuffer input) {
+    boolean known = true;
+    while (known && input.hasRemaining()) {
+      known = decodeOption(Fields.getUnsignedByte(input), input);
+    }
+    if (sealedSeconds == 0) {
+      sealedSeconds = createdSeconds;
+    }
+  }
+
+  private boolean decodeOption(int tag, ByteBuffer input) {
+    switch (tag < TAG_ACKNOWLEDGMENTS ? tag : tag & ~MAX_ID_COUNT) {
+      case TAG_STATUS -> {
+        hasStatus = true;
+        senderZones = Zones.pack(Fields.getUnsignedShort(input), Zones.NONE);
+        recipientZonesDigest = Fields.getUnsignedByte(input);
+        previousEpochCount = Fields.getUnsignedByte(input);
+      }
+      case TAG_TRIP ->
+          senderZones = Zones.pack(Zones.getHome(senderZones), Fields.getUnsignedShort(input));
+      case TAG_REPLY_REQUESTED -> replyRequested = true;
+      case TAG_TTL ->
+          createdSeconds =
+              expirySeconds
+                  - (Fields.getUnsignedByte(input) << 16 | Fields.getUnsignedShort(input));
+      case TAG_SEALING_TIME -> sealedSeconds = Fields.getSeconds(input);
+      case TAG_MESSAGE_ID -> {
+        hasExplicitId = true;
+        messageId = input.getLong();
+      }
+      case TAG_STREAM -> stream = Fields.getUnsignedShort(input);
+      case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
+      case TAG_TEAM -> {
+        teamTag = input.getInt();
+        teamSequence = Fields.getVarint(input) & MAX_SEQUENCE;
+      }
+      case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);
+      case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
+      case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);
+      case TAG_REFUSALS -> refusals = Fields.getInts(input, tag & MAX_ID_COUNT);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void putIds(ByteBuffer output, int tag, int[] ids) {
+    assert ids.length <= MAX_ID_COUNT : ids.length + " IDs exceed one list";
+    if (ids.length > 0) {
+      output.put((byte) (tag | ids.length));
+      for (int id : ids) {
+        output.putInt(id);
+      }
+    }
+  }
+
+  private boolean hasTrip() {
+    return Zones.getTrip(senderZones) != Zones.NONE;
+  }
+
+  private boolean hasCustomTtl() {
+    return expirySeconds - createdSeconds != Envelope.MAX_TTL_SECONDS;
+  }
+}
