@@ -22,6 +22,8 @@ public interface EncounterHost {
   /** Returns whether a storage error has ended the encounters. */
   boolean isFailed();
 
+  RelayRoundFactory getRelayRounds();
+
   /** Returns the side protocols in wire order. */
   List<Extension.Factory> getExtensions();
 

@@ -32,6 +32,7 @@ final class Exchange implements Link.Handler {
   private byte[] handshakeHash = new byte[0];
   private boolean initiator;
   private RoundFactory.@Nullable Session session;
+  private RelayRoundFactory.@Nullable Session relaySession;
 
   /** Until the peer's hello, its records still belong to this round, and this side sends none. */
   private @Nullable Round round;
@@ -168,10 +169,18 @@ final class Exchange implements Link.Handler {
         extensions.add(factory.create(handshakeHash, initiator, hello.role()));
       }
     }
-    round = lapsed ? Round.EMPTY : getSession().createRound(roundNumber, proof, hello);
+    round = lapsed ? Round.EMPTY : createRound(proof, hello);
     pendingProof = null;
     endSent = false;
     endReceived = false;
+  }
+
+  private Round createRound(LinkProof proof, Hello hello) {
+    if (relaySession == null) {
+      relaySession = host.getRelayRounds().startSession(link, handshakeHash, initiator);
+    }
+    Round relayRound = relaySession.createRound(roundNumber, proof, hello, getSession().handoffs);
+    return relayRound != null ? relayRound : getSession().createRound(roundNumber, proof, hello);
   }
 
   /** Returns whether the peer has proved the worker key, or the network asks for no proof. */

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One side's pass over everything that two nodes have for each other. */
-interface Round {
+public interface Round {
   /** For a peer that proved nothing and is no relay, or is a relay like this node. */
   Round EMPTY = new Round() {};
 

@@ -11,6 +11,7 @@ import org.driftpost.core.encounter.EncounterHost;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
+import org.driftpost.core.encounter.RelayRoundFactory;
 import org.driftpost.core.encounter.RoundFactory;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
@@ -60,6 +61,7 @@ public final class LoadedNode implements EncounterHost {
   private final OwnCopies ownCopies;
   private final ReceivedCopies receivedCopies;
   private final RoundFactory rounds;
+  private final RelayRoundFactory relayRounds;
   private List<Extension.Factory> extensions = List.of();
   private Preferences preferences;
 
@@ -132,6 +134,19 @@ public final class LoadedNode implements EncounterHost {
             policy,
             copies,
             ledger,
+            endpoint,
+            receivedCopies,
+            clock,
+            platform,
+            counters);
+    relayRounds =
+        new RelayRoundFactory(
+            role,
+            network,
+            keyring,
+            movement,
+            policy,
+            copies,
             endpoint,
             receivedCopies,
             clock,
@@ -266,10 +281,10 @@ public final class LoadedNode implements EncounterHost {
   }
 
   private void endStay() {
-    if (policy.getRelayCache() == null) {
+    if (!Policies.isBlindRelay(network, role)) {
       copies.endStay();
       policy.handleStayEnded();
-      rounds.handleStayEnded();
+      relayRounds.handleStayEnded();
       stateChanged = true;
     }
   }
@@ -338,6 +353,11 @@ public final class LoadedNode implements EncounterHost {
   @Override
   public boolean isFailed() {
     return records.isFailed();
+  }
+
+  @Override
+  public RelayRoundFactory getRelayRounds() {
+    return relayRounds;
   }
 
   @Override

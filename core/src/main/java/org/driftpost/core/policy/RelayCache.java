@@ -63,7 +63,7 @@ public final class RelayCache {
   private long displacedBytes;
   private long displacementEndMillis = Long.MIN_VALUE;
 
-  RelayCache(NetworkFile network, CopyStore copies, Platform platform) {
+  public RelayCache(NetworkFile network, CopyStore copies, Platform platform) {
     this.network = network;
     this.copies = copies;
     this.platform = platform;

@@ -37,11 +37,6 @@ public interface RoutingPolicy {
     return null;
   }
 
-  /** Returns the cache of a blind relay, or null on any other node. */
-  default @Nullable RelayCache getRelayCache() {
-    return null;
-  }
-
   /** Frees space for another's counted copy, and returns whether the node takes it. */
   boolean reserveCounted(int chargedBytes);
 

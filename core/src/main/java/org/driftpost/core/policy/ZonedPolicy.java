@@ -38,7 +38,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final PeerHistory history;
   private final CacheBudget cacheBudget;
   private final WeightAging aging;
-  private final @Nullable RelayCache relayCache;
+  private final boolean blindRelay;
   private int sweepNumber;
   private boolean zoneWasCertain = true;
   private long gatewayEndMillis = Long.MIN_VALUE;
@@ -63,8 +63,7 @@ final class ZonedPolicy implements RoutingPolicy {
     privacyDelaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
     aging = new WeightAging(copies, movement);
-    relayCache =
-        Policies.isBlindRelay(network, role) ? new RelayCache(network, copies, platform) : null;
+    blindRelay = Policies.isBlindRelay(network, role);
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
 
@@ -169,11 +168,6 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public @Nullable RelayCache getRelayCache() {
-    return relayCache;
-  }
-
-  @Override
   public boolean reserveCounted(int chargedBytes) {
     return copies.getCopies(Label.LOCAL).getCountedBytes() + chargedBytes <= getCountedLimitBytes()
         && eviction.hasSpaceForPeer(chargedBytes);
@@ -186,7 +180,7 @@ final class ZonedPolicy implements RoutingPolicy {
 
   @Override
   public void runDueTasks() {
-    if (relayCache != null) {
+    if (blindRelay) {
       // A relay that was upgraded holds unwrapped copies, which must not keep the cache small.
       eviction.demotePrivateDownTo(getCountedLimitBytes());
       return;
