@@ -18,6 +18,7 @@ import org.driftpost.host.api.NodeApi;
 import org.driftpost.host.api.PageBridge;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.KeyWrapper;
@@ -28,11 +29,6 @@ import org.driftpost.host.storage.StoredNode;
  * class. Thread-safe; its methods block, so the main thread must not call them.
  */
 public final class PhoneNode implements Closeable {
-  static final long STORAGE_BYTES = 128_000_000;
-
-  /** Expiry and key erasure have a resolution of an hour. */
-  private static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
-
   private static final long RESTORE_RETRY_MILLIS = 60_000;
 
   private final StoredNode storedNode;
@@ -42,7 +38,7 @@ public final class PhoneNode implements Closeable {
   private PhoneNode(StoredNode storedNode, Clock clock, DaemonLog log) throws IOException {
     this.storedNode = storedNode;
     loop = new EventLoop(storedNode.getNode(), clock, log);
-    loop.addPeriodicTask(MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
+    loop.addPeriodicTask(PhoneProfile.MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
     loop.addPeriodicTask(RESTORE_RETRY_MILLIS, node -> storedNode.tryFinishRestore());
     bridge = new PageBridge(new NodeApi(new PhoneApiHost(storedNode, clock)), loop::reportFailure);
     loop.start();
@@ -60,7 +56,7 @@ public final class PhoneNode implements Closeable {
         wrapper,
         clock,
         Role.PHONE,
-        STORAGE_BYTES,
+        PhoneProfile.STORAGE_BYTES,
         code.getNetwork(),
         node -> node.enroll(code));
   }

@@ -3,11 +3,14 @@ package org.driftpost.cli.replay;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.Design;
 import org.driftpost.replay.engine.DeviceOptions;
+import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.WifiUse;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +30,19 @@ final class ConditionOptions {
   private CommandSpec spec;
 
   @Option(
+      names = "--hardware",
+      paramLabel = "scenario|android",
+      defaultValue = "scenario",
+      description =
+          "Links, phones and fixes as in the scenario, or as with the app (default: ${DEFAULT-VALUE}). Other options override its values.")
+  private Hardware hardware = Hardware.SCENARIO;
+
+  @Option(
+      names = "--relay-wifi",
+      description = "With --hardware android, keep the scenario's Wi-Fi encounters with relays.")
+  private boolean relayWifi;
+
+  @Option(
       names = "--links",
       paramLabel = "lora-default|ble",
       description = "Replace the scenario's radio with this hardware.")
@@ -37,7 +53,7 @@ final class ConditionOptions {
       paramLabel = "SIZE",
       converter = ResourceOptions.StorageConverter.class,
       description = "Give every phone this capacity, such as 64MB.")
-  private long phoneStorageBytes;
+  private @Nullable Long phoneStorageBytes;
 
   @Option(
       names = "--missing-fixes",
@@ -50,13 +66,13 @@ final class ConditionOptions {
       names = "--fix-error",
       paramLabel = "METRES",
       description = "The standard deviation of a position fix on each axis.")
-  private int fixErrorMetres;
+  private @Nullable Integer fixErrorMetres;
 
   @Option(
       names = "--clock-skew",
       paramLabel = "SECONDS",
       description = "Give each device's clock a constant error of up to this much, either way.")
-  private int clockSkewSeconds;
+  private @Nullable Integer clockSkewSeconds;
 
   @Option(
       names = "--invited-channels",
@@ -121,7 +137,17 @@ final class ConditionOptions {
   }
 
   Scenario applyLinks(Scenario scenario) {
-    Scenario changed = radio == null ? scenario : scenario.withRadio(radio);
+    Scenario changed = hardware.applyLinks(scenario);
+    if (radio != null) {
+      // The preset takes its loss from the scenario's own radio.
+      changed = scenario.withRadio(radio).withWifi(changed.getWifiUse());
+    }
+    if (relayWifi) {
+      if (hardware != Hardware.ANDROID) {
+        throw new ParameterException(spec.commandLine(), "--relay-wifi needs --hardware android");
+      }
+      changed = changed.withWifi(WifiUse.WITH_RELAYS);
+    }
     if (!gateways) {
       return changed;
     }
@@ -137,24 +163,31 @@ final class ConditionOptions {
 
   DeviceOptions createDeviceOptions(Design design) {
 
-    checkRange("--fix-error", fixErrorMetres, 0, MAX_FIX_ERROR_METRES);
-    checkRange("--clock-skew", clockSkewSeconds, 0, MAX_CLOCK_SKEW_SECONDS);
+    int errorMetres = Objects.requireNonNullElse(fixErrorMetres, hardware.fixErrorMetres);
+    int skewSeconds = Objects.requireNonNullElse(clockSkewSeconds, hardware.clockSkewSeconds);
+    checkRange("--fix-error", errorMetres, 0, MAX_FIX_ERROR_METRES);
+    checkRange("--clock-skew", skewSeconds, 0, MAX_CLOCK_SKEW_SECONDS);
     return new DeviceOptions(
-        phoneStorageBytes,
+        hardware,
+        Objects.requireNonNullElse(phoneStorageBytes, hardware.phoneStorageBytes),
         missingFixShare,
-        fixErrorMetres,
-        clockSkewSeconds,
+        errorMetres,
+        skewSeconds,
         invitedShare,
         courierShare,
         privateTravelShare,
+        0,
         !noReenrollment,
-        !noLists && design != Design.BASELINE);
+        !noLists && design != Design.BASELINE,
+        Map.of());
   }
 
   /** Returns the options for report.json. */
   Map<String, Object> describe(Design design) {
     Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("links", radio == null ? "scenario" : radio.toString());
+    fields.put("hardware", hardware.toString());
+    fields.put("links", Objects.toString(radio, hardware == Hardware.ANDROID ? "ble" : "scenario"));
+    fields.put("relay_wifi", relayWifi);
     fields.put("gateways", gateways);
     fields.put("devices", createDeviceOptions(design));
     return fields;

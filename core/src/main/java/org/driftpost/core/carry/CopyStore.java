@@ -195,6 +195,7 @@ public final class CopyStore {
       return CopyIndex.ABSENT;
     }
     reportStored(buffer, offset);
+    countPayload(buffer, offset);
     return indexEnvelope(getCopies(label), buffer, offset, location, 0);
   }
 
@@ -226,6 +227,9 @@ public final class CopyStore {
   int addCounted(CopyIndex index, byte[] buffer, int offset, int count, int flags) {
     long address = Envelope.getAddress(buffer, offset);
     int id = counted.insert(buffer, offset, count, flags != 0, clock.getNowSeconds());
+    if (flags == 0) {
+      countPayload(buffer, offset);
+    }
     int cachedSlot = index.find(address);
     if (cachedSlot != CopyIndex.ABSENT) {
       discard(index, cachedSlot);
@@ -438,6 +442,14 @@ public final class CopyStore {
 
   void reportCount(long address) {
     listener.onCountChanged(address, getTotalCount(address));
+  }
+
+  private void countPayload(byte[] buffer, int offset) {
+    long address = Envelope.getAddress(buffer, offset);
+    if (getCopies(Label.LOCAL).find(address) == CopyIndex.ABSENT
+        && getCopies(Label.PRIVATE).find(address) == CopyIndex.ABSENT) {
+      counters.add(Counter.PAYLOAD_BYTES_RECEIVED, Envelope.getLength(buffer[offset]));
+    }
   }
 
   private void reportStored(byte[] buffer, int offset) {

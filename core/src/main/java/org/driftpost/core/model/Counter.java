@@ -6,6 +6,8 @@ public enum Counter {
   FRAMES_SENT,
   FRAME_BYTES_SENT,
   FRAME_BYTES_RECEIVED,
+  /** The bytes of received envelopes that the node lacked. */
+  PAYLOAD_BYTES_RECEIVED,
   CONTROL_BYTES,
   ANNOUNCEMENT_BYTES,
   REQUEST_BYTES,

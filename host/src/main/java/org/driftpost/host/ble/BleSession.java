@@ -2,14 +2,10 @@ package org.driftpost.host.ble;
 
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.link.LinkProperties;
 import org.jspecify.annotations.Nullable;
 
 /** One encounter on one channel, from the connect to the close. */
 final class BleSession {
-  /** The rate is the lowest that has been reported for L2CAP between Android phones. */
-  static final LinkProperties LINK = new LinkProperties(FrameDecoder.MAX_FRAME_BYTES, 22_000);
-
   /** Bounds the connect, and then the handshake. A working connect takes about 2 s. */
   static final long SETUP_TIMEOUT_MILLIS = 8000;
 
@@ -19,7 +15,7 @@ final class BleSession {
   private final BleChannel channel;
   private final PeerTable.@Nullable Entry dialedPeer;
   private final FrameDecoder decoder = new FrameDecoder();
-  private final byte[] frameBuffer = new byte[LINK.mtuBytes()];
+  private final byte[] frameBuffer = new byte[BleProfile.LINK.mtuBytes()];
   private @Nullable Encounter encounter;
   private long phaseStartMillis;
   private long lastFrameMillis;
@@ -59,7 +55,7 @@ final class BleSession {
     if (!connected && state == BleChannel.State.OPEN) {
       connected = true;
       phaseStartMillis = nowMillis;
-      encounter = dialedPeer == null ? null : node.startEncounter(LINK);
+      encounter = dialedPeer == null ? null : node.startEncounter(BleProfile.LINK);
     }
     boolean usable = receiveFrames(node, nowMillis) && state != BleChannel.State.CLOSED;
     long deadlineMillis = Long.MAX_VALUE;
@@ -109,7 +105,7 @@ final class BleSession {
 
   private void handleFrame(Node node, byte[] frame) {
     if (encounter == null) {
-      encounter = node.acceptEncounter(LINK, frame, frame.length);
+      encounter = node.acceptEncounter(BleProfile.LINK, frame, frame.length);
     } else {
       encounter.handleFrame(frame, frame.length);
     }

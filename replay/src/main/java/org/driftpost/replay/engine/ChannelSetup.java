@@ -59,7 +59,11 @@ final class ChannelSetup {
             Seeds.createRandom(settings.seed(), Seeds.Purpose.CHANNEL, lower, upper)
                 .nextBytes(SECRET_BYTES);
         messenger.importChannel(
-            Integer.toString(peer), secret, lower == spec.index(), spec.contactZones()[index]);
+            Integer.toString(peer),
+            secret,
+            lower == spec.index(),
+            spec.contactZones()[index],
+            VirtualClock.START_SECONDS);
       }
     }
     if (spec.listMembers().length > 0) {

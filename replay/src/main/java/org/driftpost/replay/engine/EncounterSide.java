@@ -38,7 +38,7 @@ final class EncounterSide {
     if (initiator) {
       device.getLog().addUsage(Usage.INITIATED_ENCOUNTERS, 1);
     }
-    device.getClock().advanceTo(slice.timeSeconds() * 1000L);
+    device.advanceTo(slice.timeSeconds());
     device.callNode(node -> begin(node, settings, hook));
   }
 

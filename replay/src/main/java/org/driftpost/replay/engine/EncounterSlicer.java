@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.FaultRow;
@@ -45,6 +46,7 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
   private final RowReader<EncounterRow> rows;
   private final FaultIndex faults;
   private final RunSettings settings;
+  private final IntPredicate isRelay;
   private final PriorityQueue<OpenSlice> continuations =
       new PriorityQueue<>(
           Comparator.<OpenSlice>comparingInt(slice -> slice.startSeconds)
@@ -60,7 +62,12 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
   private long rowCount;
   private long encounterCount;
 
-  EncounterSlicer(RowReader<EncounterRow> rows, List<FaultRow> faults, RunSettings settings) {
+  EncounterSlicer(
+      RowReader<EncounterRow> rows,
+      List<FaultRow> faults,
+      RunSettings settings,
+      IntPredicate isRelay) {
+    this.isRelay = isRelay;
     this.rows = rows;
     this.faults = new FaultIndex(faults, settings.nodeCount());
     this.settings = settings;
@@ -152,7 +159,9 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
   private double computeSetupSeconds(OpenSlice slice) {
     RandomSource random =
         Seeds.createRandom(settings.seed(), Seeds.Purpose.SETUP, slice.rowIndex, 0);
-    double seconds = settings.scenario().getLink(slice.row.link()).sampleSetupSeconds(random);
+    boolean withRelay = isRelay.test(slice.row.nodeA()) || isRelay.test(slice.row.nodeB());
+    double seconds =
+        settings.scenario().getLink(slice.row.link()).sampleSetupSeconds(random, withRelay);
     return Math.max(0, slice.row.startSeconds() + seconds - slice.startSeconds);
   }
 

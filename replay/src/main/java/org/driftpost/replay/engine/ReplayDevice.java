@@ -17,12 +17,15 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.report.Usage;
 import org.driftpost.replay.scenario.DeviceKind;
+import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Nights;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link Node} with its simulated disk, clock and owner. Not thread-safe. */
@@ -132,7 +135,8 @@ final class ReplayDevice {
     }
     RandomGenerator random =
         Seeds.createGenerator(settings.seed(), Seeds.Purpose.FIX, slice.id(), getIndex());
-    if (random.nextDouble() >= settings.devices().missingFixShare()) {
+    if (random.nextDouble() >= settings.devices().missingFixShare()
+        && !isIndoors(slice.timeSeconds())) {
       int errorMetres = settings.devices().fixErrorMetres();
       running.setPosition(
           new Position(
@@ -141,14 +145,44 @@ final class ReplayDevice {
     }
   }
 
+  private boolean isIndoors(int timeSeconds) {
+    int night = Nights.findIndex(timeSeconds);
+    return isCarried()
+        && night >= 0
+        && Seeds.createRandom(settings.seed(), Seeds.Purpose.INDOORS, getIndex(), night)
+                .nextDouble()
+            < settings.devices().hardware().indoorShare;
+  }
+
+  private boolean isCarried() {
+    return getRole() == Role.PHONE && spec.row().kind() != DeviceKind.GATEWAY;
+  }
+
+  private boolean runsApp() {
+    return isCarried() && settings.devices().hardware() == Hardware.ANDROID;
+  }
+
   private long getStorageBytes() {
     long phoneBytes = settings.devices().phoneStorageBytes();
-    boolean carried = getRole() == Role.PHONE && spec.row().kind() != DeviceKind.GATEWAY;
-    return carried && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
+    return isCarried() && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
+  }
+
+  /**
+   * Lets the time pass until an event. Of the app's periodic tasks in between, only the first runs:
+   * it stores what the last event changed, and the event itself does the work of the others.
+   */
+  void advanceTo(int timeSeconds) {
+    long periodMillis = PhoneProfile.MAINTENANCE_PERIOD_MILLIS;
+    long dueMillis = (clock.getMonotonicMillis() / periodMillis + 1) * periodMillis;
+    if (runsApp() && dueMillis <= timeSeconds * 1000L) {
+      clock.advanceTo(dueMillis);
+      callNode(Node::runDueTasks);
+    }
+    clock.advanceTo(timeSeconds * 1000L);
   }
 
   void send(Event.Send send) {
-    clock.advanceTo(send.timeSeconds() * 1000L);
+    advanceTo(send.timeSeconds());
     if (send.listRow() != Event.Send.NO_LIST) {
       log.get(Table.LIST_ROWS)
           .add(
@@ -215,7 +249,7 @@ final class ReplayDevice {
   }
 
   void applyFault(Event.PowerLoss fault) {
-    clock.advanceTo(fault.timeSeconds() * 1000L);
+    advanceTo(fault.timeSeconds());
     destroyed |= fault.destroyed();
     crash();
   }
@@ -234,10 +268,12 @@ final class ReplayDevice {
     log.get(Table.STORAGE).add(disk.getUsedBytes());
   }
 
-  /** Closes the node in an orderly way, after which {@link #createSnapshot} captures everything. */
+  /** Stops the node, after which {@link #createSnapshot} captures everything. The app is killed. */
   void shutDown(int timeSeconds) {
-    clock.advanceTo(timeSeconds * 1000L);
-    callNode(Node::close);
+    advanceTo(timeSeconds);
+    if (!runsApp()) {
+      callNode(Node::close);
+    }
     dropNode();
     disk.syncAll();
     long peakBytes = disk.takePeakBytes();

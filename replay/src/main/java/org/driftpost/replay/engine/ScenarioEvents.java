@@ -73,7 +73,7 @@ public final class ScenarioEvents implements RowReader<Event> {
 
   private static EncounterSlicer createEncounterSlicer(
       Scenario scenario, RunSettings settings, List<FaultRow> faults) {
-    return new EncounterSlicer(scenario.openEncounters(), faults, settings);
+    return new EncounterSlicer(scenario.openEncounters(), faults, settings, scenario::isRelay);
   }
 
   private static List<FaultRow> readFaults(Scenario scenario) {

@@ -18,7 +18,9 @@ final class Seeds {
     FIX,
     CLOCK,
     INVITATION,
-    PRIVATE_TRAVEL
+    PRIVATE_TRAVEL,
+    INDOORS,
+    URGENT
   }
 
   private Seeds() {}

@@ -32,6 +32,10 @@ final class ResourceFigures {
       }
     }
     addAirtime(report.putObject("airtime_bytes"), totals);
+    report.put(
+        "payload_share",
+        (double) totals.get(Counter.PAYLOAD_BYTES_RECEIVED)
+            / Math.max(1, totals.get(Counter.FRAME_BYTES_SENT)));
     addPhoneFigures(report, scenario, result);
     int[] gateways = scenario.listGateways();
     if (gateways.length > 0) {

@@ -51,7 +51,8 @@ final class TextSummary {
                         entry.getValue().path("offered").asText(),
                         formatShare(entry.getValue().path("undelivered_share_of_offered")))));
     lines.add(
-        "Airtime per phone and day: radio "
+        "Airtime per phone and day: "
+            + (report.path("links").asText().equals("ble") ? "BLE " : "radio ")
             + formatDistribution(
                 report.at("/phone_airtime_s_per_day/radio"), Figures::formatMinutes)
             + ", Wi-Fi "
@@ -62,6 +63,7 @@ final class TextSummary {
             + formatDistribution(report.path("phone_bytes_per_day"), Figures::formatBytes)
             + ", flash "
             + formatDistribution(report.path("phone_flash_bytes_per_day"), Figures::formatBytes));
+    lines.add("Payload share: " + formatShare(report.path("payload_share")));
     lines.add("Fullest relay: " + formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
     for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {
       JsonNode value = metric.getValue();

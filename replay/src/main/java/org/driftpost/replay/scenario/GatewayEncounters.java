@@ -47,6 +47,7 @@ final class GatewayEncounters implements RowReader<EncounterRow> {
         0,
         0,
         0,
+        1,
         Math.min(1, dailyBytes / 2.0 / 86_400 / BYTES_PER_SECOND),
         0,
         0);

@@ -7,6 +7,7 @@ import org.driftpost.core.platform.RandomSource;
  *
  * @param setupMinSeconds with {@code setupMaxSeconds}, the range of the uniformly distributed time
  *     that a contact loses before its first frame
+ * @param relaySetupFactor by which that time is multiplied if one side is a relay
  * @param dutyCycle the share of the time for which a device may transmit, beacons included
  * @param beaconIntervalSeconds the mean time between a device's beacons, or 0 for no beacons
  */
@@ -17,13 +18,14 @@ public record LinkSettings(
     double loss,
     double setupMinSeconds,
     double setupMaxSeconds,
+    double relaySetupFactor,
     double dutyCycle,
     double beaconIntervalSeconds,
     int beaconBytes) {
 
   /** Creates a link that costs nothing but its packets. */
   public LinkSettings(int bytesPerSecond, int mtuBytes, int packetOverheadBytes, double loss) {
-    this(bytesPerSecond, mtuBytes, packetOverheadBytes, loss, 0, 0, 1, 0, 0);
+    this(bytesPerSecond, mtuBytes, packetOverheadBytes, loss, 0, 0, 1, 1, 0, 0);
   }
 
   public long computePacketMicros(int frameBytes) {
@@ -38,9 +40,9 @@ public record LinkSettings(
   }
 
   /** Returns the wait for the first beacon of either device, plus the set-up time. */
-  public double sampleSetupSeconds(RandomSource random) {
+  public double sampleSetupSeconds(RandomSource random, boolean withRelay) {
     return beaconIntervalSeconds * Math.min(random.nextDouble(), random.nextDouble())
-        + setupMinSeconds
-        + (setupMaxSeconds - setupMinSeconds) * random.nextDouble();
+        + (withRelay ? relaySetupFactor : 1)
+            * (setupMinSeconds + (setupMaxSeconds - setupMinSeconds) * random.nextDouble());
   }
 }

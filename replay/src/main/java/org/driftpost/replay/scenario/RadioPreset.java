@@ -1,6 +1,7 @@
 package org.driftpost.replay.scenario;
 
 import java.util.Locale;
+import org.driftpost.host.ble.BleProfile;
 
 /** Real hardware that can replace a scenario's radio link. */
 public enum RadioPreset {
@@ -9,14 +10,25 @@ public enum RadioPreset {
    * of which beacons use a tenth.
    */
   LORA_DEFAULT,
-  /** An L2CAP channel, whose link layer repeats lost packets, after 0 to 12 s of discovery. */
+  /** The app's L2CAP channel, whose link layer repeats lost packets. */
   BLE;
 
   /** {@code loss} is that of the scenario's own radio. */
   LinkSettings createSettings(double loss) {
     return switch (this) {
-      case LORA_DEFAULT -> new LinkSettings(683, 251, 39, loss, 0, 0.85, 0.01, 82, 17);
-      case BLE -> new LinkSettings(25_000, 1_200, 2, 0, 0, 12, 1, 0, 0);
+      case LORA_DEFAULT -> new LinkSettings(683, 251, 39, loss, 0, 0.85, 1, 0.01, 82, 17);
+      case BLE ->
+          new LinkSettings(
+              BleProfile.LINK.bytesPerSecond(),
+              BleProfile.LINK.mtuBytes(),
+              BleProfile.FRAME_OVERHEAD_BYTES,
+              0,
+              BleProfile.PHONE_DISCOVERY_SECONDS * (1 - BleProfile.DISCOVERY_SPREAD),
+              BleProfile.PHONE_DISCOVERY_SECONDS * (1 + BleProfile.DISCOVERY_SPREAD),
+              BleProfile.RELAY_DISCOVERY_SECONDS / BleProfile.PHONE_DISCOVERY_SECONDS,
+              1,
+              0,
+              0);
     };
   }
 

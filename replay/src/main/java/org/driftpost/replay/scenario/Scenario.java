@@ -41,9 +41,14 @@ public final class Scenario {
   private final SiteTree relayTree;
   private final int[] nearestRelays;
   private final int[][] contacts;
+  private final WifiUse wifiUse;
 
   private Scenario(
-      Path directory, ScenarioSettings settings, List<NodeRow> nodes, int[][] contacts) {
+      Path directory,
+      ScenarioSettings settings,
+      List<NodeRow> nodes,
+      int[][] contacts,
+      WifiUse wifiUse) {
     this.directory = directory;
     this.settings = settings;
     this.nodes = nodes;
@@ -57,6 +62,7 @@ public final class Scenario {
             .mapToInt(row -> row.position() == null ? -1 : findNearestRelay(row.position()))
             .toArray();
     this.contacts = contacts;
+    this.wifiUse = wifiUse;
   }
 
   public static Scenario load(Path directory) {
@@ -67,19 +73,24 @@ public final class Scenario {
         ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
     List<NodeRow> nodes = readNodes(directory.resolve("nodes.csv"));
     return new Scenario(
-        directory, settings, nodes, readContacts(directory.resolve("channels.csv"), nodes.size()));
+        directory,
+        settings,
+        nodes,
+        readContacts(directory.resolve("channels.csv"), nodes.size()),
+        WifiUse.ALL);
   }
 
   /** Returns the same scenario with other hardware for its radio link. */
   public Scenario withRadio(RadioPreset preset) {
     LinkSettings radio = settings.links().get(LinkType.RADIO);
-    return radio == null
-        ? this
-        : new Scenario(
-            directory,
-            settings.withLink(LinkType.RADIO, preset.createSettings(radio.loss())),
-            nodes,
-            contacts);
+    LinkSettings link = preset.createSettings(radio == null ? 0 : radio.loss());
+    return new Scenario(
+        directory, settings.withLink(LinkType.RADIO, link), nodes, contacts, wifiUse);
+  }
+
+  /** Returns the same scenario with fewer Wi-Fi encounters. It must have a radio link. */
+  public Scenario withWifi(WifiUse use) {
+    return new Scenario(directory, settings, nodes, contacts, use);
   }
 
   /**
@@ -98,7 +109,8 @@ public final class Scenario {
         directory,
         settings.withLink(LinkType.INTERNET, GatewayEncounters.createLink(dailyBytes)),
         List.copyOf(allNodes),
-        allContacts);
+        allContacts,
+        wifiUse);
   }
 
   /** Returns the relay of each area that is the nearest one for the most phones. */
@@ -136,6 +148,10 @@ public final class Scenario {
   /** Returns whether a worker carries the node, as a phone or as a courier. */
   public boolean isPhone(int node) {
     return !isRelay(node) && getNode(node).kind() != DeviceKind.GATEWAY;
+  }
+
+  public WifiUse getWifiUse() {
+    return wifiUse;
   }
 
   public Path getDirectory() {
@@ -226,8 +242,16 @@ public final class Scenario {
           if (!settings.links().containsKey(link)) {
             throw table.createError(4, "a link that has a table in " + ScenarioSettings.FILE_NAME);
           }
+          boolean keepsLink =
+              wifiUse == WifiUse.ALL
+                  || (wifiUse == WifiUse.WITH_RELAYS && (isRelay(nodeA) || isRelay(nodeB)));
           return new EncounterRow(
-              startSeconds, endSeconds, nodeA, nodeB, link, table.getPosition(5));
+              startSeconds,
+              endSeconds,
+              nodeA,
+              nodeB,
+              keepsLink ? link : LinkType.RADIO,
+              table.getPosition(5));
         });
   }
 

@@ -88,6 +88,7 @@ public record ScenarioSettings(
             getNumber(file, root, table + ".loss", 0, 1),
             setupMinSeconds,
             getOptionalNumber(file, root, table + ".setup_max_s", 3_600, setupMinSeconds),
+            1,
             getOptionalNumber(file, root, table + ".duty_cycle", 1, 1),
             getOptionalNumber(file, root, table + ".beacon_interval_s", 3_600, 0),
             (int) getOptionalNumber(file, root, table + ".beacon_bytes", 65_535, 0));

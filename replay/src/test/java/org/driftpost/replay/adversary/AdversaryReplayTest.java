@@ -23,6 +23,7 @@ import org.driftpost.replay.engine.DeviceOptions;
 import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.engine.ProgressListener;
 import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioFiles;
 import org.driftpost.replay.scenario.ScenarioNetwork;
@@ -156,7 +157,9 @@ class AdversaryReplayTest {
         keys.createKeyring(
             input.scenario(), NetworkFile.decode(input.settings().network()), directory);
     RelayObserver observer = new RelayObserver(new Geography(input, keyring), keyring, true, 1);
-    DeviceOptions devices = new DeviceOptions(0, 0, 0, 0, 0, 0, privateTravelShare, true, false);
+    DeviceOptions devices =
+        new DeviceOptions(
+            Hardware.SCENARIO, 0, 0, 0, 0, 0, 0, privateTravelShare, 0, true, false, Map.of());
     createReplay().run(input.scenario(), input.settings().withDevices(devices), observer);
     return observer.listVisits();
   }

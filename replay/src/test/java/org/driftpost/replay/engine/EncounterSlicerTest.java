@@ -66,7 +66,7 @@ class EncounterSlicerTest {
 
   @Test
   void setupTimeShortensOnlyTheFirstSliceOfAContact() {
-    LinkSettings link = new LinkSettings(1_000, 90, 10, 0, 7.5, 7.5, 1, 0, 0);
+    LinkSettings link = new LinkSettings(1_000, 90, 10, 0, 7.5, 7.5, 1, 1, 0, 0);
     assertThat(readEncounters(link, List.of(), createRow(0, 150, 0, 1), createRow(200, 205, 2, 3)))
         .extracting(EncounterSlice::airtimeMillis)
         .containsExactly(112_500, 30_000, 0);
@@ -95,7 +95,7 @@ class EncounterSlicerTest {
           public void close() {}
         };
     List<EncounterSlice> encounters = new ArrayList<>();
-    try (EncounterSlicer stream = new EncounterSlicer(reader, faults, settings)) {
+    try (EncounterSlicer stream = new EncounterSlicer(reader, faults, settings, node -> false)) {
       for (EncounterSlice slice; (slice = stream.read()) != null; ) {
         encounters.add(slice);
       }

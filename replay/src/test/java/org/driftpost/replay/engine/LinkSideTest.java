@@ -42,7 +42,7 @@ class LinkSideTest {
     runLink(
         new FakeEncounter(1_000, 0),
         receiver,
-        new LinkSettings(1_000, 90, 10, 0, 0, 0, 0.002, 100, 90),
+        new LinkSettings(1_000, 90, 10, 0, 0, 0, 1, 0.002, 100, 90),
         60_000);
     assertThat(receiver.receivedCount).isEqualTo(36);
   }

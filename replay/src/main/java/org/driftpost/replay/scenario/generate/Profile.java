@@ -25,7 +25,8 @@ public enum Profile {
   HIGHLANDS,
   MONSOON,
   HARVEST,
-  CAMPAIGN;
+  CAMPAIGN,
+  SURVEY;
 
   private static final double MAX_SCALE = 30;
 

@@ -14,7 +14,7 @@ import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
- * Writes the four highlands profiles. Published figures depend on their exact bytes, so the order
+ * Writes the five highlands profiles. Published figures depend on their exact bytes, so the order
  * of the random draws in this package must never change. All constants are estimates, not field
  * data.
  */
@@ -30,7 +30,8 @@ public final class HighlandsGenerator {
     HIGHLANDS,
     MONSOON,
     HARVEST,
-    CAMPAIGN
+    CAMPAIGN,
+    SURVEY
   }
 
   private HighlandsGenerator() {}
@@ -101,7 +102,7 @@ public final class HighlandsGenerator {
     population.numberRelays();
     region.districts.forEach(district -> population.assignOccupations(district, harvest ? 3 : 0));
     new VehiclePlanner(region).planVehicles(variant == HighlandsProfile.MONSOON);
-    region.villages.forEach(village -> Team.createAll(region, village, harvest ? 0.4 : 0));
+    region.villages.forEach(village -> Team.createAll(region, village, variant));
     for (Resident resident : region.residents) {
       if (resident.occupation != Resident.Occupation.CREW) {
         new ResidentPlanner(region, resident).planWeek();

@@ -46,7 +46,8 @@ public final class MapGenerator {
     population.addResidents(map.villages().stream().mapToInt(MapSpec.MapVillage::phoneCount).sum());
     region.villages.forEach(village -> village.market = village);
     region.districts.forEach(population::assignDispatchers);
-    region.villages.forEach(village -> Team.createAll(region, village, 0));
+    region.villages.forEach(
+        village -> Team.createAll(region, village, HighlandsGenerator.HighlandsProfile.HIGHLANDS));
     region.residents.forEach(resident -> resident.poweredSlots.set(0, SLOT_COUNT));
     ChannelGraph channels = new ChannelGraph(region);
     MessageSampler messages = new MessageSampler(region, channels, map.dailyMessages());

@@ -50,9 +50,7 @@ final class ResidentPlanner {
   private void planDay(int day) {
     plan.waitUntil(toSlot(day, 4));
     Venue newLodging =
-        team != null && day >= team.moveDay && !lodging.equals(team.newLodging)
-            ? team.newLodging
-            : null;
+        team == null || lodging.equals(team.lodgings[day]) ? null : team.lodgings[day];
     if (newLodging == null
         && team != null
         && lodging.equals(resident.hamlet)

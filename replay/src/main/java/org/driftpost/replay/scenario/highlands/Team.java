@@ -4,10 +4,12 @@ import static org.driftpost.replay.scenario.highlands.Slots.DAY_COUNT;
 import static org.driftpost.replay.scenario.highlands.Slots.REST_DAY;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import org.driftpost.replay.scenario.highlands.HighlandsGenerator.HighlandsProfile;
 import org.jspecify.annotations.Nullable;
 
 /** Workers who leave for the same work site at the same hour. */
@@ -17,15 +19,13 @@ final class Team {
   /** By day; null on a day without work. */
   final @Nullable Venue[] workSites = new Venue[DAY_COUNT];
 
+  /** Where each day ends; null at home. */
+  final @Nullable Venue[] lodgings = new Venue[DAY_COUNT];
+
   double departureHour;
 
-  /** The team moves to {@link #newLodging} on this day. */
-  int moveDay = DAY_COUNT;
-
-  @Nullable Venue newLodging;
-
   /** Divides the workers of {@code village} into teams, mostly of neighbors. */
-  static void createAll(Region region, Settlement village, double movingShare) {
+  static void createAll(Region region, Settlement village, HighlandsProfile profile) {
     Distributions random = region.random;
     List<Resident> workers =
         new ArrayList<>(Resident.filter(village.residents, Resident.Occupation.WORKER));
@@ -40,8 +40,10 @@ final class Team {
         team.members.add(member);
       }
       team.departureHour = random.nextDouble(6.5, 8.5);
-      if (movingShare > 0 && random.nextBoolean(movingShare)) {
+      if (profile == HighlandsProfile.HARVEST && random.nextBoolean(0.4)) {
         team.planMove(region, village);
+      } else if (profile == HighlandsProfile.SURVEY && random.nextBoolean(0.5)) {
+        team.planSurvey(region, village);
       }
       team.planWork(region, village);
     }
@@ -56,8 +58,22 @@ final class Team {
         choice < 0.25 && !district.neighbors.isEmpty()
             ? random.pickFrom(random.pickFrom(district.neighbors).villages)
             : region.sampleNearbyVillage(village, 25_000);
-    moveDay = random.nextInt(4);
-    newLodging = random.pickFrom(choice >= 0.75 ? district.camps : target.hamlets);
+    int moveDay = random.nextInt(4);
+    Arrays.fill(
+        lodgings,
+        moveDay,
+        DAY_COUNT,
+        random.pickFrom(choice >= 0.75 ? district.camps : target.hamlets));
+  }
+
+  /** The team moves on to a village within 12 km, every one to three days. */
+  private void planSurvey(Region region, Settlement village) {
+    Distributions random = region.random;
+    Settlement current = village;
+    for (int day = random.nextInt(2); day < DAY_COUNT; day += random.nextInt(1, 4)) {
+      current = region.sampleNearbyVillage(current, 12_000);
+      Arrays.fill(lodgings, day, DAY_COUNT, random.pickFrom(current.hamlets));
+    }
   }
 
   private void planWork(Region region, Settlement village) {
@@ -65,7 +81,8 @@ final class Team {
     double awayProbability = random.nextBoolean(0.2) ? 0.2 : 0.02;
     Venue site = null;
     for (int day = 0; day < DAY_COUNT; day++) {
-      Settlement base = newLodging != null && day > moveDay ? newLodging.village() : village;
+      Venue lodging = day == 0 ? null : lodgings[day - 1];
+      Settlement base = lodging == null ? village : lodging.village();
       if (site == null || site.village() != base || random.nextBoolean(0.2)) {
         site = random.pickFrom(base.workSites);
       }

@@ -30,6 +30,13 @@ class ProfileTest {
     assertThat(computeChecksum()).isEqualTo(2426917062L);
   }
 
+  @Test
+  void surveyKeepsItsPublishedBytes() throws IOException {
+    Profile.SURVEY.generate(directory, 0.1, 1);
+
+    assertThat(computeChecksum()).isEqualTo(707540273L);
+  }
+
   /** Returns the checksum of the files, in the order of their names. */
   private long computeChecksum() throws IOException {
     CRC32 checksum = new CRC32();

@@ -1,0 +1,11 @@
+package org.driftpost.host.loop;
+
+/** How the app runs its node. The replay's {@code android} hardware uses the same values. */
+public final class PhoneProfile {
+  public static final long STORAGE_BYTES = 128_000_000;
+
+  /** Expiry and key erasure have a resolution of an hour. */
+  public static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
+
+  private PhoneProfile() {}
+}
