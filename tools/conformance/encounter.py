@@ -10,7 +10,7 @@ HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT 
 OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
 TRANSFER = 64
 # The first byte of a phone's hello.
-PHONE = 0x20
+PHONE = 0x30
 ENVELOPE_BYTES_BY_CLASS = [45, 82, 108, 135, 167, 207, 265, 340]
 HEADER_BYTES = 13
 FIRST_ENVELOPE_BYTE = 0x18
@@ -75,7 +75,7 @@ class Encounter:
         self.pages = []  # The content of the peer's pages in this round.
         self.is_announcement_complete = False
         hello = bytes([PHONE, self.round_number % 256]) + encode_integer(get_coarse_time(), 2)
-        self.send_record(HELLO, hello, bytes(3 * 8))
+        self.send_record(HELLO, hello, bytes(4 * 8))
 
     def send_record(self, kind, *parts):
         self.link.send_record(encode_integer(kind) + b"".join(parts))

@@ -18,12 +18,12 @@ PROBE_TIMEOUT_SECONDS = 0.05
 HANDSHAKE_TIMEOUT_SECONDS = 30
 REQUEST_ACKNOWLEDGMENT = 0x80
 BITMAP_BYTES_BY_CODE = [0, 1, 2, 4]
-VERSION = b"\1"
+VERSION = b"\3"
 
 
 def create_beacon(network_key, nonce=None):
     nonce = nonce or os.urandom(8)
-    return nonce + derive_key(network_key, "driftpost/1/link/beacon", nonce)[:8]
+    return nonce + derive_key(network_key, "driftpost/3/link/beacon", nonce)[:8]
 
 
 def mask_handshake(network_key, message):
@@ -53,7 +53,7 @@ class Link:
         self._accepted_packets = set()
         self._largest_packet = -1
 
-        handshake = start_handshake("NNpsk0", self.is_initiator, b"driftpost/link", derive_key(network_key, "driftpost/2/link/psk"))
+        handshake = start_handshake("NNpsk0", self.is_initiator, b"driftpost/link", derive_key(network_key, "driftpost/3/link/psk"))
         if self.is_initiator:
             keys = self._initiate_handshake(handshake, network_key, peer_address)
         else:
@@ -81,7 +81,7 @@ class Link:
         self._socket.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
         self._peer_handshake, peer_address = self._socket.recvfrom(MTU_BYTES)
         payload, _ = read_handshake(handshake, mask_handshake(network_key, self._peer_handshake))
-        assert payload >= VERSION
+        assert payload == VERSION
         message, keys = write_handshake(handshake, VERSION)
         self._own_handshake = mask_handshake(network_key, message)
         self._socket.connect(peer_address)

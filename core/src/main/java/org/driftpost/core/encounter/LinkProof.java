@@ -15,18 +15,20 @@ import org.driftpost.core.policy.LinkClass;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and verifies the proofs of one round. A hello has three codes, each random without its
- * key: of the worker key, of the worker key with the prover's zone, and of the zone key. A peer
- * that cannot verify the third gets a signature.
+ * Creates and verifies the proofs of one round. A hello has four codes, each random without its
+ * key: of the worker key, of the worker key with the prover's zone, of the zone key, and of the
+ * instance key, by which a node recognizes its own hello. A peer that cannot verify the third gets
+ * a signature.
  */
 public final class LinkProof {
-  private static final byte[] SIGNATURE_LABEL = "driftpost/2/link/resident".getBytes(UTF_8);
+  private static final byte[] SIGNATURE_LABEL = "driftpost/3/link/resident".getBytes(UTF_8);
 
   private final Keyring keyring;
   private final long nowSeconds;
   private final int zone;
   private final byte[] handshakeHash;
   private final boolean initiator;
+  private final byte @Nullable [] instanceKey;
   private final List<byte[]> workerKeys;
   private final List<ZoneKey> zoneKeys;
 
@@ -38,6 +40,7 @@ public final class LinkProof {
     this.zone = zone;
     this.handshakeHash = handshakeHash;
     this.initiator = initiator;
+    instanceKey = keyring.getInstanceKey();
     workerKeys = keyring.getWorkerKeys(nowSeconds);
     zoneKeys = zone == NO_ZONE ? List.of() : keyring.getZoneKeys(zone, nowSeconds);
   }
@@ -51,14 +54,22 @@ public final class LinkProof {
         codes.putLong(computeZoneCode(initiator));
       }
     }
+    if (instanceKey != null) {
+      codes.putLong(3 * Long.BYTES, computeInstanceCode(instanceKey, initiator));
+    }
     return codes.array();
   }
 
   /**
-   * Returns what the peer's codes prove. A peer in another zone proves nothing, since a relay can
-   * tunnel frames, unless the link is {@code remote} by design.
+   * Returns what the peer's codes prove. A relay can tunnel frames, so this node itself proves
+   * nothing, and neither does a peer in another zone, unless the link is {@code remote} by design.
    */
   public LinkClass verifyCodes(byte[] codes, boolean remote) {
+    if (instanceKey != null
+        && Pack.bigEndianToLong(codes, 3 * Long.BYTES)
+            == computeInstanceCode(instanceKey, !initiator)) {
+      return LinkClass.RELAY;
+    }
     for (byte[] key : workerKeys) {
       if (Pack.bigEndianToLong(codes, 0) != computeWorkerCode(key, !initiator)) {
         continue;
@@ -90,14 +101,14 @@ public final class LinkProof {
   }
 
   private long computeWorkerCode(byte[] key, boolean prover) {
-    return toCode(Kdf.derive(key, "driftpost/2/link/worker", handshakeHash, toByte(prover)));
+    return toCode(Kdf.derive(key, "driftpost/3/link/worker", handshakeHash, toByte(prover)));
   }
 
   private long computePositionCode(byte[] key, boolean prover, int proverZone) {
     return toCode(
         Kdf.derive(
             key,
-            "driftpost/2/link/position",
+            "driftpost/3/link/position",
             handshakeHash,
             toByte(prover),
             Pack.intToBigEndian(proverZone)));
@@ -105,7 +116,11 @@ public final class LinkProof {
 
   private long computeZoneCode(boolean prover) {
     return toCode(
-        zoneKeys.get(0).deriveKey("driftpost/2/link/zone", handshakeHash, toByte(prover)));
+        zoneKeys.get(0).deriveKey("driftpost/3/link/zone", handshakeHash, toByte(prover)));
+  }
+
+  private long computeInstanceCode(byte[] key, boolean prover) {
+    return toCode(Kdf.derive(key, "driftpost/3/link/instance", handshakeHash, toByte(prover)));
   }
 
   private byte[] createMessage(boolean prover) {

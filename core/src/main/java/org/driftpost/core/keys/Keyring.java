@@ -17,6 +17,7 @@ import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.KeySet;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Village;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,19 @@ public final class Keyring {
 
   private final NetworkFile network;
   private final Role role;
+  private final byte @Nullable [] instanceKey;
   private final List<HeldKeys> heldKeys = new ArrayList<>(1);
   private @Nullable Enrollment enrollment;
   private @Nullable Ticket heldTicket;
 
+  /** For a simulated peer, which does not recognize a link to itself. */
   public Keyring(RecordStore records, NetworkFile network, Role role) {
+    this(records, network, role, null);
+  }
+
+  public Keyring(
+      RecordStore records, NetworkFile network, Role role, @Nullable RandomSource random) {
+    instanceKey = random == null ? null : random.nextBytes(KeySet.SECRET_BYTES);
     this.network = network;
     this.role = role;
     records.forEach(
@@ -64,6 +73,11 @@ public final class Keyring {
 
   public NetworkFile getNetwork() {
     return network;
+  }
+
+  /** Returns a random key that only this object has. It is never stored. */
+  public byte @Nullable [] getInstanceKey() {
+    return instanceKey;
   }
 
   public Role getRole() {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class LinkHandshake {
   private static final byte[] PROLOGUE = "driftpost/link".getBytes(US_ASCII);
 
-  /** The payload of both messages: the highest version offered, then the version chosen. */
-  private static final byte[] VERSION = {1};
+  /** The payload of both messages. It is never negotiated, so no peer can lower it. */
+  private static final byte[] VERSION = {Link.PROTOCOL_VERSION};
 
   static final int FRAME_BYTES = X25519.KEY_BYTES + 1 + ChaChaPoly.TAG_BYTES;
 
@@ -57,7 +57,7 @@ final class LinkHandshake {
 
   private boolean readFirstMessage(NoiseHandshake responder, byte[] frame, byte[] message) {
     byte[] payload = responder.readMessage(message);
-    if (payload == null || payload[0] == 0) {
+    if (!Arrays.equals(payload, VERSION)) {
       return false;
     }
     // Of two crossed first messages, the lower one is answered.
@@ -141,7 +141,7 @@ final class LinkHandshake {
         null,
         null,
         // Noise section 14: a pre-shared key must have no use outside Noise.
-        Kdf.derive(networkKey, "driftpost/2/link/psk"));
+        Kdf.derive(networkKey, "driftpost/3/link/psk"));
   }
 
   /** Masks or unmasks the ephemeral key, since a curve point can be told from random bytes. */

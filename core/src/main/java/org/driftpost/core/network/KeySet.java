@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param zoneSecrets by zone ID
  */
 public record KeySet(int generation, byte[] sharedSecret, SortedMap<Integer, byte[]> zoneSecrets) {
-  static final int SECRET_BYTES = 16;
+  public static final int SECRET_BYTES = 16;
 
   public static byte[] deriveNetworkSecret(byte[] workerSecret) {
     return deriveSecret(workerSecret, "network secret");

@@ -90,7 +90,7 @@ public final class LoadedNode implements EncounterHost {
     committer = new Committer(records);
     clock = new NodeClock(platform.clock(), records);
     clock.update();
-    keyring = new Keyring(records, network, role);
+    keyring = new Keyring(records, network, role, platform.random());
     movement = new MovementTracker(network, role, records, clock, platform.clock());
     restorePosition();
     copies =

@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
 
@@ -12,8 +13,7 @@ import org.driftpost.core.model.Role;
  */
 public record Hello(Role role, int round, int coarseTime, byte[] proof) {
   public static final int TIME_UNIT_SECONDS = 6 * 3600;
-  public static final int PROOF_BYTES = 24;
-  private static final int VERSION = 2;
+  public static final int PROOF_BYTES = 32;
 
   public static int toCoarseTime(long nowSeconds) {
     return (int) (nowSeconds / TIME_UNIT_SECONDS) & 0xffff;
@@ -22,17 +22,17 @@ public record Hello(Role role, int round, int coarseTime, byte[] proof) {
   public byte[] encode() {
     return ByteBuffer.allocate(5 + PROOF_BYTES)
         .put(RecordKind.HELLO)
-        .put((byte) (VERSION << 4 | (role == Role.RELAY ? 1 : 0)))
+        .put((byte) (Link.PROTOCOL_VERSION << 4 | (role == Role.RELAY ? 1 : 0)))
         .put((byte) round)
         .putShort((short) coarseTime)
         .put(proof)
         .array();
   }
 
-  /** Decodes what follows the kind byte. */
+  /** Decodes what follows the kind byte. A later version may append fields. */
   public static Hello decode(ByteBuffer body) {
     int header = body.get() & 0xff;
-    if (header >>> 4 != VERSION) {
+    if (header >>> 4 != Link.PROTOCOL_VERSION) {
       throw new MalformedDataException("unsupported hello version " + (header >>> 4));
     }
     return new Hello(
