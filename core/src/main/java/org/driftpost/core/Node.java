@@ -133,6 +133,14 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /**
+   * Reports the state of the motion sensor. Only time in motion ages a fix. After {@link #open},
+   * and on a host without a sensor, the node is taken to be moving.
+   */
+  public void setMoving(boolean moving) {
+    refreshNode().movement.setMoving(moving);
+  }
+
   /** Stores the owner's word that the device stays at its latest position, until the next one. */
   public void setStationary(boolean stationary) {
     LoadedNode node = refreshNode();

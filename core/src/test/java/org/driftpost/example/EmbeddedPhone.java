@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
@@ -25,7 +26,7 @@ import org.driftpost.core.platform.Storage;
 
 /** Hosts a node the way a phone app would: on one thread, driven by the radio's callbacks. */
 final class EmbeddedPhone implements AutoCloseable {
-  private static final LinkProperties LINK = new LinkProperties(512, 20_000);
+  private static final LinkProperties LINK = new LinkProperties(LinkKind.BLE, 512, 20_000);
 
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private final Map<String, Encounter> encountersByPeer = new HashMap<>();

@@ -3,11 +3,12 @@ package org.driftpost.cli.node;
 import java.util.Objects;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 
 /** A lossless link between two nodes of this process. */
 public final class InProcessLink {
-  private static final LinkProperties PROPERTIES = new LinkProperties(1200, 250_000);
+  private static final LinkProperties PROPERTIES = new LinkProperties(LinkKind.WIFI, 1200, 250_000);
 
   private InProcessLink() {}
 

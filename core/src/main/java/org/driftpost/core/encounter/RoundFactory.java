@@ -119,7 +119,7 @@ public final class RoundFactory {
               handoffs);
       LinkClass peerClass =
           policy.hasLinkClasses()
-              ? proof.verifyCodes(hello.proof(), link.remote())
+              ? proof.verifyCodes(hello.proof(), link.isGateway())
               : LinkClass.RESIDENT;
       return peerClass == LinkClass.RELAY
           ? Round.EMPTY

@@ -6,22 +6,20 @@ package org.driftpost.core.link;
  * @param mtuBytes the largest frame
  * @param bytesPerSecond the nominal rate
  * @param dutyCycle the share of the time (above 0, at most 1) for which the link may transmit
- * @param remote whether the peer is a gateway that the host has authenticated, and so is in another
- *     zone by design
  */
-public record LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle, boolean remote) {
+public record LinkProperties(LinkKind kind, int mtuBytes, int bytesPerSecond, double dutyCycle) {
   /** From this rate a relay streams its cache, and no phone needs to request anything. */
   private static final int FAST_BYTES_PER_SECOND = 20_000;
 
-  public LinkProperties(int mtuBytes, int bytesPerSecond, double dutyCycle) {
-    this(mtuBytes, bytesPerSecond, dutyCycle, false);
-  }
-
-  public LinkProperties(int mtuBytes, int bytesPerSecond) {
-    this(mtuBytes, bytesPerSecond, 1);
+  public LinkProperties(LinkKind kind, int mtuBytes, int bytesPerSecond) {
+    this(kind, mtuBytes, bytesPerSecond, 1);
   }
 
   public boolean isFast() {
     return bytesPerSecond >= FAST_BYTES_PER_SECOND;
+  }
+
+  public boolean isGateway() {
+    return kind == LinkKind.GATEWAY;
   }
 }

@@ -1,12 +1,12 @@
 package org.driftpost.core.model;
 
 /**
- * What a phone may spend a day on others' messages: airtime, sending and receiving, on slow and on
- * fast links, and bytes written to flash. It does less as it nears a limit.
+ * What a phone may spend a day on others' messages: airtime, sending and receiving, on BLE or a
+ * packet radio and on Wi-Fi, and bytes written to flash. It does less as it nears a limit.
  */
 public record UsageLimits(int radioSeconds, int wifiSeconds, long flashBytes) {
-  /** The airtime limits bind only the busiest phones: the mean is well under half of them. */
-  public static final UsageLimits DEFAULT = new UsageLimits(3600, 360, 50_000_000);
+  /** Far above the mean use, because the busiest phones are the travellers, who deliver most. */
+  public static final UsageLimits DEFAULT = new UsageLimits(3600, 360, 400_000_000);
 
   public UsageLimits {
     if (radioSeconds < 1 || wifiSeconds < 1 || flashBytes < 1) {

@@ -17,7 +17,10 @@ public record Preferences(
     boolean privateTravel, UsageLimits limits, @Nullable Position stationaryPosition) {
   static final int RECORD_BYTES = 3 + 4 * Integer.BYTES + Long.BYTES;
   private static final Preferences DEFAULT = new Preferences(false, UsageLimits.DEFAULT, null);
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
+
+  /** A record of version 1 has this limit unless the owner chose one. */
+  private static final long VERSION_1_DEFAULT_FLASH_BYTES = 50_000_000;
 
   public Preferences withPrivateTravel(boolean enabled) {
     return new Preferences(enabled, limits, stationaryPosition);
@@ -35,14 +38,20 @@ public record Preferences(
     Preferences[] loaded = {DEFAULT};
     records.forEach(
         RecordType.PREFERENCES,
-        (id, buffer, offset, length) ->
-            loaded[0] = decode(RecordBody.open(buffer, offset, length, VERSION)));
+        (id, buffer, offset, length) -> loaded[0] = decode(buffer, offset, length));
     return loaded[0];
   }
 
-  private static Preferences decode(ByteBuffer body) {
+  private static Preferences decode(byte[] buffer, int offset, int length) {
+    int version = buffer[offset] == 1 ? 1 : VERSION;
+    ByteBuffer body = RecordBody.open(buffer, offset, length, version);
     boolean privateTravel = body.get() == 1;
     UsageLimits limits = new UsageLimits(body.getInt(), body.getInt(), body.getLong());
+    if (version == 1 && limits.flashBytes() == VERSION_1_DEFAULT_FLASH_BYTES) {
+      limits =
+          new UsageLimits(
+              limits.radioSeconds(), limits.wifiSeconds(), UsageLimits.DEFAULT.flashBytes());
+    }
     Position position = body.get() == 1 ? new Position(body.getInt(), body.getInt()) : null;
     return new Preferences(privateTravel, limits, position);
   }

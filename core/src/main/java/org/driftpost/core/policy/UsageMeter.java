@@ -1,5 +1,6 @@
 package org.driftpost.core.policy;
 
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.platform.Clock;
@@ -43,9 +44,9 @@ public final class UsageMeter {
 
   public void recordFrame(LinkProperties link, int length) {
     double seconds = (double) length / link.bytesPerSecond();
-    if (link.isFast()) {
+    if (link.kind() == LinkKind.WIFI) {
       wifiLevel += seconds / limits.wifiSeconds();
-    } else {
+    } else if (!link.isGateway()) {
       radioLevel += seconds / limits.radioSeconds();
     }
   }
@@ -70,8 +71,10 @@ public final class UsageMeter {
     radioLevel = Math.max(0, radioLevel - elapsedDays);
     wifiLevel = Math.max(0, wifiLevel - elapsedDays);
     flashLevel = Math.max(0, flashLevel - elapsedDays);
-    double excess = (link.isFast() ? wifiLevel : radioLevel) - THROTTLE_START;
-    return !limited || excess < 0 ? 0 : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
+    double excess = (link.kind() == LinkKind.WIFI ? wifiLevel : radioLevel) - THROTTLE_START;
+    return !limited || link.isGateway() || excess < 0
+        ? 0
+        : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
   }
 
   void reset() {

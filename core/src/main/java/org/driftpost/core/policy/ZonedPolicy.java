@@ -105,10 +105,10 @@ final class ZonedPolicy implements RoutingPolicy {
   @Override
   public Claim createClaim(LinkProperties link) {
     long nowMillis = platform.clock().getMonotonicMillis();
-    if (link.remote()) {
+    if (link.isGateway()) {
       gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
     }
-    int throttle = link.remote() ? 0 : usage.getThrottle(link);
+    int throttle = usage.getThrottle(link);
     float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
     if (getZone() == NO_ZONE) {
       return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
@@ -138,7 +138,7 @@ final class ZonedPolicy implements RoutingPolicy {
     }
     int peerZone = peer.heading().zone();
     float[] remoteCosts =
-        link.remote() && peerZone != NO_ZONE && peerZone != valuation.zone
+        link.isGateway() && peerZone != NO_ZONE && peerZone != valuation.zone
             ? movement.getRoutes().getCosts(peerZone)
             : null;
     return new WeightedForwarding(

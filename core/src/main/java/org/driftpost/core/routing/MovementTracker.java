@@ -42,7 +42,7 @@ public final class MovementTracker {
   private MovementHistory history = new MovementHistory();
   private int recordId = -1;
   private @Nullable Position position;
-  private long fixMillis;
+  private MotionTimer motion;
   private long nearSiteMillis;
   private boolean stationary;
 
@@ -55,6 +55,7 @@ public final class MovementTracker {
     this.hostClock = hostClock;
     routes = RouteTable.getShared(network.getZoneMap());
     stationary = role == Role.RELAY;
+    motion = new MotionTimer(hostClock);
     nearSiteMillis = hostClock.getMonotonicMillis() - (long) DAY_MILLIS;
     store.forEach(
         RecordType.MOVEMENT,
@@ -67,10 +68,10 @@ public final class MovementTracker {
   /** Records a fix. The first zone is also the first home zone. */
   public void recordFix(Position fix) {
     position = fix;
-    fixMillis = hostClock.getMonotonicMillis();
+    motion.reset(0);
     recordZone(network.getZoneMap().findZone(fix));
     if (fix.getDistanceMetres(network.getZoneMap().findSitePosition(fix)) <= NEAR_SITE_METRES) {
-      nearSiteMillis = fixMillis;
+      nearSiteMillis = hostClock.getMonotonicMillis();
     }
   }
 
@@ -96,8 +97,20 @@ public final class MovementTracker {
         && position == null
         && previous.getCurrentZone() == getCurrentZone()) {
       position = previous.position;
-      fixMillis = previous.fixMillis;
     }
+    motion = previous.motion;
+  }
+
+  /** Records what the motion sensor reports. */
+  public void setMoving(boolean moving) {
+    motion.setMoving(moving);
+  }
+
+  /** Returns the site of the stay's last own fix, or null if the zone is not certain. */
+  public @Nullable Position getSite() {
+    return isZoneCertain() && position != null
+        ? network.getZoneMap().findSitePosition(position)
+        : null;
   }
 
   /** While set, the latest fix stays valid. A relay is always stationary. */
@@ -184,8 +197,7 @@ public final class MovementTracker {
   }
 
   private boolean hasFixWithin(long maxAgeMillis) {
-    return position != null
-        && (stationary || hostClock.getMonotonicMillis() - fixMillis < maxAgeMillis);
+    return position != null && (stationary || motion.getMovedMillis() < maxAgeMillis);
   }
 
   private void recordZone(int zone) {

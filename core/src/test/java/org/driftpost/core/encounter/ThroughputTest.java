@@ -3,6 +3,7 @@ package org.driftpost.core.encounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.testing.ScriptedUploader;
@@ -27,7 +28,7 @@ class ThroughputTest {
     List<byte[]> envelopes = network.sealMessages(phone, senderCount, 50 / senderCount);
     ScriptedUploader.upload(network, 0, relay, envelopes);
 
-    new TestLink(phone, relay, new LinkProperties(1200, bytesPerSecond))
+    new TestLink(phone, relay, new LinkProperties(LinkKind.WIFI, 1200, bytesPerSecond))
         .withLoss(0.05, network.random)
         .runFor(SECONDS, false);
 

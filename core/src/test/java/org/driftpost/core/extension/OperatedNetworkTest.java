@@ -10,6 +10,7 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.KeyHolder;
@@ -48,7 +49,7 @@ class OperatedNetworkTest {
     int encounterCount = 0;
     for (; phone.node.getNetwork().getSerialNumber() == 1; encounterCount++) {
       assertThat(encounterCount).isLessThan(30);
-      new TestLink(phone, source, new LinkProperties(254, 680))
+      new TestLink(phone, source, new LinkProperties(LinkKind.RADIO, 254, 680))
           .withLoss(0.05, network.random)
           .runFor(10, true)
           .close();

@@ -13,6 +13,7 @@ import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
@@ -38,8 +39,8 @@ import org.driftpost.core.testing.TestNetwork;
  * real peer, whose handshake the target repeats so that their salts stay valid.
  */
 final class EncounterFuzzTarget implements FuzzTarget {
-  private static final LinkProperties LINK = new LinkProperties(1200, 20_000);
-  private static final LinkProperties SLOW_LINK = new LinkProperties(1200, 2700);
+  private static final LinkProperties LINK = new LinkProperties(LinkKind.BLE, 1200, 20_000);
+  private static final LinkProperties SLOW_LINK = new LinkProperties(LinkKind.RADIO, 1200, 2700);
   private static final long HANDSHAKE_SEED = 5;
   private static final int MAX_FRAME_COUNT = 20_000;
 

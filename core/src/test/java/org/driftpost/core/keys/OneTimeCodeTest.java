@@ -7,6 +7,7 @@ import static org.driftpost.core.keys.TestEnrollment.enrollPhone;
 
 import java.util.List;
 import org.driftpost.core.keys.EnrollmentStatus.State;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.KeyHolder;
@@ -45,7 +46,9 @@ class OneTimeCodeTest {
   @Test
   void interruptedTransferResumesForTheFirstClaimantOnly() {
     TestDevice phone = createPhone(text);
-    new TestLink(phone, issuer, new LinkProperties(254, 680)).runFor(2, true).close();
+    new TestLink(phone, issuer, new LinkProperties(LinkKind.RADIO, 254, 680))
+        .runFor(2, true)
+        .close();
     assertThat(getState(phone)).isEqualTo(State.PENDING);
     issuer.restartAfterPowerLoss();
     TestDevice photographer = createPhone(text);

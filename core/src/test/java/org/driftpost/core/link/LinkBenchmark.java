@@ -29,7 +29,7 @@ public class LinkBenchmark {
 
   @Benchmark
   public int runEncounter() {
-    LinkPair pair = new LinkPair(new LinkProperties(255, 680), seed++, false);
+    LinkPair pair = new LinkPair(new LinkProperties(LinkKind.RADIO, 255, 680), seed++, false);
     for (int i = 0; i < recordCount; i++) {
       pair.first.pendingRecords.add(RECORD);
       pair.second.pendingRecords.add(RECORD);

@@ -29,7 +29,8 @@ public final class LinkFuzzTarget implements FuzzTarget {
   public void runInput(byte[] input) {
     SettableClock clock = new SettableClock();
     Random random = new Random(1);
-    LinkPeer target = new LinkPeer(false, new LinkProperties(MTU_BYTES, 680), clock, random);
+    LinkPeer target =
+        new LinkPeer(false, new LinkProperties(LinkKind.RADIO, MTU_BYTES, 680), clock, random);
     target.offerRecords(100, 0, 200, random);
     LinkHandshake handshake = new LinkHandshake(true, LinkPeer.NETWORK_KEY, new SeededRandom(2));
     byte[] first = new byte[LinkHandshake.FRAME_BYTES];

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LinkTest {
-  private static final LinkProperties RADIO = new LinkProperties(255, 680);
-  private static final LinkProperties WIFI = new LinkProperties(1200, 1_000_000);
+  private static final LinkProperties RADIO = new LinkProperties(LinkKind.RADIO, 255, 680);
+  private static final LinkProperties WIFI = new LinkProperties(LinkKind.WIFI, 1200, 1_000_000);
 
   @Property(tries = 300, seed = "1")
   void deliversRecordsInOrderUnderLossDuplicationAndReordering(
@@ -27,7 +27,8 @@ class LinkTest {
       @ForAll @IntRange(max = 200) int maxDelayMillis,
       @ForAll @IntRange(min = 1, max = 40) int burstFrames,
       @ForAll boolean bothInitiate) {
-    LinkPair pair = new LinkPair(new LinkProperties(mtuBytes, 100_000), seed, bothInitiate);
+    LinkPair pair =
+        new LinkPair(new LinkProperties(LinkKind.WIFI, mtuBytes, 100_000), seed, bothInitiate);
     pair.lossRate = lossPercent / 100.0;
     pair.duplicationRate = 0.1;
     pair.maxDelayMillis = maxDelayMillis;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.TestEnrollment;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
@@ -14,7 +15,8 @@ import org.junit.jupiter.api.Test;
 /** Two gateways at the ends of a row of eight zones, between which nobody travels. */
 class GatewayRoutingTest {
   private static final int FAR_SITE = 7;
-  private static final LinkProperties REMOTE = new LinkProperties(1200, 250_000, 1, true);
+  private static final LinkProperties REMOTE =
+      new LinkProperties(LinkKind.GATEWAY, 1200, 250_000, 1);
 
   private final TestNetwork network =
       new TestNetwork(TestNetwork.createBuilder(8).addGateway(0).addGateway(FAR_SITE).build(), 1);

@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
@@ -21,16 +22,32 @@ class UsageLimitsTest {
   private record Usage(double airtimeSeconds, long writtenBytes) {}
 
   @ParameterizedTest
-  @CsvSource({"2700, 254, 120", "250000, 1200, 10"})
-  void lowerAirtimeLimitLowersAirtime(int bytesPerSecond, int mtuBytes, int limitSeconds) {
-    LinkProperties link = new LinkProperties(mtuBytes, bytesPerSecond);
+  @CsvSource({"RADIO, 2700, 254, 120", "BLE, 22000, 1200, 60", "WIFI, 250000, 1200, 10"})
+  void lowerAirtimeLimitLowersAirtime(
+      LinkKind kind, int bytesPerSecond, int mtuBytes, int limitSeconds) {
+    LinkProperties link = new LinkProperties(kind, mtuBytes, bytesPerSecond);
 
     Usage usual = measureDailyUsage(link, UsageLimits.DEFAULT);
     Usage limited =
         measureDailyUsage(
-            link, new UsageLimits(limitSeconds, limitSeconds, UsageLimits.DEFAULT.flashBytes()));
+            link,
+            kind == LinkKind.WIFI
+                ? new UsageLimits(86_400, limitSeconds, UsageLimits.DEFAULT.flashBytes())
+                : new UsageLimits(limitSeconds, 86_400, UsageLimits.DEFAULT.flashBytes()));
     assertThat(usual.airtimeSeconds()).isGreaterThan(4.0 * limitSeconds);
     assertThat(limited.airtimeSeconds()).isLessThan(2.0 * limitSeconds);
+  }
+
+  @Test
+  void bleIsNotChargedToTheWifiLimit() {
+    LinkProperties link = new LinkProperties(LinkKind.BLE, 1200, 22_000);
+    UsageLimits defaults = UsageLimits.DEFAULT;
+
+    assertThat(
+            measureDailyUsage(
+                    link, new UsageLimits(defaults.radioSeconds(), 1, defaults.flashBytes()))
+                .airtimeSeconds())
+        .isEqualTo(measureDailyUsage(link, defaults).airtimeSeconds());
   }
 
   @Test

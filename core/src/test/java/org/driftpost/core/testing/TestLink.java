@@ -3,13 +3,14 @@ package org.driftpost.core.testing;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
 
 /** A half-duplex link between two nodes, in virtual time, that a test moves frame by frame. */
 public final class TestLink {
-  public static final LinkProperties WIFI = new LinkProperties(1200, 250_000);
-  public static final LinkProperties RADIO = new LinkProperties(254, 2700);
+  public static final LinkProperties WIFI = new LinkProperties(LinkKind.WIFI, 1200, 250_000);
+  public static final LinkProperties RADIO = new LinkProperties(LinkKind.RADIO, 254, 2700);
 
   private static final int PACKET_OVERHEAD_BYTES = 16;
   private static final int TURN_FRAME_COUNT = 8;

@@ -9,6 +9,7 @@ import java.util.List;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.Link;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,8 @@ final class RadioChannel {
     int mtuBytes = RadioSettings.MTU_BYTES - RadioLink.ID_BYTES;
     double dutyCycle = Math.min(1, ledger.getLimitMillis() / 3_600_000.0);
     properties =
-        new LinkProperties(mtuBytes, Math.max(1, 1000 * mtuBytes / frameMillis), dutyCycle);
+        new LinkProperties(
+            LinkKind.RADIO, mtuBytes, Math.max(1, 1000 * mtuBytes / frameMillis), dutyCycle);
     handshakeMillis = BASE_HANDSHAKE_MILLIS + (long) HANDSHAKE_FRAMES * frameMillis;
     long intervalPerAirtime =
         Math.max(

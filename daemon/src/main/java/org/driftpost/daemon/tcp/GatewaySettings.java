@@ -2,6 +2,7 @@ package org.driftpost.daemon.tcp;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ public record GatewaySettings(
             ? 1
             : (double) dailyCapBytes / SECONDS_PER_DAY / NOMINAL_BYTES_PER_SECOND;
     return new LinkProperties(
-        MTU_BYTES, NOMINAL_BYTES_PER_SECOND, Math.max(MIN_DUTY_CYCLE, Math.min(1, share)), true);
+        LinkKind.GATEWAY,
+        MTU_BYTES,
+        NOMINAL_BYTES_PER_SECOND,
+        Math.max(MIN_DUTY_CYCLE, Math.min(1, share)));
   }
 }

@@ -1,12 +1,13 @@
 package org.driftpost.host.ble;
 
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 
 /** The BLE link as the app, the daemon and the replay all assume it. See docs/protocol/ble.md. */
 public final class BleProfile {
   /** The rate is the lowest that has been reported for L2CAP between Android phones. */
   public static final LinkProperties LINK =
-      new LinkProperties(FrameDecoder.MAX_FRAME_BYTES, 22_000);
+      new LinkProperties(LinkKind.BLE, FrameDecoder.MAX_FRAME_BYTES, 22_000);
 
   /** The length prefix of each frame. */
   public static final int FRAME_OVERHEAD_BYTES =

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.loop.EventLoop;
@@ -26,7 +27,7 @@ public final class UdpTransport implements Transport {
   public static final int DEFAULT_DISCOVERY_PORT = 47480;
 
   /** The MTU fits any IPv6 path. The rate is that of weak Wi-Fi, and limits nothing. */
-  static final LinkProperties LINK = new LinkProperties(1200, 1_000_000);
+  static final LinkProperties LINK = new LinkProperties(LinkKind.WIFI, 1200, 1_000_000);
 
   private static final int MAX_STATIC_PEERS = 256;
 

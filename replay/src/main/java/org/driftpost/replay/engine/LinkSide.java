@@ -1,6 +1,7 @@
 package org.driftpost.replay.engine;
 
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.scenario.LinkSettings;
@@ -51,7 +52,14 @@ final class LinkSide {
     this.lossRandom = lossRandom;
     properties =
         new LinkProperties(
-            model.mtuBytes(), model.bytesPerSecond(), model.dutyCycle(), type == LinkType.INTERNET);
+            switch (type) {
+              case RADIO -> LinkKind.RADIO;
+              case WIFI -> LinkKind.WIFI;
+              case INTERNET -> LinkKind.GATEWAY;
+            },
+            model.mtuBytes(),
+            model.bytesPerSecond(),
+            model.dutyCycle());
     startMillis = clock.getMonotonicMillis();
     durationMicros = airtimeMillis * 1000L;
     this.budget = budget;

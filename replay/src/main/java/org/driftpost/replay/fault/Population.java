@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -16,7 +17,9 @@ import org.driftpost.core.network.NetworkFile;
 /** The devices of one run with their checkers, and the actions of their owners. */
 final class Population {
   static final List<LinkProperties> LINKS =
-      List.of(new LinkProperties(254, 2500), new LinkProperties(1400, 100_000));
+      List.of(
+          new LinkProperties(LinkKind.RADIO, 254, 2500),
+          new LinkProperties(LinkKind.WIFI, 1400, 100_000));
 
   private static final List<Integer> CAPACITIES_BYTES = List.of(32_000, 32_000, 48_000, 100_000);
 
