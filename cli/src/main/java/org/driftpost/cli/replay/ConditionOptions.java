@@ -97,6 +97,13 @@ final class ConditionOptions {
   private double privateTravelShare;
 
   @Option(
+      names = "--urgent",
+      paramLabel = "SHARE",
+      converter = ShareConverter.class,
+      description = "The share of messages, list messages aside, that are urgent (default: 0).")
+  private double urgentShare;
+
+  @Option(
       names = "--no-reenrollment",
       description =
           "A worker keeps the keys of the first home, even after two nights in another zone.")
@@ -176,7 +183,7 @@ final class ConditionOptions {
         invitedShare,
         courierShare,
         privateTravelShare,
-        0,
+        urgentShare,
         !noReenrollment,
         !noLists && design != Design.BASELINE,
         Map.of());

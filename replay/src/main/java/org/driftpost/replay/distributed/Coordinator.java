@@ -165,10 +165,12 @@ public final class Coordinator {
         attempt.getStatuses().stream().mapToLong(Messages.Status::cpuNanos).max().orElse(0) / 1e9);
     ReplayResult result = ResultCollector.collect(settings, logs);
     result.recordTiming(
-        TimeUnit.NANOSECONDS.toMillis(cpuNanos + sumStatuses(attempt, Messages.Status::cpuNanos)),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-        TimeUnit.NANOSECONDS.toMillis(
-            sumStatuses(attempt, Messages.Status::busyNanos) / attempt.getStatuses().size()));
+        new ReplayResult.Timing(
+            TimeUnit.NANOSECONDS.toMillis(
+                cpuNanos + sumStatuses(attempt, Messages.Status::cpuNanos)),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+            TimeUnit.NANOSECONDS.toMillis(
+                sumStatuses(attempt, Messages.Status::busyNanos) / attempt.getStatuses().size())));
     attempt.pruneSnapshots(Integer.MAX_VALUE).join();
     return new DistributedResult(result, figures);
   }

@@ -11,7 +11,6 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.EncounterRow;
-import org.driftpost.replay.scenario.Geometry;
 import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +81,7 @@ final class CourierSelection {
 
   private void addVisit(int node, Position site, int zone) {
     Position last = lastSites[node];
-    travelMetres[node] += last == null ? 0 : Geometry.getDistanceMetres(last, site);
+    travelMetres[node] += last == null ? 0 : last.getDistanceMetres(site);
     lastSites[node] = site;
     visitedZones[node].set(zone);
   }

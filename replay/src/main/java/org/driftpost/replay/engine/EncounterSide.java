@@ -3,8 +3,6 @@ package org.driftpost.replay.engine;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
-import org.driftpost.core.model.Position;
-import org.driftpost.core.model.Role;
 import org.driftpost.replay.report.Usage;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +36,11 @@ final class EncounterSide {
     if (initiator) {
       device.getLog().addUsage(Usage.INITIATED_ENCOUNTERS, 1);
     }
-    device.advanceTo(slice.timeSeconds());
+    device.travelTo(slice);
     device.callNode(node -> begin(node, settings, hook));
   }
 
   private void begin(Node node, RunSettings settings, EncounterHook hook) {
-    Position position = device.getPosition(slice);
-    if (position != null && device.getRole() == Role.PHONE) {
-      device.handlePosition(node, position, slice);
-    }
     int peer = initiator ? slice.peer() : slice.node();
     participant =
         hook.intercept(
@@ -57,7 +51,6 @@ final class EncounterSide {
         new LinkSide(
             participant,
             initiator,
-            slice.link(),
             settings.scenario().getLink(slice.link()),
             slice.airtimeMillis(),
             device.getClock(),

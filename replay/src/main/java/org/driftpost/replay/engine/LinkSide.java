@@ -1,11 +1,9 @@
 package org.driftpost.replay.engine;
 
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.scenario.LinkSettings;
-import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,6 @@ final class LinkSide {
   LinkSide(
       Participant participant,
       boolean initiator,
-      LinkType type,
       LinkSettings model,
       int airtimeMillis,
       VirtualClock clock,
@@ -50,16 +47,7 @@ final class LinkSide {
     this.model = model;
     this.clock = clock;
     this.lossRandom = lossRandom;
-    properties =
-        new LinkProperties(
-            switch (type) {
-              case RADIO -> LinkKind.RADIO;
-              case WIFI -> LinkKind.WIFI;
-              case INTERNET -> LinkKind.GATEWAY;
-            },
-            model.mtuBytes(),
-            model.bytesPerSecond(),
-            model.dutyCycle());
+    properties = model.createProperties();
     startMillis = clock.getMonotonicMillis();
     durationMicros = airtimeMillis * 1000L;
     this.budget = budget;

@@ -55,9 +55,10 @@ public record LocalReplay(
       result = ResultCollector.collect(settings, shard.getLogs());
     }
     result.recordTiming(
-        TimeUnit.NANOSECONDS.toMillis(ProcessCpu.getNanos() - startCpuNanos),
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-        TimeUnit.NANOSECONDS.toMillis(busyNanos));
+        new ReplayResult.Timing(
+            TimeUnit.NANOSECONDS.toMillis(ProcessCpu.getNanos() - startCpuNanos),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+            TimeUnit.NANOSECONDS.toMillis(busyNanos)));
     return result;
   }
 

@@ -33,13 +33,15 @@ public final class NodeLog {
     SENT,
     /** Row. */
     REFUSED,
+    /** Row. */
+    URGENT,
     /** Row:recipient, list row:offered time. The list row is in one of the two tables above. */
     LIST_ROWS,
     /** Message ID, sender:text hash, time. */
     RECEIVED,
-    /** Address, row:time. Like the next two, only for the traced sample of envelopes. */
+    /** Address, row. Like the next two, only for the traced sample of envelopes. */
     ENVELOPE_CREATED,
-    /** Address. */
+    /** Address, x:y, time. */
     ENVELOPE_STORED,
     /** Address, reason:time. */
     ENVELOPE_REMOVED,

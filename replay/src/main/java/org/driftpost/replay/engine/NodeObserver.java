@@ -1,5 +1,6 @@
 package org.driftpost.replay.engine;
 
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.replay.engine.NodeLog.Table;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeObserver implements NodeListener {
   private final NodeLog log;
   private final VirtualClock clock;
+  private final PositionSensors sensors;
   private final ScenarioSettings scenario;
   private final long sampleMask;
   private long createdMessageId;
@@ -18,7 +20,8 @@ final class NodeObserver implements NodeListener {
   private @Nullable Participant participant;
   private int deliveryCount;
 
-  NodeObserver(NodeLog log, VirtualClock clock, RunSettings settings) {
+  NodeObserver(NodeLog log, VirtualClock clock, PositionSensors sensors, RunSettings settings) {
+    this.sensors = sensors;
     this.log = log;
     this.clock = clock;
     scenario = settings.scenario();
@@ -41,8 +44,7 @@ final class NodeObserver implements NodeListener {
     if (messageId == createdMessageId
         && scenario.isMeasured(send.timeSeconds())
         && isTraced(createdAddress)) {
-      log.get(Table.ENVELOPE_CREATED)
-          .add(createdAddress, NodeLog.pack(send.message(), send.timeSeconds()));
+      log.get(Table.ENVELOPE_CREATED).add(createdAddress, send.message());
     }
   }
 
@@ -60,7 +62,12 @@ final class NodeObserver implements NodeListener {
   @Override
   public void onEnvelopeStored(long address, int destinationZone) {
     if (isTraced(address)) {
-      log.get(Table.ENVELOPE_STORED).add(address);
+      Position position = sensors.getLastPosition();
+      log.get(Table.ENVELOPE_STORED)
+          .add(
+              address,
+              NodeLog.pack(position.xMetres(), position.yMetres()),
+              clock.getElapsedSeconds());
     }
   }
 

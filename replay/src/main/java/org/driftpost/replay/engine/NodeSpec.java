@@ -4,12 +4,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.NodeRow;
 import org.driftpost.replay.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,16 @@ public record NodeSpec(
   public static NodeSpec createForSnapshot(int index, NodeRow row) {
     return new NodeSpec(
         index, row, new int[0], new int[0], Map.of(), new int[0], new int[0], new int[0]);
+  }
+
+  /** Returns the position of nodes.csv, or the origin if the scenario has none. */
+  Position getHome() {
+    return Objects.requireNonNullElse(row.position(), new Position(0, 0));
+  }
+
+  /** Returns whether a worker carries the device. */
+  boolean isCarried() {
+    return row.kind() == DeviceKind.PHONE || row.kind() == DeviceKind.COURIER;
   }
 
   /** A courier keeps the keys that it would have as a worker. */

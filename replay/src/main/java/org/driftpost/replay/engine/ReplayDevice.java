@@ -8,7 +8,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.ReceivedMessage;
@@ -25,7 +24,6 @@ import org.driftpost.replay.report.Usage;
 import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.LinkType;
-import org.driftpost.replay.scenario.Nights;
 import org.jspecify.annotations.Nullable;
 
 /** A real {@link Node} with its simulated disk, clock and owner. Not thread-safe. */
@@ -37,6 +35,7 @@ final class ReplayDevice {
   private final RunSettings settings;
   private final CodeIssuer issuer;
   private final Residence residence = new Residence();
+  private final PositionSensors sensors;
   private final SimulatedDisk disk;
   private final VirtualClock clock;
   private final Map<LinkType, TransmitBudget> budgets = new EnumMap<>(LinkType.class);
@@ -50,6 +49,7 @@ final class ReplayDevice {
     this.issuer = issuer;
     this.spec = spec;
     this.settings = settings;
+    sensors = new PositionSensors(settings, spec);
     disk = new SimulatedDisk(pool);
     long skewMillis = settings.devices().clockSkewSeconds() * 1000L;
     clock =
@@ -62,7 +62,7 @@ final class ReplayDevice {
         .forEach((type, link) -> budgets.put(type, new TransmitBudget(link)));
     log = new NodeLog(spec.index());
     log.get(Table.COUNTERS).resize(Counter.values().length);
-    observer = new NodeObserver(log, clock, settings);
+    observer = new NodeObserver(log, clock, sensors, settings);
   }
 
   int getIndex() {
@@ -101,6 +101,7 @@ final class ReplayDevice {
     if (getRole() == Role.PHONE && !issuer.getNetwork().areKeysDerived()) {
       enrollAtHome(created);
     }
+    created.setMoving(false);
     setHomePosition(created);
     return created;
   }
@@ -110,7 +111,7 @@ final class ReplayDevice {
       created.enroll(issuer.createCourierCode(getIndex(), spec.courierZones()));
       return;
     }
-    Position home = Objects.requireNonNullElse(spec.row().position(), new Position(0, 0));
+    Position home = spec.getHome();
     created.enroll(issuer.getVillageCode(home));
     if (Seeds.createRandom(settings.seed(), Seeds.Purpose.PRIVATE_TRAVEL, getIndex(), 0)
             .nextDouble()
@@ -122,59 +123,38 @@ final class ReplayDevice {
     }
   }
 
-  @Nullable Position getPosition(Event.EncounterSlice slice) {
-    return spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
-  }
-
-  /** Gives a phone its position fix for {@code slice}, and enrolls it if its owner has moved. */
-  void handlePosition(Node running, Position position, Event.EncounterSlice slice) {
-    if (residence.handleVisit(
-        issuer.getNetwork().getZoneMap().findZone(position), slice.timeSeconds())) {
-      running.enroll(issuer.getVillageCode(position));
-      log.addUsage(Usage.REENROLLMENTS, 1);
+  /** Lets the time pass until {@code slice}, and enrolls a phone whose owner has moved. */
+  void travelTo(Event.EncounterSlice slice) {
+    Position position =
+        spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
+    if (position != null && getRole() == Role.PHONE) {
+      if (residence.handleVisit(
+          issuer.getNetwork().getZoneMap().findZone(position), slice.timeSeconds())) {
+        callNode(running -> running.enroll(issuer.getVillageCode(position)));
+        log.addUsage(Usage.REENROLLMENTS, 1);
+      }
+      callNode(running -> sensors.reportPosition(running, clock, position, slice));
     }
-    RandomGenerator random =
-        Seeds.createGenerator(settings.seed(), Seeds.Purpose.FIX, slice.id(), getIndex());
-    if (random.nextDouble() >= settings.devices().missingFixShare()
-        && !isIndoors(slice.timeSeconds())) {
-      int errorMetres = settings.devices().fixErrorMetres();
-      running.setPosition(
-          new Position(
-              position.xMetres() + (int) (errorMetres * random.nextGaussian()),
-              position.yMetres() + (int) (errorMetres * random.nextGaussian())));
-    }
-  }
-
-  private boolean isIndoors(int timeSeconds) {
-    int night = Nights.findIndex(timeSeconds);
-    return isCarried()
-        && night >= 0
-        && Seeds.createRandom(settings.seed(), Seeds.Purpose.INDOORS, getIndex(), night)
-                .nextDouble()
-            < settings.devices().hardware().indoorShare;
-  }
-
-  private boolean isCarried() {
-    return getRole() == Role.PHONE && spec.row().kind() != DeviceKind.GATEWAY;
+    clock.advanceTo(slice.timeSeconds() * 1000L);
   }
 
   private boolean runsApp() {
-    return isCarried() && settings.devices().hardware() == Hardware.ANDROID;
+    return spec.isCarried() && settings.devices().hardware() == Hardware.ANDROID;
   }
 
   private long getStorageBytes() {
     long phoneBytes = settings.devices().phoneStorageBytes();
-    return isCarried() && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
+    return spec.isCarried() && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
   }
 
   /**
-   * Lets the time pass until an event. Of the app's periodic tasks in between, only the first runs:
-   * it stores what the last event changed, and the event itself does the work of the others.
+   * Lets the time pass until the process ends. Only the last of the app's periodic tasks runs: it
+   * stores all that the earlier ones would have.
    */
-  void advanceTo(int timeSeconds) {
+  private void advanceToStop(int timeSeconds) {
     long periodMillis = PhoneProfile.MAINTENANCE_PERIOD_MILLIS;
-    long dueMillis = (clock.getMonotonicMillis() / periodMillis + 1) * periodMillis;
-    if (runsApp() && dueMillis <= timeSeconds * 1000L) {
+    long dueMillis = timeSeconds * 1000L / periodMillis * periodMillis;
+    if (runsApp() && dueMillis > clock.getMonotonicMillis()) {
       clock.advanceTo(dueMillis);
       callNode(Node::runDueTasks);
     }
@@ -182,7 +162,7 @@ final class ReplayDevice {
   }
 
   void send(Event.Send send) {
-    advanceTo(send.timeSeconds());
+    clock.advanceTo(send.timeSeconds() * 1000L);
     if (send.listRow() != Event.Send.NO_LIST) {
       log.get(Table.LIST_ROWS)
           .add(
@@ -192,11 +172,20 @@ final class ReplayDevice {
         return;
       }
     }
+    if (isUrgent(send)) {
+      log.get(Table.URGENT).add(send.message());
+    }
     int sentCount = log.get(Table.SENT).size();
     callNode(running -> offerMessage(running, send));
     if (log.get(Table.SENT).size() == sentCount) {
       log.get(Table.REFUSED).add(send.message());
     }
+  }
+
+  private boolean isUrgent(Event.Send send) {
+    return send.listRow() == Event.Send.NO_LIST
+        && Seeds.createRandom(settings.seed(), Seeds.Purpose.URGENT, send.message(), 0).nextDouble()
+            < settings.devices().urgentShare();
   }
 
   private void offerMessage(Node running, Event.Send send) {
@@ -249,7 +238,7 @@ final class ReplayDevice {
   }
 
   void applyFault(Event.PowerLoss fault) {
-    advanceTo(fault.timeSeconds());
+    advanceToStop(fault.timeSeconds());
     destroyed |= fault.destroyed();
     crash();
   }
@@ -270,7 +259,7 @@ final class ReplayDevice {
 
   /** Stops the node, after which {@link #createSnapshot} captures everything. The app is killed. */
   void shutDown(int timeSeconds) {
-    advanceTo(timeSeconds);
+    advanceToStop(timeSeconds);
     if (!runsApp()) {
       callNode(Node::close);
     }
@@ -289,6 +278,7 @@ final class ReplayDevice {
     }
     try {
       Node opened = Node.open(createPlatform());
+      opened.setMoving(false);
       if (getRole() == Role.RELAY) {
         setHomePosition(opened);
       }
@@ -315,6 +305,7 @@ final class ReplayDevice {
                 + Integer.BYTES
                 + 1
                 + Residence.ENCODED_BYTES
+                + PositionSensors.ENCODED_BYTES
                 + budgets.size() * TransmitBudget.ENCODED_BYTES
                 + encodedLog.length
                 + disk.getImageBytes()];
@@ -322,6 +313,7 @@ final class ReplayDevice {
     target.putLong(clock.getMonotonicMillis()).putInt(bootCount).put((byte) (destroyed ? 1 : 0));
     budgets.values().forEach(budget -> budget.write(target));
     residence.write(target);
+    sensors.write(target);
     disk.writeImage(target.put(encodedLog));
     return snapshot;
   }
@@ -333,8 +325,9 @@ final class ReplayDevice {
     destroyed = source.get() != 0;
     budgets.values().forEach(budget -> budget.read(source));
     residence.read(source);
+    sensors.read(source);
     log = NodeLog.read(source);
-    observer = new NodeObserver(log, clock, settings);
+    observer = new NodeObserver(log, clock, sensors, settings);
     disk.readImage(source);
     boot();
   }

@@ -9,8 +9,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.report.EnvelopeTrace;
@@ -146,11 +145,16 @@ public final class ResultCollector {
     EnvelopeTrace trace = result.getEnvelopeTrace();
     LongArrayList created = log.get(Table.ENVELOPE_CREATED);
     for (int offset = 0; offset < created.size(); offset += 2) {
-      long rowAndTime = created.get(offset + 1);
-      trace.recordCreated(getHigh(rowAndTime), created.get(offset), (int) rowAndTime);
+      trace.recordCreated((int) created.get(offset + 1), created.get(offset));
     }
-    for (long address : log.get(Table.ENVELOPE_STORED).toArray()) {
-      trace.recordStored(log.getNode(), address);
+    LongArrayList stored = log.get(Table.ENVELOPE_STORED);
+    for (int offset = 0; offset < stored.size(); offset += 3) {
+      long xAndY = stored.get(offset + 1);
+      trace.recordStored(
+          stored.get(offset),
+          log.getNode(),
+          new Position(getHigh(xAndY), (int) xAndY),
+          (int) stored.get(offset + 2));
     }
     LongArrayList removed = log.get(Table.ENVELOPE_REMOVED);
     for (int offset = 0; offset < removed.size(); offset += 2) {
@@ -164,16 +168,11 @@ public final class ResultCollector {
     for (long row : log.get(Table.REFUSED).toArray()) {
       result.recordRefused((int) row);
     }
-    LongArrayList storage = log.get(Table.STORAGE);
-    for (int hour = 0; hour < storage.size(); hour++) {
-      result.recordRelayStorage(log.getNode(), hour * Shard.SAMPLE_SECONDS, storage.get(hour));
+    for (long row : log.get(Table.URGENT).toArray()) {
+      result.recordUrgent((int) row);
     }
-    Counters counters = new Counters();
-    LongArrayList totals = log.get(Table.COUNTERS);
-    for (int ordinal = 0; ordinal < totals.size(); ordinal++) {
-      counters.add(Counter.values()[ordinal], totals.get(ordinal));
-    }
-    result.addCounters(log.getNode(), counters);
+    result.recordRelayStorage(log.getNode(), log.get(Table.STORAGE).toArray());
+    result.recordCounters(log.getNode(), log.get(Table.COUNTERS).toArray());
     log.listViolations().forEach(result::recordViolation);
     for (Usage usage : Usage.values()) {
       result.addUsage(log.getNode(), usage, log.get(Table.USAGE).get(usage.ordinal()));

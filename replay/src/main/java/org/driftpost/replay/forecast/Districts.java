@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
-import org.driftpost.replay.scenario.Geometry;
 
 /**
  * Groups villages around the largest ones, for the traffic model: a spreadsheet has no districts.
@@ -51,6 +50,6 @@ final class Districts {
   private static Comparator<Integer> compareDistances(RelayLayout layout, int origin) {
     List<Position> positions = layout.getPositions();
     return Comparator.comparingDouble(
-        village -> Geometry.getDistanceMetres(positions.get(origin), positions.get(village)));
+        village -> positions.get(origin).getDistanceMetres(positions.get(village)));
   }
 }

@@ -25,6 +25,7 @@ final class DeliveryFigures {
       new EnumMap<>(Whereabouts.Circumstance.class);
   private final Whereabouts whereabouts;
   private final DelayDistribution manyChannels = new DelayDistribution();
+  private final DelayDistribution urgentDelays = new DelayDistribution();
   private final long[] causeCounts = new long[FailureCause.values().length];
   private long offeredCount;
   private long refusedCount;
@@ -37,9 +38,12 @@ final class DeliveryFigures {
   }
 
   /** Adds a measured message, with its entry of {@link ReplayResult#getOutcomes}. */
-  void add(MessageRow message, int outcome) {
+  void add(MessageRow message, int outcome, boolean urgent) {
     int delaySeconds = outcome < 0 ? -1 : outcome - message.timeSeconds();
     offeredCount++;
+    if (urgent) {
+      urgentDelays.add(delaySeconds);
+    }
     ranges.add(scenario.getRange(message.sender(), message.recipient()), delaySeconds);
     areas
         .computeIfAbsent(
@@ -59,7 +63,11 @@ final class DeliveryFigures {
       refusedCount++;
     } else if (outcome == ReplayResult.UNDELIVERED) {
       undeliveredCount++;
-      FailureCause cause = trace.findCause(scenario, message);
+      FailureCause cause =
+          trace.findCause(
+              message,
+              message.timeSeconds() + scenario.getSettings().messageTtlSeconds(),
+              whereabouts);
       if (cause != null) {
         causeCounts[cause.ordinal()]++;
       }
@@ -76,6 +84,7 @@ final class DeliveryFigures {
         .ifPresent(area -> delivery.set("worst_area", area));
     delivery.set("many_channels", manyChannels.toJson(ttlSeconds));
 
+    delivery.set("urgent", urgentDelays.toJson(ttlSeconds));
     addVillages(report.putArray("delivery_by_village"), ttlSeconds);
     addCircumstances(report.putObject("delivery_by_circumstance"), ttlSeconds);
 

@@ -6,10 +6,10 @@ public enum FailureCause {
   REFUSED,
   /** No other device took a copy. */
   NEVER_LEFT,
-  /** No copy was held for the recipient's village. */
+  /** No copy reached a village in which the recipient then had an encounter. */
   IN_TRANSIT,
   /** Its last copy was evicted before expiry. */
   EVICTED,
-  /** A resident or the relay of the recipient's village held a copy, which was not fetched. */
+  /** A copy reached such a village before the expiry, and was not fetched. */
   NOT_FETCHED
 }

@@ -49,6 +49,10 @@ public final class Figures {
         Locale.ROOT, exponent == 0 ? "%.0f %s" : "%.2f %s", bytes / Math.pow(1000, exponent), unit);
   }
 
+  static String formatRadioName(JsonNode report) {
+    return report.path("links").asText().equals("ble") ? "BLE" : "radio";
+  }
+
   static String formatMinutes(double seconds) {
     return String.format(Locale.ROOT, "%.2f min", seconds / 60);
   }

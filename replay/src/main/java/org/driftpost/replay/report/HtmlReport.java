@@ -75,8 +75,9 @@ final class HtmlReport {
     long violationCount = report.path("promise_violations").asLong();
     return String.format(
         Locale.ROOT,
-        "An average phone used %.0f minutes of radio and %.0f seconds of Wi-Fi a day, and %s.",
+        "An average phone used %.0f minutes of %s and %.0f seconds of Wi-Fi a day, and %s.",
         report.at("/phone_airtime_s_per_day/radio/mean").asDouble() / 60,
+        Figures.formatRadioName(report),
         report.at("/phone_airtime_s_per_day/wifi/mean").asDouble(),
         violationCount == 0
             ? "no message arrived twice, changed or at the wrong person"

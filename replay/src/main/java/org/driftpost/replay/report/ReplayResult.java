@@ -1,164 +1,122 @@
 package org.driftpost.replay.report;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 
 /**
- * What a replay produced. Thread-safe, and independent of the order of calls. A message is its row
- * of messages.csv; one that is never recorded is undelivered. Times are scenario seconds.
+ * What a replay produced. A message is its row of messages.csv; one that is never recorded is
+ * undelivered. Times are scenario seconds. Not thread-safe.
  */
 public final class ReplayResult {
   static final int UNDELIVERED = -1;
   static final int REFUSED = -2;
-  static final int STORAGE_INTERVAL_SECONDS = 3600;
 
   private static final int MAX_VIOLATION_TEXTS = 100;
-  private static final Counter[] COUNTERS = Counter.values();
 
-  /** Pairs of a message and its delivery time or {@link #REFUSED}. */
+  /** {@code busyMillis} is the mean time for which a thread had a task. */
+  public record Timing(long cpuMillis, long wallMillis, long busyMillis) {}
+
   private final IntArrayList outcomes = new IntArrayList();
-
-  private final Map<Integer, Counters> counters = new HashMap<>();
-
-  /** The most bytes that a relay used in an interval, by (node, interval index). */
-  private final TreeMap<Long, Long> storagePeaks = new TreeMap<>();
-
-  private final TreeSet<String> violationTexts = new TreeSet<>();
-  private final EnvelopeTrace envelopeTrace;
-  private long violationCount;
+  private final BitSet urgentMessages = new BitSet();
+  private final long[][] countersByNode;
+  private final long[][] hourlyBytesByNode;
   private final long[][] usages;
-  private long cpuMillis;
-  private long wallMillis;
-  private long busyMillis;
+  private final List<String> violationTexts = new ArrayList<>();
+  private final EnvelopeTrace envelopeTrace = new EnvelopeTrace();
+  private long violationCount;
+  private Timing timing = new Timing(0, 0, 0);
 
   public ReplayResult(int nodeCount) {
+    countersByNode = new long[nodeCount][Counter.values().length];
+    hourlyBytesByNode = new long[nodeCount][0];
     usages = new long[Usage.values().length][nodeCount];
-    envelopeTrace = new EnvelopeTrace(EnvelopeTrace.getSampleMask(nodeCount));
   }
 
-  public synchronized void recordDelivered(int message, int deliveredSeconds) {
-    outcomes.add(message, deliveredSeconds);
+  public void recordDelivered(int message, int deliveredSeconds) {
+    while (outcomes.size() <= message) {
+      outcomes.add(UNDELIVERED);
+    }
+    outcomes.set(message, deliveredSeconds);
   }
 
-  public synchronized void recordRefused(int message) {
-    outcomes.add(message, REFUSED);
+  public void recordRefused(int message) {
+    recordDelivered(message, REFUSED);
   }
 
-  /**
-   * Adds to the node's totals. Call it for each opening of the node: before a crash, and at the
-   * end.
-   */
-  public synchronized void addCounters(int node, Counters added) {
-    Counters totals = getCounters(node);
-    for (Counter counter : COUNTERS) {
-      totals.add(counter, added.get(counter));
+  public void recordUrgent(int message) {
+    urgentMessages.set(message);
+  }
+
+  /** {@code totals} has each {@link Counter} by ordinal. */
+  public void recordCounters(int node, long[] totals) {
+    countersByNode[node] = totals;
+  }
+
+  /** Records a relay's bytes on disk at the end of each hour. */
+  public void recordRelayStorage(int node, long[] hourlyBytes) {
+    hourlyBytesByNode[node] = hourlyBytes;
+  }
+
+  /** Counts a broken promise. The first 100 descriptions are kept. */
+  public void recordViolation(String description) {
+    if (violationCount++ < MAX_VIOLATION_TEXTS && !violationTexts.contains(description)) {
+      violationTexts.add(description);
     }
   }
 
-  /** Records a relay's bytes on disk, at any rate: the peak of each hour is kept. */
-  public synchronized void recordRelayStorage(int node, int timeSeconds, long diskBytes) {
-    storagePeaks.merge(
-        ((long) node << 32) | (timeSeconds / STORAGE_INTERVAL_SECONDS), diskBytes, Math::max);
-  }
-
-  /** Counts a broken promise. The first 100 descriptions, in sorted order, are kept. */
-  public synchronized void recordViolation(String description) {
-    violationCount++;
-    addViolationText(description);
-  }
-
-  public synchronized void addUsage(int node, Usage usage, long amount) {
+  public void addUsage(int node, Usage usage, long amount) {
     usages[usage.ordinal()][node] += amount;
   }
 
-  /** {@code busyMillis} is the mean time for which a thread had a task. */
-  public synchronized void recordTiming(long cpuMillis, long wallMillis, long busyMillis) {
-    this.busyMillis = busyMillis;
-    this.cpuMillis = cpuMillis;
-    this.wallMillis = wallMillis;
+  public void recordTiming(Timing measured) {
+    timing = measured;
   }
 
   public EnvelopeTrace getEnvelopeTrace() {
     return envelopeTrace;
   }
 
-  public synchronized long getViolationCount() {
+  public long getViolationCount() {
     return violationCount;
   }
 
-  public synchronized List<String> getViolationTexts() {
+  public List<String> getViolationTexts() {
     return List.copyOf(violationTexts);
   }
 
-  private void addViolationText(String description) {
-    violationTexts.add(description);
-    if (violationTexts.size() > MAX_VIOLATION_TEXTS) {
-      violationTexts.pollLast();
-    }
-  }
-
   /**
-   * Returns, by message, the first delivery time, {@link #REFUSED} or {@link #UNDELIVERED}.
-   * Trailing undelivered messages are absent.
+   * Returns, by message, the delivery time, {@link #REFUSED} or {@link #UNDELIVERED}. Trailing
+   * undelivered messages are absent.
    */
-  public synchronized int[] getOutcomes() {
-    int messageCount = 0;
-    for (int i = 0; i < outcomes.size(); i += 2) {
-      messageCount = Math.max(messageCount, outcomes.get(i) + 1);
-    }
-    int[] byMessage = new int[messageCount];
-    Arrays.fill(byMessage, UNDELIVERED);
-    for (int i = 0; i < outcomes.size(); i += 2) {
-      int message = outcomes.get(i);
-      // In unsigned order, every time precedes REFUSED, which precedes UNDELIVERED.
-      if (Integer.compareUnsigned(outcomes.get(i + 1), byMessage[message]) < 0) {
-        byMessage[message] = outcomes.get(i + 1);
-      }
-    }
-    return byMessage;
+  public int[] getOutcomes() {
+    return outcomes.toArray();
   }
 
-  synchronized Counters getCounters(int node) {
-    return counters.computeIfAbsent(node, unused -> new Counters());
+  boolean isUrgent(int message) {
+    return urgentMessages.get(message);
   }
 
-  /**
-   * Returns the relay's peak in each interval. An interval without a sample repeats the one before.
-   */
-  synchronized long[] getStoragePeaks(int node, int intervalCount) {
-    long[] peaks = new long[intervalCount];
-    for (int interval = 0; interval < intervalCount; interval++) {
-      peaks[interval] =
-          storagePeaks.getOrDefault(
-              ((long) node << 32) | interval, interval == 0 ? 0 : peaks[interval - 1]);
-    }
-    return peaks;
+  long getCounter(int node, Counter counter) {
+    return countersByNode[node][counter.ordinal()];
   }
 
-  synchronized long getEncounterCount() {
+  long[] getHourlyBytes(int relay) {
+    return hourlyBytesByNode[relay];
+  }
+
+  long getEncounterCount() {
     return Arrays.stream(usages[Usage.INITIATED_ENCOUNTERS.ordinal()]).sum();
   }
 
-  synchronized long getUsage(int node, Usage usage) {
+  long getUsage(int node, Usage usage) {
     return usages[usage.ordinal()][node];
   }
 
-  synchronized long getCpuMillis() {
-    return cpuMillis;
-  }
-
-  synchronized long getBusyMillis() {
-    return busyMillis;
-  }
-
-  synchronized long getWallMillis() {
-    return wallMillis;
+  Timing getTiming() {
+    return timing;
   }
 }

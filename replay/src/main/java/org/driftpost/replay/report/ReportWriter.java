@@ -59,6 +59,7 @@ public final class ReportWriter {
       throws IOException {
     DeliveryFigures delivery = new DeliveryFigures(scenario, result.getEnvelopeTrace());
     FloodingBound flooding = new FloodingBound(scenario);
+    FloodingBound urgentFlooding = new FloodingBound(scenario);
     int[] outcomes = result.getOutcomes();
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
       output.write("message,status,delivered_s\n");
@@ -73,8 +74,12 @@ public final class ReportWriter {
                     ? ",delivered," + outcome + "\n"
                     : outcome == ReplayResult.REFUSED ? ",refused,\n" : ",undelivered,\n"));
         if (scenario.getSettings().isMeasured(message.timeSeconds())) {
-          delivery.add(message, outcome);
+          boolean urgent = result.isUrgent(message.index());
+          delivery.add(message, outcome, urgent);
           flooding.add(message);
+          if (urgent) {
+            urgentFlooding.add(message);
+          }
         }
       }
     }
@@ -86,7 +91,8 @@ public final class ReportWriter {
     report.put("promise_violations", result.getViolationCount());
     result.getViolationTexts().forEach(report.putArray("violations")::add);
     delivery.addTo(report);
-    report.set("flooding_bound", flooding.compute());
+    report.set(
+        "flooding_bound", flooding.compute().set("urgent", urgentFlooding.compute().get("all")));
     ResourceFigures.addTo(report, scenario, result);
     return report;
   }

@@ -3,6 +3,8 @@ package org.driftpost.replay.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Counter;
@@ -25,10 +27,9 @@ final class ResourceFigures {
     Counters totals = new Counters();
     Counters relayTotals = new Counters();
     for (int node = 0; node < scenario.getNodeCount(); node++) {
-      Counters counters = result.getCounters(node);
       for (Counter counter : Counter.values()) {
-        totals.add(counter, counters.get(counter));
-        relayTotals.add(counter, scenario.isRelay(node) ? counters.get(counter) : 0);
+        totals.add(counter, result.getCounter(node, counter));
+        relayTotals.add(counter, scenario.isRelay(node) ? result.getCounter(node, counter) : 0);
       }
     }
     addAirtime(report.putObject("airtime_bytes"), totals);
@@ -56,20 +57,21 @@ final class ResourceFigures {
       all.put(ReportWriter.toKey(counter), totals.get(counter));
       relays.put(ReportWriter.toKey(counter), relayTotals.get(counter));
     }
+    ReplayResult.Timing timing = result.getTiming();
     report
         .putObject("timing")
         .put("encounters", result.getEncounterCount())
-        .put("wall_s", result.getWallMillis() / 1000.0)
-        .put("busy_share", (double) result.getBusyMillis() / Math.max(1, result.getWallMillis()))
-        .put("cpu_s", result.getCpuMillis() / 1000.0)
+        .put("wall_s", timing.wallMillis() / 1000.0)
+        .put("busy_share", (double) timing.busyMillis() / Math.max(1, timing.wallMillis()))
+        .put("cpu_s", timing.cpuMillis() / 1000.0)
         .put(
             "cpu_ms_per_encounter",
-            (double) result.getCpuMillis() / Math.max(1, result.getEncounterCount()));
+            (double) timing.cpuMillis() / Math.max(1, result.getEncounterCount()));
   }
 
   /** Each counter named X_BYTES is a purpose; the link's share is the rest of the frame bytes. */
   private static void addAirtime(ObjectNode airtime, Counters totals) {
-    long linkBytes = getCounter(totals, "frame_bytes_sent");
+    long linkBytes = totals.get(Counter.FRAME_BYTES_SENT);
     for (Counter counter : Counter.values()) {
       String key = ReportWriter.toKey(counter);
       if (key.endsWith(BYTES_SUFFIX)) {
@@ -129,43 +131,34 @@ final class ResourceFigures {
     target.put("p99", values.length == 0 ? 0 : values[(int) Math.ceil(0.99 * values.length) - 1]);
   }
 
-  /** Returns the total of the counter with the report key {@code key}, or 0 if there is none. */
-  private static long getCounter(Counters counters, String key) {
-    return Arrays.stream(Counter.values())
-        .filter(counter -> counter.name().equalsIgnoreCase(key))
-        .mapToLong(counters::get)
-        .sum();
-  }
-
   private static long getTestsPerAnnouncement(ReplayResult result, IntStream phones) {
     long testCount = 0;
     long announcementCount = 0;
     for (int node : phones.toArray()) {
-      testCount += getCounter(result.getCounters(node), "address_tests");
-      announcementCount += getCounter(result.getCounters(node), "announcements_tested");
+      testCount += result.getCounter(node, Counter.ADDRESS_TESTS);
+      announcementCount += result.getCounter(node, Counter.ANNOUNCEMENTS_TESTED);
     }
     return testCount / Math.max(1, announcementCount);
   }
 
   private static void addRelayStorage(ObjectNode storage, Scenario scenario, ReplayResult result) {
-    int intervalCount =
-        (scenario.getSettings().durationSeconds() - 1) / ReplayResult.STORAGE_INTERVAL_SECONDS + 1;
-    int[] relays = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isRelay).toArray();
-    long[] sums = new long[intervalCount];
-    long[] maxima = new long[intervalCount];
-    for (int relay : relays) {
-      long[] peaks = result.getStoragePeaks(relay, intervalCount);
-      for (int interval = 0; interval < intervalCount; interval++) {
-        sums[interval] += peaks[interval];
-        maxima[interval] = Math.max(maxima[interval], peaks[interval]);
-      }
-    }
-    storage.put("relays", relays.length).put("peak_bytes", Arrays.stream(maxima).max().orElse(0));
+    List<long[]> relays =
+        IntStream.range(0, scenario.getNodeCount())
+            .filter(scenario::isRelay)
+            .mapToObj(result::getHourlyBytes)
+            .toList();
+    storage
+        .put("relays", relays.size())
+        .put("peak_bytes", relays.stream().flatMapToLong(Arrays::stream).max().orElse(0));
     ArrayNode meanBytes = storage.putArray("hourly_mean_bytes");
     ArrayNode maxBytes = storage.putArray("hourly_max_bytes");
-    for (int interval = 0; relays.length > 0 && interval < intervalCount; interval++) {
-      meanBytes.add(sums[interval] / relays.length);
-      maxBytes.add(maxima[interval]);
+    for (int hour = 0; !relays.isEmpty() && hour < relays.get(0).length; hour++) {
+      LongSummaryStatistics bytes = new LongSummaryStatistics();
+      for (long[] hourlyBytes : relays) {
+        bytes.accept(hourlyBytes[hour]);
+      }
+      meanBytes.add((long) bytes.getAverage());
+      maxBytes.add(bytes.getMax());
     }
   }
 }

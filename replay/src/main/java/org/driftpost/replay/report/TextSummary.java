@@ -5,6 +5,8 @@ import static org.driftpost.replay.report.Figures.formatShare;
 import static org.driftpost.replay.report.Figures.toLabel;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -20,7 +22,11 @@ final class TextSummary {
     String row = "%-14s %10s %12s %12s %16s";
     lines.add(
         String.format(row, "Messages", "offered", "within 24 h", "within TTL", "flooding bound"));
-    for (String range : Figures.RANGES) {
+    List<String> groups = new ArrayList<>(Figures.RANGES);
+    if (report.at("/delivery/urgent/offered").asInt() > 0) {
+      groups.add("urgent");
+    }
+    for (String range : groups) {
       JsonNode group = report.path("delivery").path(range);
       lines.add(
           String.format(
@@ -52,7 +58,8 @@ final class TextSummary {
                         formatShare(entry.getValue().path("undelivered_share_of_offered")))));
     lines.add(
         "Airtime per phone and day: "
-            + (report.path("links").asText().equals("ble") ? "BLE " : "radio ")
+            + Figures.formatRadioName(report)
+            + " "
             + formatDistribution(
                 report.at("/phone_airtime_s_per_day/radio"), Figures::formatMinutes)
             + ", Wi-Fi "

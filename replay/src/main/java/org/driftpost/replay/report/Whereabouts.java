@@ -1,10 +1,12 @@
 package org.driftpost.replay.report;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.replay.scenario.EncounterRow;
-import org.driftpost.replay.scenario.Geometry;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.Nights;
 import org.driftpost.replay.scenario.RowReader;
@@ -32,18 +34,26 @@ final class Whereabouts {
     BOTH_NEAR_RELAY
   }
 
+  /** A node's consecutive encounters whose nearest relay is {@code relay}. */
+  private record Stay(int relay, int startSeconds, int lastSeconds) {}
+
   private final Scenario scenario;
+  private final List<List<Stay>> staysByNode;
   private final BitSet[] awayNights;
 
   Whereabouts(Scenario scenario) {
     this.scenario = scenario;
     awayNights = new BitSet[scenario.getNodeCount()];
     Arrays.setAll(awayNights, node -> new BitSet());
+    staysByNode = Stream.<List<Stay>>generate(ArrayList::new).limit(awayNights.length).toList();
     int[] lastAwaySeconds = new int[awayNights.length];
     Arrays.fill(lastAwaySeconds, -1);
     try (RowReader<EncounterRow> rows = scenario.openEncounters()) {
       for (EncounterRow row; (row = rows.read()) != null; ) {
         if (row.position() != null) {
+          int relay = scenario.findNearestRelay(row.position());
+          extendStay(row.nodeA(), relay, row.startSeconds());
+          extendStay(row.nodeB(), relay, row.startSeconds());
           addPosition(row.nodeA(), row.startSeconds(), row.position(), lastAwaySeconds);
           addPosition(row.nodeB(), row.startSeconds(), row.position(), lastAwaySeconds);
         }
@@ -64,9 +74,33 @@ final class Whereabouts {
     return isFar(message.sender()) ? Circumstance.SENDER_FAR : Circumstance.BOTH_NEAR_RELAY;
   }
 
+  /** Returns whether {@code node} was in the village of {@code position} between the two times. */
+  boolean isInVillage(int node, Position position, int fromSeconds, int toSeconds) {
+    int relay = scenario.findNearestRelay(position);
+    List<Stay> stays = staysByNode.get(node);
+    return stays.isEmpty()
+        ? relay == scenario.getNearestRelay(node)
+        : stays.stream()
+            .anyMatch(
+                stay ->
+                    stay.relay == relay
+                        && Math.max(stay.startSeconds, fromSeconds)
+                            <= Math.min(stay.lastSeconds, toSeconds));
+  }
+
+  private void extendStay(int node, int relay, int timeSeconds) {
+    List<Stay> stays = staysByNode.get(node);
+    boolean continues = !stays.isEmpty() && stays.get(stays.size() - 1).relay == relay;
+    stays.add(
+        new Stay(
+            relay,
+            continues ? stays.remove(stays.size() - 1).startSeconds : timeSeconds,
+            timeSeconds));
+  }
+
   private void addPosition(int node, int timeSeconds, Position position, int[] lastAwaySeconds) {
     Position home = scenario.getNode(node).position();
-    boolean away = home != null && Geometry.getDistanceMetres(home, position) > AWAY_METRES;
+    boolean away = home != null && home.getDistanceMetres(position) > AWAY_METRES;
     if (away && lastAwaySeconds[node] >= 0) {
       awayNights[node].set(
           Nights.countUntil(lastAwaySeconds[node]), Nights.countUntil(timeSeconds));
@@ -83,6 +117,6 @@ final class Whereabouts {
   private boolean isFar(int node) {
     int relay = scenario.getNearestRelay(node);
     return relay >= 0
-        && Geometry.getDistanceMetres(scenario.getHome(node), scenario.getHome(relay)) > FAR_METRES;
+        && scenario.getHome(node).getDistanceMetres(scenario.getHome(relay)) > FAR_METRES;
   }
 }

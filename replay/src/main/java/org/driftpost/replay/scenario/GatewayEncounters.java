@@ -3,6 +3,7 @@ package org.driftpost.replay.scenario;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import org.driftpost.core.link.LinkKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class GatewayEncounters implements RowReader<EncounterRow> {
    */
   static LinkSettings createLink(long dailyBytes) {
     return new LinkSettings(
+        LinkKind.GATEWAY,
         BYTES_PER_SECOND,
         1_200,
         60,

@@ -1,5 +1,7 @@
 package org.driftpost.replay.scenario;
 
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.RandomSource;
 
 /**
@@ -12,6 +14,7 @@ import org.driftpost.core.platform.RandomSource;
  * @param beaconIntervalSeconds the mean time between a device's beacons, or 0 for no beacons
  */
 public record LinkSettings(
+    LinkKind kind,
     int bytesPerSecond,
     int mtuBytes,
     int packetOverheadBytes,
@@ -24,8 +27,14 @@ public record LinkSettings(
     int beaconBytes) {
 
   /** Creates a link that costs nothing but its packets. */
-  public LinkSettings(int bytesPerSecond, int mtuBytes, int packetOverheadBytes, double loss) {
-    this(bytesPerSecond, mtuBytes, packetOverheadBytes, loss, 0, 0, 1, 1, 0, 0);
+  public LinkSettings(
+      LinkKind kind, int bytesPerSecond, int mtuBytes, int packetOverheadBytes, double loss) {
+    this(kind, bytesPerSecond, mtuBytes, packetOverheadBytes, loss, 0, 0, 1, 1, 0, 0);
+  }
+
+  /** Returns what a host tells its node about this link. */
+  public LinkProperties createProperties() {
+    return new LinkProperties(kind, mtuBytes, bytesPerSecond, dutyCycle);
   }
 
   public long computePacketMicros(int frameBytes) {

@@ -1,6 +1,7 @@
 package org.driftpost.replay.scenario;
 
 import java.util.Locale;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.host.ble.BleProfile;
 
 /** Real hardware that can replace a scenario's radio link. */
@@ -16,9 +17,11 @@ public enum RadioPreset {
   /** {@code loss} is that of the scenario's own radio. */
   LinkSettings createSettings(double loss) {
     return switch (this) {
-      case LORA_DEFAULT -> new LinkSettings(683, 251, 39, loss, 0, 0.85, 1, 0.01, 82, 17);
+      case LORA_DEFAULT ->
+          new LinkSettings(LinkKind.RADIO, 683, 251, 39, loss, 0, 0.85, 1, 0.01, 82, 17);
       case BLE ->
           new LinkSettings(
+              BleProfile.LINK.kind(),
               BleProfile.LINK.bytesPerSecond(),
               BleProfile.LINK.mtuBytes(),
               BleProfile.FRAME_OVERHEAD_BYTES,

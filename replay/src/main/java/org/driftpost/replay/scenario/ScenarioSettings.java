@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.operator.table.TableReader;
 
@@ -65,7 +66,7 @@ public record ScenarioSettings(
     for (LinkType type : LinkType.LOCAL_TYPES) {
       String table = "links." + type.name().toLowerCase(Locale.ROOT);
       if (!find(root, table).isMissingNode()) {
-        links.put(type, readLink(file, root, table));
+        links.put(type, readLink(file, root, table, LinkKind.valueOf(type.name())));
       }
     }
     int measureFromSeconds = getInt(file, root, "measure_from_s", 0, MAX_SECONDS);
@@ -78,10 +79,11 @@ public record ScenarioSettings(
         Collections.unmodifiableMap(links));
   }
 
-  private static LinkSettings readLink(Path file, JsonNode root, String table) {
+  private static LinkSettings readLink(Path file, JsonNode root, String table, LinkKind kind) {
     double setupMinSeconds = getOptionalNumber(file, root, table + ".setup_min_s", 3_600, 0);
     LinkSettings link =
         new LinkSettings(
+            kind,
             getInt(file, root, table + ".bytes_per_s", 1, Integer.MAX_VALUE),
             getInt(file, root, table + ".mtu_bytes", 64, 65_535),
             getInt(file, root, table + ".packet_overhead_bytes", 0, 65_535),

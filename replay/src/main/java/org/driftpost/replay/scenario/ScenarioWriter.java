@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.jspecify.annotations.Nullable;
@@ -66,9 +67,9 @@ public final class ScenarioWriter implements Closeable {
   public static Map<LinkType, LinkSettings> createLinks(int radioBytesPerSecond, double radioLoss) {
     return Map.of(
         LinkType.RADIO,
-        new LinkSettings(radioBytesPerSecond, 255, 16, radioLoss),
+        new LinkSettings(LinkKind.RADIO, radioBytesPerSecond, 255, 16, radioLoss),
         LinkType.WIFI,
-        new LinkSettings(250_000, 1_200, 60, 0.01));
+        new LinkSettings(LinkKind.WIFI, 250_000, 1_200, 60, 0.01));
   }
 
   /** Writes the next node, with the default storage, and returns its number. */

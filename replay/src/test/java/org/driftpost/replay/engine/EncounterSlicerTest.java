@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.replay.engine.Event.EncounterSlice;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.FaultRow;
@@ -66,14 +67,14 @@ class EncounterSlicerTest {
 
   @Test
   void setupTimeShortensOnlyTheFirstSliceOfAContact() {
-    LinkSettings link = new LinkSettings(1_000, 90, 10, 0, 7.5, 7.5, 1, 1, 0, 0);
+    LinkSettings link = new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0, 7.5, 7.5, 1, 1, 0, 0);
     assertThat(readEncounters(link, List.of(), createRow(0, 150, 0, 1), createRow(200, 205, 2, 3)))
         .extracting(EncounterSlice::airtimeMillis)
         .containsExactly(112_500, 30_000, 0);
   }
 
   private static List<EncounterSlice> readEncounters(List<FaultRow> faults, EncounterRow... rows) {
-    return readEncounters(new LinkSettings(1_000, 90, 10, 0), faults, rows);
+    return readEncounters(new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0), faults, rows);
   }
 
   private static List<EncounterSlice> readEncounters(

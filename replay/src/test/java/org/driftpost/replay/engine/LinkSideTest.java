@@ -3,9 +3,9 @@ package org.driftpost.replay.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.replay.scenario.LinkSettings;
-import org.driftpost.replay.scenario.LinkType;
 import org.junit.jupiter.api.Test;
 
 /** A frame of 90 bytes takes 0.1 s. */
@@ -42,7 +42,7 @@ class LinkSideTest {
     runLink(
         new FakeEncounter(1_000, 0),
         receiver,
-        new LinkSettings(1_000, 90, 10, 0, 0, 0, 1, 0.002, 100, 90),
+        new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0, 0, 0, 1, 0.002, 100, 90),
         60_000);
     assertThat(receiver.receivedCount).isEqualTo(36);
   }
@@ -56,7 +56,7 @@ class LinkSideTest {
 
   private static LinkSide[] runLink(
       FakeEncounter first, FakeEncounter second, double loss, int millis) {
-    return runLink(first, second, new LinkSettings(1_000, 90, 10, loss), millis);
+    return runLink(first, second, new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, loss), millis);
   }
 
   private static LinkSide[] runLink(
@@ -68,7 +68,6 @@ class LinkSideTest {
           new LinkSide(
               side,
               index == 0,
-              LinkType.RADIO,
               link,
               millis,
               side.clock,

@@ -40,7 +40,10 @@ class ReportWriterTest {
             "start_s,end_s,node_a,node_b,link\n50,250,1,2,radio\n150,210,0,1,radio\n");
     ReplayResult result = new ReplayResult(scenario.getNodeCount());
     result.recordDelivered(1, 160);
-    result.recordRelayStorage(4, 3_700, 900);
+    result.recordUrgent(2);
+    for (int relay = 4; relay < 7; relay++) {
+      result.recordRelayStorage(relay, new long[] {0, 0, relay == 4 ? 900 : 0});
+    }
     result.addUsage(0, Usage.RADIO_MICROS, 400_000_000);
     result.addUsage(0, Usage.APPENDED_BYTES, 395_904);
     result.addUsage(0, Usage.FILE_SYNCS, 1);
@@ -48,12 +51,12 @@ class ReportWriterTest {
     result.recordRefused(3);
     result.recordViolation("<late>");
     for (int message = 4; message < 8; message++) {
-      result.getEnvelopeTrace().recordCreated(message, message, 400);
-      result.getEnvelopeTrace().recordStored(0, message);
+      result.getEnvelopeTrace().recordCreated(message, message);
+      result.getEnvelopeTrace().recordStored(message, 0, scenario.getHome(0), 400);
     }
-    result.getEnvelopeTrace().recordStored(5, 5);
-    result.getEnvelopeTrace().recordStored(6, 6);
-    result.getEnvelopeTrace().recordStored(5, 7);
+    result.getEnvelopeTrace().recordStored(5, 5, scenario.getHome(5), 450);
+    result.getEnvelopeTrace().recordStored(6, 6, scenario.getHome(6), 450);
+    result.getEnvelopeTrace().recordStored(7, 5, scenario.getHome(5), 450);
     result.getEnvelopeTrace().recordRemoved(7, RemovalReason.HANDED_OVER, 500);
     result.getEnvelopeTrace().recordRemoved(7, RemovalReason.EVICTED, 600);
 
@@ -88,6 +91,8 @@ class ReportWriterTest {
                 .valueStream()
                 .map(village -> village.path("village").asText()))
         .containsExactly("relay 6", "relay 5", "relay 4");
+    assertThat(report.at("/delivery/urgent/delay_s/p50").asInt()).isEqualTo(99_800);
+    assertThat(report.at("/flooding_bound/urgent/delivered").asInt()).isEqualTo(1);
     // Message 2 crosses two encounters that are open when it is created.
     assertThat(report.at("/flooding_bound/same_area/delay_s/p50").asInt(-1)).isZero();
     assertThat(report.at("/flooding_bound/all/delivered").asInt()).isEqualTo(2);

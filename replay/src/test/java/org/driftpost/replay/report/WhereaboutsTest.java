@@ -28,6 +28,8 @@ class WhereaboutsTest {
         """);
     Whereabouts whereabouts = new Whereabouts(scenario);
 
+    assertThat(whereabouts.isInVillage(2, scenario.getHome(5), 70_000, 90_000)).isTrue();
+    assertThat(whereabouts.isInVillage(2, scenario.getHome(5), 90_000, 200_000)).isFalse();
     assertThat(whereabouts.classify(new MessageRow(0, 50_000, 0, 1, 10)))
         .isEqualTo(Whereabouts.Circumstance.RECIPIENT_AWAY);
     assertThat(whereabouts.classify(new MessageRow(0, 120_000, 1, 0, 10)))
