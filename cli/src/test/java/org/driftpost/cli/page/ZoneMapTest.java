@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.driftpost.cli.node.TestNode;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
@@ -20,8 +21,11 @@ import org.openqa.selenium.chrome.ChromeDriver;
 class ZoneMapTest {
   private final ChromeDriver browser = TestBrowser.getBrowser();
 
-  @Test
-  void labelsDoNotOverlapAndSearchZoomsToAVillage(@TempDir Path root) throws IOException {
+  /** The sizes stand for fonts with other metrics, since a machine may have only one family. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "13px serif", "13px monospace", "9px sans-serif", "bold 22px serif"})
+  void labelsDoNotOverlapAndSearchZoomsToAVillage(String font, @TempDir Path root)
+      throws IOException {
     String rows =
         IntStream.range(0, 300)
             .mapToObj(
@@ -36,16 +40,12 @@ class ZoneMapTest {
             .collect(Collectors.joining("\n", "name,latitude,longitude,workers\n", ""));
     Path spreadsheet = Files.writeString(root.resolve("relays.csv"), rows);
     TestNode.execute("network", "create", spreadsheet.toString(), "--out=" + root.resolve("net"));
-    browser.get(root.resolve("net/zones.html").toUri().toString());
+    Path page = root.resolve("net/zones.html");
+    String style = "svg .label text { font: " + font + " }</style>";
+    Files.writeString(page, Files.readString(page).replace("</style>", style));
+    browser.get(page.toUri().toString());
 
-    List<Rectangle> labels =
-        browser.findElements(By.cssSelector(".label:not(.hidden) text")).stream()
-            .map(WebElement::getRect)
-            .toList();
-    assertThat(labels).hasSizeBetween(10, 299);
-    for (Rectangle label : labels) {
-      assertThat(labels).filteredOn(other -> doOverlap(label, other)).hasSize(1);
-    }
+    assertThat(checkLabelsDoNotOverlap()).isBetween(5, 299);
     String fullScale = browser.findElement(By.id("scale")).getAttribute("style");
 
     browser.findElement(By.id("search")).sendKeys("pena 287");
@@ -53,6 +53,19 @@ class ZoneMapTest {
     assertThat(browser.findElement(By.cssSelector(".label.selected")).getText())
         .startsWith("<b>Peña 287");
     assertThat(browser.findElement(By.id("scale")).getAttribute("style")).isNotEqualTo(fullScale);
+    checkLabelsDoNotOverlap();
+  }
+
+  /** Returns the number of visible labels. */
+  private int checkLabelsDoNotOverlap() {
+    List<Rectangle> labels =
+        browser.findElements(By.cssSelector(".label:not(.hidden) text")).stream()
+            .map(WebElement::getRect)
+            .toList();
+    for (Rectangle label : labels) {
+      assertThat(labels).filteredOn(other -> doOverlap(label, other)).hasSize(1);
+    }
+    return labels.size();
   }
 
   private static boolean doOverlap(Rectangle first, Rectangle second) {

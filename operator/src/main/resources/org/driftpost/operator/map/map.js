@@ -1,5 +1,6 @@
 'use strict';
-const LABEL_HEIGHT_PIXELS = 17;
+// Leaves room for the labels' outline.
+const LABEL_GAP_PIXELS = 3;
 const SELECTION_METRES_PER_PIXEL = 40;
 const svg = document.querySelector('svg');
 const search = document.getElementById('search');
@@ -12,7 +13,6 @@ const sites = [...svg.querySelectorAll('.label')].map(element => ({
   name: element.querySelector('text').firstChild.textContent.trim(),
   x: Number(element.dataset.x),
   y: Number(element.dataset.y),
-  labelWidth: element.querySelector('text').getComputedTextLength() + 8,
 }));
 
 // The center in map units, and the map units per screen pixel.
@@ -35,16 +35,29 @@ function renderView() {
   scale.textContent = metres >= 1000 ? `${metres / 1000} km` : `${metres} m`;
 }
 
+function doOverlap(first, second) {
+  return first.left < second.right + LABEL_GAP_PIXELS && second.left < first.right + LABEL_GAP_PIXELS
+    && first.top < second.bottom + LABEL_GAP_PIXELS && second.top < first.bottom + LABEL_GAP_PIXELS;
+}
+
+/** Measures the labels as drawn, since their size depends on the font, the script and the selection. */
 function hideOverlappingLabels(width, height) {
-  const labeled = selectedSite ? [selectedSite] : [];
-  const overlap = (a, b) => Math.abs(a.y - b.y) < LABEL_HEIGHT_PIXELS * view.unit
-    && Math.abs(a.x - b.x) < (a.labelWidth + b.labelWidth) / 2 * view.unit;
+  const isInView = site => Math.abs(site.x - view.x) < width / 2 && Math.abs(site.y - view.y) < height / 2;
   for (const site of sites) {
-    const visible = Math.abs(site.x - view.x) < width / 2 && Math.abs(site.y - view.y) < height / 2;
-    const fits = visible && !labeled.some(other => overlap(site, other));
-    if (fits) labeled.push(site);
-    site.element.classList.toggle('hidden', !fits && site !== selectedSite);
+    site.element.classList.toggle('hidden', !isInView(site));
     site.element.classList.toggle('selected', site === selectedSite);
+  }
+  // All are measured before any is hidden, so that the browser computes the layout once.
+  const labels = sites.filter(isInView)
+    .sort((first, second) => (second === selectedSite) - (first === selectedSite))
+    .map(({ element }) => ({ element, bounds: element.getBoundingClientRect() }));
+  const shownBounds = [];
+  for (const { element, bounds } of labels) {
+    if (shownBounds.some(other => doOverlap(bounds, other))) {
+      element.classList.add('hidden');
+    } else {
+      shownBounds.push(bounds);
+    }
   }
 }
 
