@@ -1,5 +1,7 @@
 package org.driftpost.cli.page;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +84,23 @@ class OutageTest extends PageFixture {
     page.waitForTexts("[name=text]", "");
     assertThat(page.runScript("return sendCount")).isEqualTo(2L);
     assertThat(nurse.listField(Route.LIST_OUTBOX, "text")).containsExactly("20 doses");
+  }
+
+  @Test
+  void pageReconnectsAlthoughAnEarlierPortHasBecomeFree() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    int firstPort = URI.create(nurse.getCommands().run("chat")).getPort();
+    nurse.close();
+    try (ServerSocket unused = new ServerSocket(firstPort, 1, InetAddress.getLoopbackAddress())) {
+      nurse.start();
+    }
+    page.open(nurse);
+
+    nurse.close();
+    page.waitForText("#connection", "not running");
+    nurse.start();
+
+    page.waitForAbsence("#connection");
   }
 
   @Test

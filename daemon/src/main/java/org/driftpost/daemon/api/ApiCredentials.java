@@ -52,9 +52,9 @@ public final class ApiCredentials {
     return computeMac(ownerToken, "driftpost metrics");
   }
 
-  /** Returns the port that this data directory tries at {@code attemptIndex} of each start. */
-  static int derivePort(String ownerToken, int attemptIndex) {
-    String mac = computeMac(ownerToken, "driftpost port " + attemptIndex);
+  /** Returns the port at {@code index} of this data directory's sequence. */
+  static int derivePort(String ownerToken, int index) {
+    String mac = computeMac(ownerToken, "driftpost port " + index);
     return FIRST_PORT + HexFormat.fromHexDigits(mac, 0, 7) % PORT_COUNT;
   }
 

@@ -104,6 +104,10 @@ public final class DaemonHost implements ApiHost {
     };
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   /** Starts {@link Route#EXPORT_BACKUP} for a caller that streams the archive on its own thread. */
   StoreSnapshot openSnapshot() throws IOException {
     return host.getStore().openSnapshot();

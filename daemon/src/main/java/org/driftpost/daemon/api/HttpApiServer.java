@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApiServer implements Closeable {
   private static final int THREAD_COUNT = EventStream.MAX_CLIENTS + 8;
   private static final int MAX_BUFFERED_ITEM_COUNT = 1000;
-  private static final int MAX_PORT_ATTEMPTS = 100;
 
   static {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
@@ -65,7 +64,7 @@ public final class HttpApiServer implements Closeable {
     this.host = host;
     this.events = events;
     api = new NodeApi(host);
-    server = address == null ? bindStablePort(ownerToken) : bindAddress(address);
+    server = address == null ? StablePort.bindServer(host.getDirectory(), ownerToken, loop.getLog()) : bindAddress(address);
     credentials = new ApiCredentials(ownerToken, server.getAddress().getPort());
     server.setExecutor(executor);
     server.createContext("/", this::handleExchange);
@@ -80,19 +79,6 @@ public final class HttpApiServer implements Closeable {
   public synchronized void close() {
     server.stop(0);
     executor.shutDown();
-  }
-
-  private static HttpServer bindStablePort(String ownerToken) throws IOException {
-    for (int attempt = 0; ; attempt++) {
-      int port = ApiCredentials.derivePort(ownerToken, attempt);
-      try {
-        return HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
-      } catch (BindException e) {
-        if (attempt == MAX_PORT_ATTEMPTS) {
-          throw new IOException("cannot serve the API on loopback: " + e.getMessage(), e);
-        }
-      }
-    }
   }
 
   private static HttpServer bindAddress(InetSocketAddress address) throws IOException {

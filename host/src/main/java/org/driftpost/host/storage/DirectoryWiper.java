@@ -16,7 +16,8 @@ public final class DirectoryWiper {
 
   /** The files that a node creates beside its store. Any other file belongs to the user. */
   private static final String OWN_FILES =
-      "{api-token,api-address,metrics-token,clock-override,radio-airtime,gateway-usage}{,.new}";
+      "{api-token,api-address,api-port-index,metrics-token,"
+          + "clock-override,radio-airtime,gateway-usage}{,.new}";
 
   private static final int CHUNK_BYTES = 1 << 20;
 
