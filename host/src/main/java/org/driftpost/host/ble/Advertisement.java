@@ -14,7 +14,7 @@ public record Advertisement(int psm, long token) {
   public static final UUID SERVICE_UUID = UUID.fromString("5f0c7b1e-93a4-4d62-b8e7-2c41d6a9f035");
 
   /** The first byte of the service data. */
-  public static final byte VERSION = 1;
+  public static final byte VERSION = 2;
 
   /** Every device tries to listen here, so that its PSM does not distinguish it. */
   public static final int COMMON_PSM = 0x85;
@@ -24,6 +24,10 @@ public record Advertisement(int psm, long token) {
 
   /** All that fits in a connectable legacy advertisement beside a 128-bit UUID. */
   private static final int ENCODED_BYTES = 2 + Long.BYTES;
+
+  private static final long CONTINUOUS_BIT = 1L << 63;
+  private static final long ACTIVE_BIT = 1L << 62;
+  private static final long CLASS_MASK = CONTINUOUS_BIT | ACTIVE_BIT;
 
   /** Returns null unless {@code serviceData} is an advertisement of this version. */
   public static @Nullable Advertisement tryDecode(byte @Nullable [] serviceData) {
@@ -38,9 +42,16 @@ public record Advertisement(int psm, long token) {
     return ByteBuffer.allocate(ENCODED_BYTES).put(VERSION).put((byte) psm).putLong(token).array();
   }
 
-  /** Turns random bits into a token, whose top bit says that the device scans continuously. */
-  static long createToken(long randomBits, boolean scanningContinuously) {
-    return scanningContinuously ? randomBits | Long.MIN_VALUE : randomBits & Long.MAX_VALUE;
+  /** Turns random bits into a token, whose two top bits give the device's class. */
+  static long createToken(long randomBits, boolean scanningContinuously, boolean active) {
+    return (randomBits & ~CLASS_MASK)
+        | (scanningContinuously ? CONTINUOUS_BIT : 0)
+        | (active ? ACTIVE_BIT : 0);
+  }
+
+  /** Returns whether the device is moving or in use, so that its neighbours may be new to it. */
+  public static boolean isActive(long token) {
+    return (token & ACTIVE_BIT) != 0;
   }
 
   /**
@@ -49,8 +60,9 @@ public record Advertisement(int psm, long token) {
    */
   static boolean isInitiator(long ownToken, long peerToken) {
     long difference = ownToken ^ peerToken;
-    // Order alone would make the lowest token in a crowd open all of its channels.
-    boolean lowerInitiates = difference < 0 || (difference & 1) == 0;
-    return difference != 0 && (ownToken < peerToken) == lowerInitiates;
+    // The higher class scans more. Within a class, order alone would make one token of a crowd open
+    // all of its channels.
+    boolean lowerInitiates = (difference & CLASS_MASK) == 0 && (difference & 1) == 0;
+    return difference != 0 && (Long.compareUnsigned(ownToken, peerToken) < 0) == lowerInitiates;
   }
 }

@@ -19,9 +19,16 @@ public interface BleRadio extends Closeable {
   /**
    * Scans, listens and advertises {@code token}, from a new address if the platform allows it. The
    * advertisement must end after {@code durationMillis} even if the host is asleep, since the token
-   * would otherwise link two addresses.
+   * would otherwise link two addresses. A phone scans more if the token {@link
+   * Advertisement#isActive is active}.
    */
   void restart(long token, int durationMillis);
+
+  /**
+   * Advertises the same token for {@code remainingMillis}. From Android 13, any incoming connection
+   * silently ends an advertisement that has a duration.
+   */
+  default void resumeAdvertising(int remainingMillis) {}
 
   /** Returns false if the last restart failed, or the radio has stopped since. */
   boolean isRunning();

@@ -1,5 +1,6 @@
 package org.driftpost.host.ble;
 
+import org.driftpost.core.model.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encounters over Bluetooth LE, as docs/protocol/ble.md describes. When it advertises and whom it
- * dials do not depend on what the node stores, so they disclose no send.
+ * dials do not depend on what the node stores, so they disclose no send. All that decides a dial is
+ * erased with the device's own token, so a peer cannot link two tokens by it.
  */
 public final class BleTransport implements Transport {
   /** The lowest connection limit that has been reported for a phone. */
@@ -33,23 +35,32 @@ public final class BleTransport implements Transport {
   /** While peers wait for a channel, an encounter ends at this age. */
   private static final long TIME_SLICE_MILLIS = 30_000;
 
-  /** A phone dials this often in the long run, which bounds its battery use in a crowd. */
+  /** An active phone dials this often after a burst, which bounds its battery use in a crowd. */
   static final long DIAL_INTERVAL_MILLIS = 60_000;
 
-  static final int DIAL_BURST_COUNT = 16;
+  static final int DIAL_BURST_COUNT = 4;
+
+  /** A relay dials one in this many resting tokens: each resting phone about every 15 minutes. */
+  private static final int RELAY_SAMPLE_COUNT = 6;
+
+  /** Bounds the calls into Android's Bluetooth process, which scan reports would otherwise pace. */
+  private static final long RESUME_INTERVAL_MILLIS = 5000;
 
   private final BleRadio radio;
   private final RandomSource random;
   private final PeerTable peers;
   private final List<BleSession> sessions = new ArrayList<>();
+  private boolean active;
   private long token;
   private long tokenEndMillis = Long.MIN_VALUE;
   private long retryMillis = Long.MIN_VALUE;
   private long retryIntervalMillis = RESTART_RETRY_MILLIS;
 
   /** The time at which the token bucket of dials is full again. */
-  private long bucketFullMillis = Long.MIN_VALUE / 2;
+  private long bucketFullMillis;
 
+  private boolean restingDialAllowed;
+  private long nextResumeMillis;
   private long lastPollMillis;
   private long connectFailureCount;
   private int failureCountSinceChannel;
@@ -66,6 +77,14 @@ public final class BleTransport implements Transport {
     return !sessions.isEmpty();
   }
 
+  /**
+   * Says whether the phone is moving or in use. Two phones that both rest have met already, so they
+   * meet rarely. Becoming active changes the token at the next poll.
+   */
+  public void setActive(boolean active) {
+    this.active = active;
+  }
+
   /** Makes the next poll restart a stopped radio, as after the owner has switched it on. */
   public void resetBackoff() {
     retryMillis = Long.MIN_VALUE;
@@ -76,7 +95,7 @@ public final class BleTransport implements Transport {
   public long poll(Node node, long nowMillis) {
     lastPollMillis = nowMillis;
     if (getRestartMillis() <= nowMillis) {
-      restartRadio(nowMillis);
+      restartRadio(node, nowMillis);
     }
     for (ScanReport report = radio.pollScanReport();
         report != null;
@@ -107,11 +126,21 @@ public final class BleTransport implements Transport {
   }
 
   private long getRestartMillis() {
-    return radio.isRunning() ? tokenEndMillis : retryMillis;
+    if (!radio.isRunning()) {
+      return retryMillis;
+    }
+    return active && !Advertisement.isActive(token) ? Long.MIN_VALUE : tokenEndMillis;
   }
 
-  private void restartRadio(long nowMillis) {
-    token = Advertisement.createToken(random.nextLong(), radio.isScanningContinuously());
+  private void restartRadio(Node node, long nowMillis) {
+    boolean continuous = radio.isScanningContinuously();
+    // A daemon has no motion sensor, and only a relay is certain to rest.
+    boolean mobileDaemon = continuous && node.getStatus().role() != Role.RELAY;
+    token = Advertisement.createToken(random.nextLong(), continuous, active || mobileDaemon);
+    peers.clear();
+    bucketFullMillis = nowMillis;
+    restingDialAllowed = true;
+    nextResumeMillis = nowMillis + RESUME_INTERVAL_MILLIS;
     // A fixed period would keep a phase that identifies the device.
     int lifetimeMillis =
         MIN_TOKEN_LIFETIME_MILLIS
@@ -119,7 +148,7 @@ public final class BleTransport implements Transport {
     tokenEndMillis = nowMillis + lifetimeMillis;
     radio.restart(token, lifetimeMillis);
     // Each retry would wake a phone whose Bluetooth is off.
-    boolean backOff = !radio.isRunning() && !radio.isScanningContinuously();
+    boolean backOff = !radio.isRunning() && !continuous;
     retryMillis = nowMillis + (backOff ? retryIntervalMillis : RESTART_RETRY_MILLIS);
     retryIntervalMillis =
         backOff
@@ -136,6 +165,12 @@ public final class BleTransport implements Transport {
       } else {
         channel.close();
       }
+      nextResumeMillis = nowMillis;
+    }
+    // This sets no deadline: a neighbour that could have connected also causes scan reports.
+    if (nextResumeMillis <= nowMillis && radio.isRunning()) {
+      nextResumeMillis = nowMillis + RESUME_INTERVAL_MILLIS;
+      radio.resumeAdvertising((int) (tokenEndMillis - nowMillis));
     }
   }
 
@@ -184,6 +219,7 @@ public final class BleTransport implements Transport {
     if (sessions.size() >= MAX_CHANNEL_COUNT - 1 && !tryEndOldestSession(nowMillis)) {
       return Long.MAX_VALUE;
     }
+    restingDialAllowed &= isActivePair(peer);
     bucketFullMillis =
         Math.min(
             Math.max(bucketFullMillis, nowMillis) + DIAL_INTERVAL_MILLIS,
@@ -205,18 +241,25 @@ public final class BleTransport implements Transport {
             && node.getStatus().enrollment().state() == EnrollmentStatus.State.PENDING)) {
       return nearest;
     }
-    PeerTable.Entry peer =
-        peers.selectPeer(
-            peerToken -> !radio.isAdvertising() || Advertisement.isInitiator(token, peerToken),
-            nowMillis);
-    return peer != null && canAffordDial(peer, nowMillis) ? peer : null;
+    return peers.selectPeer(peer -> canDial(peer, nowMillis), nowMillis);
   }
 
-  /** Repeated visits leave half of the bucket to peers that may be passing by. */
-  private boolean canAffordDial(PeerTable.Entry peer, long nowMillis) {
+  private boolean canDial(PeerTable.Entry peer, long nowMillis) {
+    if (radio.isAdvertising() && !Advertisement.isInitiator(token, peer.getToken())) {
+      return false;
+    }
+    boolean continuous = radio.isScanningContinuously();
+    if (!isActivePair(peer)) {
+      return !peer.isVisited()
+          && (continuous ? peer.isSampled(RELAY_SAMPLE_COUNT) : restingDialAllowed);
+    }
+    // Repeated visits leave half of the bucket to peers that may be passing by.
     int burstCount = peer.isVisited() ? DIAL_BURST_COUNT / 2 : DIAL_BURST_COUNT;
-    return radio.isScanningContinuously()
-        || bucketFullMillis - nowMillis <= (burstCount - 1) * DIAL_INTERVAL_MILLIS;
+    return continuous || bucketFullMillis - nowMillis <= (burstCount - 1) * DIAL_INTERVAL_MILLIS;
+  }
+
+  private boolean isActivePair(PeerTable.Entry peer) {
+    return Advertisement.isActive(token) || Advertisement.isActive(peer.getToken());
   }
 
   private boolean tryEndOldestSession(long nowMillis) {

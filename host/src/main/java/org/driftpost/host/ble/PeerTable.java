@@ -3,13 +3,13 @@ package org.driftpost.host.ble;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.host.ble.BleRadio.ScanReport;
 import org.jspecify.annotations.Nullable;
 
-/** The tokens that were heard lately, and the choice of the next one to dial. */
+/** The tokens heard since this device last changed its own, and the choice of the next to dial. */
 final class PeerTable {
   private static final int CAPACITY = 256;
 
@@ -19,7 +19,9 @@ final class PeerTable {
   /** Longer than a low-power scan's period. Dialing an absent peer costs a whole timeout. */
   private static final long MAX_REPORT_AGE_MILLIS = 12_000;
 
-  private static final long REVISIT_INTERVAL_MILLIS = 30_000;
+  /** Doubles with each visit to a token. */
+  private static final long FIRST_REVISIT_MILLIS = 30_000;
+
   private static final long FIRST_RETRY_MILLIS = 250;
   private static final int RETRY_BACKOFF_FACTOR = 4;
   private static final long MAX_RETRY_MILLIS = 120_000;
@@ -36,6 +38,7 @@ final class PeerTable {
     private long reportMillis;
     private long readyMillis;
     private long retryMillis = FIRST_RETRY_MILLIS;
+    private long revisitMillis = FIRST_REVISIT_MILLIS;
     private long lastAttemptMillis = Long.MIN_VALUE;
     private boolean visited;
 
@@ -49,6 +52,15 @@ final class PeerTable {
       return visited;
     }
 
+    long getToken() {
+      return report.advertisement().token();
+    }
+
+    /** Is true for one in {@code count} entries, independently of the token. */
+    boolean isSampled(int count) {
+      return randomRank % count == 0;
+    }
+
     /** Returns the report to connect to, and excludes the peer until its session ends. */
     ScanReport startAttempt(long nowMillis) {
       lastAttemptMillis = nowMillis;
@@ -58,7 +70,8 @@ final class PeerTable {
 
     void handleSessionEnd(boolean established, long nowMillis) {
       visited |= established;
-      readyMillis = nowMillis + (established ? REVISIT_INTERVAL_MILLIS : retryMillis);
+      readyMillis = nowMillis + (established ? revisitMillis : retryMillis);
+      revisitMillis *= established ? 2 : 1;
       retryMillis =
           established
               ? FIRST_RETRY_MILLIS
@@ -87,10 +100,15 @@ final class PeerTable {
     }
   }
 
-  /** Selects a peer whose token passes {@code filter}. Ties differ from device to device. */
-  @Nullable Entry selectPeer(LongPredicate filter, long nowMillis) {
+  /** Forgets every peer but those with an open session, which must not be dialed twice. */
+  void clear() {
+    entriesByToken.values().removeIf(entry -> entry.readyMillis != Long.MAX_VALUE);
+  }
+
+  /** Selects a peer that passes {@code filter}. Ties differ from device to device. */
+  @Nullable Entry selectPeer(Predicate<Entry> filter, long nowMillis) {
     return findReadyPeers(nowMillis)
-        .filter(entry -> filter.test(entry.report.advertisement().token()))
+        .filter(filter)
         .min(DIAL_ORDER.thenComparingLong(entry -> entry.randomRank))
         .orElse(null);
   }

@@ -1,5 +1,8 @@
 package org.driftpost.host.ble;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,31 +25,38 @@ class BleMeasurement {
       for (int seed = 0; seed < TRIAL_COUNT; seed++) {
         try (BleTestBed bed = new BleTestBed(directory, seed)) {
           Device phone = bed.addDevice(Role.PHONE, 0);
-          bed.addDevice(role, 0);
+          bed.addDevice(role, 0).setActive(role == Role.PHONE && seed % 2 == 0);
           bed.runUntil(() -> phone.getEncounterCount() > 0, 10 * MINUTE_MILLIS);
           millis[seed] = bed.air.getMonotonicMillis();
         }
       }
-      printQuantiles("phone to " + role, millis);
+      printQuantiles("active phone to " + role, millis);
     }
   }
 
-  @Test
-  void measureSettledCrowd() throws IOException {
-    for (int phoneCount : new int[] {2, 10, 50}) {
-      try (BleTestBed bed = new BleTestBed(directory, phoneCount)) {
-        for (int i = 0; i < phoneCount; i++) {
-          bed.addDevice(Role.PHONE, 0);
-        }
-        bed.runFor(30 * MINUTE_MILLIS);
-        bed.devices.forEach(device -> device.busyMillis = 0);
-        bed.runFor(30 * MINUTE_MILLIS);
-        double busyMillis = bed.devices.stream().mapToLong(device -> device.busyMillis).sum();
-        System.out.printf(
-            "%d idle phones: awake for %.0f%% of the time%n",
-            phoneCount, 100 * busyMillis / phoneCount / (30 * MINUTE_MILLIS));
-        printQuantiles("visitor to " + phoneCount + " phones", measureVisitors(bed));
+  @ParameterizedTest
+  @CsvSource({
+    "1, true, false", "2, false, false", "10, false, false", "10, true, false", "50, false, false",
+    "2, false, true", "10, false, true"
+  })
+  void measureIdlePhones(int phoneCount, boolean hasRelay, boolean active) throws IOException {
+    try (BleTestBed bed = new BleTestBed(directory, phoneCount)) {
+      if (hasRelay) {
+        bed.addDevice(Role.RELAY, 0);
       }
+      String label = phoneCount + (active ? " active" : " resting") + (hasRelay ? " at relay" : "");
+      System.out.printf("%s: awake %.1f%%%n", label, 100 * bed.measureAwakeShare(phoneCount, active));
+      printQuantiles("visitor to " + label, measureVisitors(bed));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 30", "5, 30", "10, 30", "10, 60"})
+  void measurePassingTeam(int phoneCount, int passSeconds) throws IOException {
+    try (BleTestBed bed = new BleTestBed(directory, phoneCount)) {
+      System.out.printf(
+          "team of %d in %d s: %.0f%% reached%n",
+          phoneCount, passSeconds, 100 * bed.measureReachedShare(phoneCount, 40, passSeconds * 1000L));
     }
   }
 
@@ -66,7 +76,8 @@ class BleMeasurement {
   private static void printQuantiles(String label, long[] millis) {
     Arrays.sort(millis);
     System.out.printf(
-        "%s: median %.1f s, 95th percentile %.1f s%n",
-        label, millis[millis.length / 2] / 1000.0, millis[millis.length * 95 / 100] / 1000.0);
+        "%s: percentiles 5, 25, 50, 75 and 95 in seconds: %s%n",
+        label,
+        IntStream.of(5, 25, 50, 75, 95).mapToObj(p -> millis[millis.length * p / 100] / 1000.0).toList());
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.host.ble;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -35,6 +37,7 @@ final class BleTestBed implements AutoCloseable {
     final SimulatedRadio radio;
     final BleTransport transport;
     final Node node;
+    final Random transportRandom = new Random(seeds.nextLong());
     boolean asleep;
     long busyMillis;
     int deliveredCount;
@@ -56,7 +59,14 @@ final class BleTestBed implements AutoCloseable {
       Runnable wakeUp = () -> deadlineMillis = 0;
       radio =
           role == Role.RELAY ? air.addRelayRadio(site, wakeUp) : air.addPhoneRadio(site, wakeUp);
-      transport = new BleTransport(radio, random);
+      transport = new BleTransport(radio, transportRandom::nextLong);
+      setActive(role != Role.RELAY);
+    }
+
+    /** A phone starts active. */
+    void setActive(boolean active) {
+      transport.setActive(active);
+      deadlineMillis = 0;
     }
 
     long getEncounterCount() {
@@ -107,6 +117,48 @@ final class BleTestBed implements AutoCloseable {
     device.node.enroll(code);
     devices.add(device);
     return device;
+  }
+
+  /** Adds phones at site 0, and returns the share of two hours for which each is awake. */
+  double measureAwakeShare(int phoneCount, boolean active) throws IOException {
+    List<Device> phones = new ArrayList<>();
+    while (phones.size() < phoneCount) {
+      phones.add(addDevice(Role.PHONE, 0));
+    }
+    phones.forEach(phone -> phone.setActive(active));
+    long durationMillis = 2 * 3_600_000;
+    runFor(durationMillis);
+    return phones.stream().mapToDouble(phone -> phone.busyMillis).sum()
+        / phoneCount
+        / durationMillis;
+  }
+
+  /** Returns the share of a team that has an encounter with a relay in each of several passes. */
+  double measureReachedShare(int phoneCount, int passCount, long passMillis) throws IOException {
+    Device relay = addDevice(Role.RELAY, 1);
+    List<Device> team = new ArrayList<>();
+    while (team.size() < phoneCount) {
+      team.add(addDevice(Role.PHONE, 2));
+    }
+    int reachedCount = 0;
+    for (int pass = 0; pass < passCount; pass++) {
+      runFor(120_000 + seeds.nextInt(120_000));
+      team.forEach(phone -> phone.radio.moveTo(1));
+      Set<Device> reached = new HashSet<>();
+      runUntil(
+          () -> {
+            for (SimulatedConnection connection : relay.radio.listConnections()) {
+              team.stream()
+                  .filter(phone -> connection.hasExchangedBytes(phone.radio))
+                  .forEach(reached::add);
+            }
+            return false;
+          },
+          passMillis);
+      reachedCount += reached.size();
+      team.forEach(phone -> phone.radio.moveTo(2));
+    }
+    return (double) reachedCount / phoneCount / passCount;
   }
 
   void runFor(long millis) {

@@ -1,5 +1,7 @@
 package org.driftpost.host.ble;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -220,8 +222,52 @@ class BleTransportTest {
         .isTrue();
 
     long elapsedMillis = bed.air.getMonotonicMillis();
-    long maxDialCount =
-        BleTransport.DIAL_BURST_COUNT + elapsedMillis / BleTransport.DIAL_INTERVAL_MILLIS;
-    assertThat(bed.devices).allMatch(device -> device.radio.dialCount <= maxDialCount);
+    for (Device device : bed.devices) {
+      assertThat((long) device.radio.dialCount)
+          .isLessThanOrEqualTo(
+              (long) device.radio.restartCount * BleTransport.DIAL_BURST_COUNT
+                  + elapsedMillis / BleTransport.DIAL_INTERVAL_MILLIS);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "10, false", "1, true", "10, true"})
+  void restingPhoneIsAwakeUnderThreePercent(int phoneCount, boolean hasRelay) throws IOException {
+    bed.devices.forEach(device -> device.radio.moveTo(9));
+    if (hasRelay) {
+      bed.addDevice(Role.RELAY, 0);
+    }
+
+    assertThat(bed.measureAwakeShare(phoneCount, false)).isStrictlyBetween(0.0, 0.03);
+  }
+
+  @Test
+  void restingPhonesStillDeliverAndOneThatBecomesActiveDialsAtOnce() {
+    bed.air.connectFailureShare = 0;
+    bed.devices.forEach(device -> device.setActive(false));
+    sender.sendTo(recipient, 1);
+    assertThat(bed.runUntil(() -> recipient.deliveredCount == 1, 30 * MINUTE_MILLIS)).isTrue();
+    assertThat(bed.runUntil(() -> bed.air.connections.isEmpty(), MINUTE_MILLIS)).isTrue();
+
+    sender.setActive(true);
+
+    assertThat(bed.runUntil(() -> sender.getEncounterCount() == 1, 10_000)).isTrue();
+  }
+
+  /** The team's phones have no battery exemption, so each connection ends their advertisement. */
+  @Test
+  void relayReachesPassingTeamOfTen() throws IOException {
+    assertThat(bed.measureReachedShare(10, 10, 30_000)).isGreaterThanOrEqualTo(0.9);
+  }
+
+  @Test
+  void exemptPhoneChangesTokenByItsTimer() {
+    sender.radio.batteryExempt = true;
+    bed.runFor(60 * MINUTE_MILLIS);
+
+    assertThat(sender.radio.transmitted)
+        .hasSizeGreaterThanOrEqualTo(10)
+        .extracting(ScanReport::advertisement)
+        .doesNotHaveDuplicates();
   }
 }

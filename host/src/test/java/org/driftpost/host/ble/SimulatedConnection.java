@@ -44,6 +44,11 @@ final class SimulatedConnection {
     return state == State.OPEN && (radio == initiator || radio == responder);
   }
 
+  /** Returns whether {@code radio} is one side, and the responder has answered. */
+  boolean hasExchangedBytes(SimulatedRadio radio) {
+    return isOpenOn(radio) && responderEndpoint.sentByteCount > 0;
+  }
+
   boolean isClosed() {
     return state == State.CLOSED;
   }
@@ -81,6 +86,8 @@ final class SimulatedConnection {
       peer.acceptChannel(responderEndpoint);
       setState(State.OPEN);
     } else if (air.random.nextBoolean()) {
+      // The link came up, and the channel did not.
+      peer.interruptAdvertising();
       close();
     } else {
       connectMillis = Long.MAX_VALUE;
@@ -115,6 +122,7 @@ final class SimulatedConnection {
   private final class Endpoint implements BleChannel {
     private final Queue<Byte> unsent = new ArrayDeque<>();
     private final Queue<byte[]> received = new ArrayDeque<>();
+    private long sentByteCount;
 
     @Override
     public State getState() {
@@ -164,6 +172,7 @@ final class SimulatedConnection {
       if (bytes.length > 0) {
         peer.received.add(bytes);
       }
+      sentByteCount += bytes.length;
       return bytes.length;
     }
   }

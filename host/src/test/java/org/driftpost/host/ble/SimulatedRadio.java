@@ -13,6 +13,8 @@ public final class SimulatedRadio implements BleRadio {
   private static final int ADVERTISING_INTERVAL_MILLIS = 250;
   private static final int SCAN_WINDOW_MILLIS = 512;
   private static final int SCAN_PERIOD_MILLIS = 10_240;
+  private static final int ACTIVE_SCAN_WINDOW_MILLIS = 1024;
+  private static final int ACTIVE_SCAN_PERIOD_MILLIS = 4096;
   private static final double ADVERTISEMENT_LOSS_SHARE = 0.1;
 
   /** The stack changes the address by itself after this time, at the earliest. */
@@ -25,6 +27,10 @@ public final class SimulatedRadio implements BleRadio {
   boolean canAdvertise = true;
   boolean powered = true;
   boolean stuck;
+
+  /** Without the exemption a phone's advertisement has a duration, and a connection ends it. */
+  boolean batteryExempt;
+
   int rssiDbm = -70;
   int dialCount;
   int restartCount;
@@ -35,7 +41,11 @@ public final class SimulatedRadio implements BleRadio {
   private final Queue<BleChannel> acceptedChannels = new ArrayDeque<>();
   private int site;
   private boolean started;
-  private int scanPhaseMillis;
+
+  /** Android does not report this, so {@link #isAdvertising} stays true. */
+  private boolean interrupted;
+
+  private long scanStartMillis;
   private long address;
   private long addressEndMillis;
   private long token;
@@ -67,8 +77,18 @@ public final class SimulatedRadio implements BleRadio {
       started = powered;
       token = newToken;
       addressEndMillis = 0;
-      advertisingEndMillis = air.getMonotonicMillis() + durationMillis;
-      scanPhaseMillis = air.random.nextInt(SCAN_PERIOD_MILLIS);
+      resumeAdvertising(durationMillis);
+      nextAdvertisementMillis = 0;
+      scanStartMillis = air.getMonotonicMillis() - air.random.nextInt(SCAN_PERIOD_MILLIS);
+    }
+  }
+
+  @Override
+  public void resumeAdvertising(int remainingMillis) {
+    synchronized (air) {
+      interrupted = false;
+      advertisingEndMillis =
+          batteryExempt ? Long.MAX_VALUE : air.getMonotonicMillis() + remainingMillis;
     }
   }
 
@@ -127,6 +147,7 @@ public final class SimulatedRadio implements BleRadio {
   public void close() {
     synchronized (air) {
       started = false;
+      reports.clear();
       listConnections().forEach(SimulatedConnection::close);
     }
   }
@@ -136,7 +157,7 @@ public final class SimulatedRadio implements BleRadio {
   }
 
   boolean hasAddress(Object candidate) {
-    return isAdvertising() && candidate.equals(address);
+    return isAdvertising() && !interrupted && candidate.equals(address);
   }
 
   List<SimulatedConnection> listConnections() {
@@ -145,12 +166,18 @@ public final class SimulatedRadio implements BleRadio {
 
   void acceptChannel(BleChannel channel) {
     acceptedChannels.add(channel);
+    interruptAdvertising();
+  }
+
+  /** Applies the rule of Android 13 for an incoming connection, with or without a channel. */
+  void interruptAdvertising() {
+    interrupted = !scanningContinuously && !batteryExempt;
   }
 
   /** Returns the advertisement that is due in this step, or null. */
   ScanReport pollAdvertisement() {
     long nowMillis = air.getMonotonicMillis();
-    if (!isAdvertising() || nowMillis < nextAdvertisementMillis) {
+    if (!isAdvertising() || interrupted || nowMillis < nextAdvertisementMillis) {
       return null;
     }
     nextAdvertisementMillis = nowMillis + ADVERTISING_INTERVAL_MILLIS;
@@ -165,8 +192,12 @@ public final class SimulatedRadio implements BleRadio {
   }
 
   void offerReport(ScanReport report) {
-    long phaseMillis = (air.getMonotonicMillis() + scanPhaseMillis) % SCAN_PERIOD_MILLIS;
-    if ((scanningContinuously || phaseMillis < SCAN_WINDOW_MILLIS)
+    boolean active = Advertisement.isActive(token);
+    long phaseMillis =
+        (air.getMonotonicMillis() - scanStartMillis)
+            % (active ? ACTIVE_SCAN_PERIOD_MILLIS : SCAN_PERIOD_MILLIS);
+    int windowMillis = active ? ACTIVE_SCAN_WINDOW_MILLIS : SCAN_WINDOW_MILLIS;
+    if ((scanningContinuously || phaseMillis < windowMillis)
         && air.random.nextDouble() >= ADVERTISEMENT_LOSS_SHARE) {
       reports.add(report);
       wakeUp.run();
