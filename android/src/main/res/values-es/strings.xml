@@ -43,17 +43,18 @@
   <string name="background_title">Ubicación todo el tiempo</string>
   <string name="background_reason">Para seguir funcionando tras reiniciar el teléfono. Elija «Permitir todo el tiempo».</string>
   <string name="gps_title">Ubicación activada</string>
-  <string name="gps_reason">Driftpost usa los satélites solo después de que usted se mueve.</string>
+  <string name="gps_reason">Driftpost usa los satélites solo después de que usted se mueve. En Android 10 y 11, sin ubicación tampoco encuentra otros teléfonos.</string>
   <string name="notifications_title">Notificaciones</string>
   <string name="notifications_reason">Para avisarle de que llegó un mensaje. No muestran nombre ni texto, salvo que usted lo elija.</string>
   <string name="battery_title">Funcionar con la pantalla apagada</string>
-  <string name="battery_reason">Si no, Android pausa Driftpost en su bolsillo y no intercambia mensajes con quienes se cruce.</string>
+  <string name="battery_reason">Si no, Android pausa Driftpost en su bolsillo: no encuentra a quienes pasan, y algunos teléfonos son más fáciles de seguir.</string>
+  <string name="saver_title">Ahorro de batería desactivado</string>
+  <string name="saver_reason">El ahorro de batería apaga la ubicación en su bolsillo, y el teléfono deja de llevar mensajes cuando usted viaja.</string>
   <string name="vendor_title">Si Driftpost aún se detiene</string>
   <string name="vendor_text">Muchos teléfonos tienen otro ahorro de batería. En los ajustes de la aplicación, ponga Batería en «Sin restricciones» y active «Inicio automático» o «Ejecutar en segundo plano» si aparecen.</string>
   <string name="open_app_settings">Abrir los ajustes de la aplicación</string>
   <string name="device_name_title">El nombre de su teléfono</string>
-  <string name="device_name_text">En esta versión de Android, cualquiera cerca puede leer el nombre Bluetooth de su teléfono y seguirle por él. Cámbielo a «Android».</string>
-  <string name="open_bluetooth_settings">Abrir los ajustes de Bluetooth</string>
+  <string name="device_name_text">Cualquiera cerca podría seguirle por el nombre Bluetooth de su teléfono, así que Driftpost lo cambia a “Android”. Si no lo logra, cámbielo usted.</string>
   <string name="no_bluetooth_title">Este teléfono necesita el wifi de un repetidor</string>
   <string name="no_bluetooth_text">No puede pasar mensajes por Bluetooth, que requiere Android 10. Solo se inscribe, envía y recibe en el wifi de un repetidor.</string>
 
@@ -64,9 +65,11 @@
   <string name="preview_title">Texto en las notificaciones</string>
   <string name="preview_text">Muestra el remitente y el mensaje a quien vea su pantalla. No tiene efecto si Driftpost tiene bloqueo.</string>
   <string name="wifi_title">Usar el wifi de los repetidores</string>
-  <string name="wifi_text">Es más rápido que Bluetooth, pero los repetidores pueden reconocer este teléfono y seguirlo de pueblo en pueblo.</string>
+  <string name="wifi_text">Los repetidores podrán reconocer este teléfono y seguirlo de pueblo en pueblo.</string>
   <string name="wifi_failed">Android no cambió la red «Driftpost». Conéctese u olvídela en los ajustes de wifi.</string>
   <string name="share_app">Enviar esta aplicación a otro teléfono</string>
+  <string name="share_zip">Enviarla por Bluetooth, como archivo ZIP</string>
+  <string name="share_zip_text">La mayoría de los teléfonos solo acepta la aplicación por Bluetooth en un ZIP. Ábralo con “Archivos” en el otro teléfono.</string>
 
   <string name="locked_title">Driftpost está bloqueado</string>
   <string name="locked_text">Use el PIN, patrón o contraseña del teléfono.</string>
@@ -78,11 +81,12 @@
   <string name="wipe_confirm">Borrar ahora</string>
 
   <string name="store_failed">Driftpost no puede abrir sus datos. Libere espacio, reinicie el teléfono y vuelva a intentarlo. Si no funciona, borre todo y restaure una copia.</string>
-  <string name="webview_outdated">Para mostrar sus mensajes, Driftpost necesita una versión más nueva de «Android System WebView» o «Chrome». Actualícela. Mientras tanto, los mensajes siguen viajando.</string>
+  <string name="webview_outdated">Para mostrar mensajes, Driftpost necesita un “Android System WebView” o “Chrome” más reciente. Actualice esa aplicación donde tenga internet.</string>
   <string name="page_stopped">Android cerró esta pantalla para liberar memoria. Sus mensajes están a salvo.</string>
 
   <string name="service_channel">En segundo plano</string>
   <string name="service_running">Listo para pasar mensajes</string>
+  <string name="service_stopped">Driftpost se detuvo. Toque para iniciarlo.</string>
   <string name="messages_channel">Mensajes nuevos</string>
   <string name="new_message">Mensaje nuevo</string>
 </resources>

@@ -43,17 +43,18 @@
   <string name="background_title">लोकेसन सधैँ</string>
   <string name="background_reason">फोन पुनः सुरु भएपछि पनि काम गरिरहन। “सधैँ अनुमति दिनुहोस्” रोज्नुहोस्।</string>
   <string name="gps_title">लोकेसन खुला</string>
-  <string name="gps_reason">तपाईं हिँडेपछि मात्र Driftpost ले उपग्रह प्रयोग गर्छ।</string>
+  <string name="gps_reason">तपाईं हिँडेपछि मात्र Driftpost ले भू-उपग्रह प्रयोग गर्छ। Android 10 र 11 मा स्थानबिना अरू फोन पनि भेट्दैन।</string>
   <string name="notifications_title">सूचना</string>
   <string name="notifications_reason">सन्देश आएको जानकारी दिन। तपाईंले नरोजेसम्म नाम वा पाठ देखिँदैन।</string>
   <string name="battery_title">स्क्रिन बन्द हुँदा पनि चल्ने</string>
-  <string name="battery_reason">नत्र फोन खल्तीमा हुँदा Android ले Driftpost रोक्छ र बाटोमा भेटिने मानिससँग सन्देश साटिँदैन।</string>
+  <string name="battery_reason">नत्र खल्तीमा हुँदा Android ले Driftpost रोक्छ: बाटोमा भेटिने मानिस छुट्छन्, र केही फोनलाई पछ्याउन सजिलो हुन्छ।</string>
+  <string name="saver_title">ब्याट्री सेभर बन्द</string>
+  <string name="saver_reason">ब्याट्री सेभरले खल्तीमा हुँदा स्थान बन्द गर्छ, त्यसैले यात्रामा फोनले सन्देश बोक्न छोड्छ।</string>
   <string name="vendor_title">Driftpost अझै रोकिएमा</string>
   <string name="vendor_text">धेरै फोनमा अर्को ब्याट्री सेभर पनि हुन्छ। एपको सेटिङमा Battery लाई “Unrestricted” राख्नुहोस्, र “Autostart” वा “Run in background” देखिए खोल्नुहोस्।</string>
   <string name="open_app_settings">एपको सेटिङ खोल्नुहोस्</string>
   <string name="device_name_title">तपाईंको फोनको नाम</string>
-  <string name="device_name_text">Android को यो संस्करणमा नजिकको जोसुकैले तपाईंको फोनको ब्लुटुथ नाम पढेर तपाईंलाई पछ्याउन सक्छ। नाम बदलेर “Android” राख्नुहोस्।</string>
-  <string name="open_bluetooth_settings">ब्लुटुथ सेटिङ खोल्नुहोस्</string>
+  <string name="device_name_text">नजिकको जोसुकैले फोनको ब्लुटुथ नामबाट तपाईंलाई पछ्याउन सक्छ, त्यसैले Driftpost ले यसलाई “Android” बनाउँछ। नभए आफैं बदल्नुहोस्।</string>
   <string name="no_bluetooth_title">यो फोनलाई रिलेको वाइफाइ चाहिन्छ</string>
   <string name="no_bluetooth_text">यसले ब्लुटुथबाट सन्देश पठाउन सक्दैन, त्यसका लागि Android 10 चाहिन्छ। दर्ता हुन, पठाउन र पाउन रिलेको वाइफाइ मा मात्र सकिन्छ।</string>
 
@@ -64,9 +65,11 @@
   <string name="preview_title">सूचनामा पाठ</string>
   <string name="preview_text">तपाईंको स्क्रिन हेर्ने जोसुकैले पठाउनेको नाम र सन्देश देख्छ। Driftpost मा लक राखेको बेला यो लागू हुँदैन।</string>
   <string name="wifi_title">रिलेको वाइफाइ प्रयोग गर्नुहोस्</string>
-  <string name="wifi_text">ब्लुटुथभन्दा छिटो, तर रिलेले यो फोन चिन्न र गाउँगाउँमा पछ्याउन सक्छन्।</string>
+  <string name="wifi_text">त्यसपछि रिलेहरूले यो फोन चिनेर गाउँगाउँमा पछ्याउन सक्छन्।</string>
   <string name="wifi_failed">Android ले “Driftpost” नेटवर्क बदलेन। वाइफाइ सेटिङमा गएर यसमा जोडिनुहोस् वा यसलाई हटाउनुहोस्।</string>
   <string name="share_app">यो एप नजिकको फोनमा पठाउनुहोस्</string>
+  <string name="share_zip">ZIP फाइलका रूपमा ब्लुटुथबाट पठाउनुहोस्</string>
+  <string name="share_zip_text">धेरै फोनले ब्लुटुथबाट एप ZIP फाइलमा मात्र लिन्छन्। अर्को फोनमा यसलाई “Files” ले खोल्नुहोस्।</string>
 
   <string name="locked_title">Driftpost लक छ</string>
   <string name="locked_text">फोनको पिन, प्याटर्न वा पासवर्ड प्रयोग गर्नुहोस्।</string>
@@ -78,11 +81,12 @@
   <string name="wipe_confirm">अहिले मेटाउनुहोस्</string>
 
   <string name="store_failed">Driftpost ले आफ्नो डाटा खोल्न सकेन। केही ठाउँ खाली गर्नुहोस्, फोन पुनः सुरु गर्नुहोस् र फेरि प्रयास गर्नुहोस्। नभए सबै मेटाएर ब्याकअपबाट फर्काउनुहोस्।</string>
-  <string name="webview_outdated">सन्देश देखाउन Driftpost लाई नयाँ “Android System WebView” वा “Chrome” चाहिन्छ। त्यो एप अपडेट गर्नुहोस्। त्यतिन्जेल पनि सन्देश आउजाउ गर्छन्।</string>
+  <string name="webview_outdated">सन्देश देखाउन Driftpost लाई नयाँ “Android System WebView” वा “Chrome” चाहिन्छ। इन्टरनेट भएको ठाउँमा त्यो एप अपडेट गर्नुहोस्।</string>
   <string name="page_stopped">मेमोरी खाली गर्न Android ले यो स्क्रिन बन्द गर्‍यो। तपाईंका सन्देश सुरक्षित छन्।</string>
 
   <string name="service_channel">पृष्ठभूमिमा चलिरहेको</string>
   <string name="service_running">सन्देश साट्न तयार</string>
+  <string name="service_stopped">Driftpost रोकियो। सुरु गर्न थिच्नुहोस्।</string>
   <string name="messages_channel">नयाँ सन्देश</string>
   <string name="new_message">नयाँ सन्देश</string>
 </resources>

@@ -43,17 +43,18 @@
   <string name="background_title">Location all the time</string>
   <string name="background_reason">To keep working after the phone restarts. Choose “Allow all the time”.</string>
   <string name="gps_title">Location on</string>
-  <string name="gps_reason">Driftpost uses the satellites only after you have moved.</string>
+  <string name="gps_reason">Driftpost uses the satellites only after you have moved. On Android 10 and 11, it also cannot find other phones without location.</string>
   <string name="notifications_title">Notifications</string>
   <string name="notifications_reason">To tell you that a message has come. They show no name or text unless you choose so.</string>
   <string name="battery_title">Run with the screen off</string>
-  <string name="battery_reason">Otherwise Android pauses Driftpost in your pocket, and you miss the people you pass.</string>
+  <string name="battery_reason">Otherwise Android pauses Driftpost in your pocket: you miss the people you pass, and some phones are easier to follow.</string>
+  <string name="saver_title">Battery Saver off</string>
+  <string name="saver_reason">Battery Saver turns location off in your pocket, so the phone stops carrying messages when you travel.</string>
   <string name="vendor_title">If Driftpost still stops</string>
   <string name="vendor_text">Many phones have a second battery saver. In the app\'s settings, set Battery to “Unrestricted”, and switch on “Autostart” or “Run in background” if you see them.</string>
   <string name="open_app_settings">Open the app\'s settings</string>
   <string name="device_name_title">Your phone\'s name</string>
-  <string name="device_name_text">On this Android version, anyone nearby can read your phone\'s Bluetooth name and follow you by it. Change it to “Android”.</string>
-  <string name="open_bluetooth_settings">Open Bluetooth settings</string>
+  <string name="device_name_text">Anyone nearby could follow you by your phone\'s Bluetooth name, so Driftpost changes it to “Android”. If that fails, change it yourself.</string>
   <string name="no_bluetooth_title">This phone needs a relay\'s Wi-Fi</string>
   <string name="no_bluetooth_text">It cannot pass messages by Bluetooth, which needs Android 10. It enrolls, sends and receives only on a relay\'s Wi-Fi.</string>
 
@@ -64,9 +65,11 @@
   <string name="preview_title">Text in notifications</string>
   <string name="preview_text">Shows the sender and the message to anyone who sees your screen. It has no effect while Driftpost has a lock.</string>
   <string name="wifi_title">Use relays\' Wi-Fi</string>
-  <string name="wifi_text">Faster than Bluetooth, but relays can then recognize this phone and follow it from village to village.</string>
+  <string name="wifi_text">Relays can then recognize this phone and follow it from village to village.</string>
   <string name="wifi_failed">Android did not change the network “Driftpost”. Join it or forget it in the Wi-Fi settings.</string>
   <string name="share_app">Send this app to a nearby phone</string>
+  <string name="share_zip">Send it by Bluetooth, as a ZIP file</string>
+  <string name="share_zip_text">Most phones accept the app by Bluetooth only in a ZIP file. Open it with “Files” on the other phone.</string>
 
   <string name="locked_title">Driftpost is locked</string>
   <string name="locked_text">Use the phone\'s PIN, pattern or password.</string>
@@ -78,11 +81,12 @@
   <string name="wipe_confirm">Erase now</string>
 
   <string name="store_failed">Driftpost cannot open its data. Free some storage space, restart the phone, and try again. If that fails, erase everything and restore a backup.</string>
-  <string name="webview_outdated">To show your messages, Driftpost needs a newer “Android System WebView” or “Chrome”. Update that app. Messages still travel meanwhile.</string>
+  <string name="webview_outdated">To show messages, Driftpost needs a newer “Android System WebView” or “Chrome”. Update that app where you have internet.</string>
   <string name="page_stopped">Android closed this screen to free memory. Your messages are safe.</string>
 
   <string name="service_channel">Running in the background</string>
   <string name="service_running">Ready to pass messages</string>
+  <string name="service_stopped">Driftpost has stopped. Tap to start it.</string>
   <string name="messages_channel">New messages</string>
   <string name="new_message">New message</string>
 </resources>

@@ -1,5 +1,11 @@
 package org.driftpost.android;
 
+import java.io.UncheckedIOException;
+import java.util.zip.ZipOutputStream;
+import java.util.zip.ZipEntry;
+import java.nio.file.Files;
+import java.io.FileOutputStream;
+import java.io.IOException;
 import android.content.ContentProvider;
 import android.content.ContentValues;
 import android.content.Context;
@@ -15,15 +21,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets the share target that the owner picks read the installed APK, and nothing else. */
 public final class ApkProvider extends ContentProvider {
-  private static final String FILE_NAME = "driftpost.apk";
-  private static final String MIME_TYPE = "application/vnd.android.package-archive";
+  /** Stock Android refuses an APK over Bluetooth, and accepts a ZIP file that holds one. */
+  public enum Format {
+    APK("driftpost.apk", "application/vnd.android.package-archive"),
+    ZIP("driftpost.zip", "application/zip");
 
-  public static Intent createShareIntent(Context context) {
-    Uri uri = Uri.parse("content://" + context.getPackageName() + ".apk/" + FILE_NAME);
+    private final String fileName;
+    private final String mimeType;
+
+    Format(String fileName, String mimeType) {
+      this.fileName = fileName;
+      this.mimeType = mimeType;
+    }
+  }
+
+  /** An update of the app ends the process, so a ZIP file that it wrote holds the current APK. */
+  private @Nullable File zipFile;
+
+  public static Intent createShareIntent(Context context, Format format) {
+    Uri uri = Uri.parse("content://" + context.getPackageName() + ".apk/" + format.fileName);
     // Bluetooth does not offer itself for the APK's own MIME type.
     Intent intent =
         new Intent(Intent.ACTION_SEND)
-            .setType("application/*")
+            .setType(format == Format.APK ? "application/*" : format.mimeType)
             .putExtra(Intent.EXTRA_STREAM, uri)
             .addFlags(Intent.FLAG_GRANT_READ_URI_PERMISSION);
     return Intent.createChooser(intent, null);
@@ -36,12 +56,12 @@ public final class ApkProvider extends ContentProvider {
 
   @Override
   public String getType(Uri uri) {
-    return MIME_TYPE;
+    return getFormat(uri).mimeType;
   }
 
   @Override
   public ParcelFileDescriptor openFile(Uri uri, String mode) throws FileNotFoundException {
-    return ParcelFileDescriptor.open(getApkFile(), ParcelFileDescriptor.MODE_READ_ONLY);
+    return ParcelFileDescriptor.open(getFile(uri), ParcelFileDescriptor.MODE_READ_ONLY);
   }
 
   @Override
@@ -58,8 +78,8 @@ public final class ApkProvider extends ContentProvider {
                 : projection);
     cursor
         .newRow()
-        .add(OpenableColumns.DISPLAY_NAME, FILE_NAME)
-        .add(OpenableColumns.SIZE, getApkFile().length());
+        .add(OpenableColumns.DISPLAY_NAME, getFormat(uri).fileName)
+        .add(OpenableColumns.SIZE, getFile(uri).length());
     return cursor;
   }
 
@@ -78,11 +98,30 @@ public final class ApkProvider extends ContentProvider {
     throw createReadOnlyError();
   }
 
-  private File getApkFile() {
-    return new File(getContext().getApplicationInfo().publicSourceDir);
+  private static Format getFormat(Uri uri) {
+    return Format.ZIP.fileName.equals(uri.getLastPathSegment()) ? Format.ZIP : Format.APK;
+  }
+
+  private synchronized File getFile(Uri uri) {
+    File apk = new File(getContext().getApplicationInfo().publicSourceDir);
+    if (getFormat(uri) == Format.APK) {
+      return apk;
+    }
+    if (zipFile == null || !zipFile.exists()) {
+      File file = new File(getContext().getCacheDir(), Format.ZIP.fileName);
+      zipFile = null;
+      try (ZipOutputStream zip = new ZipOutputStream(new FileOutputStream(file))) {
+        zip.putNextEntry(new ZipEntry(Format.APK.fileName));
+        Files.copy(apk.toPath(), zip);
+      } catch (IOException e) {
+        throw new IllegalStateException("cannot write " + file, e);
+      }
+      zipFile = file;
+    }
+    return zipFile;
   }
 
   private static UnsupportedOperationException createReadOnlyError() {
-    return new UnsupportedOperationException(FILE_NAME + " is read-only");
+    return new UnsupportedOperationException("the shared app is read-only");
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.android;
 
+import org.driftpost.android.background.RelayWifi;
+import org.driftpost.android.compat.Api28;
 import android.Manifest.permission;
 import android.app.NotificationManager;
 import android.bluetooth.BluetoothAdapter;
@@ -21,11 +23,13 @@ import org.driftpost.android.background.AndroidBleRadio;
 public enum Requirement {
   NEARBY_DEVICES(R.string.nearby_title, R.string.nearby_reason, "permission_missing"),
   BLUETOOTH(R.string.bluetooth_title, R.string.bluetooth_reason, "bluetooth_off"),
+  DEVICE_NAME(R.string.device_name_title, R.string.device_name_text, "device_name_visible"),
   LOCATION(R.string.location_title, R.string.location_reason, "permission_missing"),
   BACKGROUND_LOCATION(R.string.background_title, R.string.background_reason, "permission_missing"),
   GPS(R.string.gps_title, R.string.gps_reason, "location_off"),
   NOTIFICATIONS(R.string.notifications_title, R.string.notifications_reason, "permission_missing"),
-  BATTERY(R.string.battery_title, R.string.battery_reason, "battery_restricted");
+  BATTERY(R.string.battery_title, R.string.battery_reason, "battery_restricted"),
+  BATTERY_SAVER(R.string.saver_title, R.string.saver_reason, "battery_saver");
 
   public final int titleId;
   public final int reasonId;
@@ -58,9 +62,10 @@ public enum Requirement {
     return switch (this) {
       case NEARBY_DEVICES ->
           Build.VERSION.SDK_INT >= Build.VERSION_CODES.S && AndroidBleRadio.isSupported(context);
-      case BLUETOOTH -> AndroidBleRadio.isSupported(context);
+      case BLUETOOTH, DEVICE_NAME -> AndroidBleRadio.isSupported(context);
       case BACKGROUND_LOCATION -> Build.VERSION.SDK_INT >= Build.VERSION_CODES.Q;
       case GPS -> context.getPackageManager().hasSystemFeature(PackageManager.FEATURE_LOCATION_GPS);
+      case BATTERY_SAVER -> Build.VERSION.SDK_INT >= Build.VERSION_CODES.P;
       case LOCATION, NOTIFICATIONS, BATTERY -> true;
     };
   }
@@ -75,6 +80,8 @@ public enum Requirement {
         BluetoothAdapter adapter = context.getSystemService(BluetoothManager.class).getAdapter();
         yield adapter != null && adapter.isEnabled();
       }
+      case DEVICE_NAME -> AndroidBleRadio.hasGenericName(context);
+      case BATTERY_SAVER -> Api28.hasLocationWithScreenOff(context);
       case GPS ->
           context
               .getSystemService(LocationManager.class)
@@ -103,7 +110,7 @@ public enum Requirement {
           Build.VERSION.SDK_INT >= Build.VERSION_CODES.TIRAMISU
               ? List.of(permission.POST_NOTIFICATIONS)
               : List.of();
-      case BLUETOOTH, GPS, BATTERY -> List.of();
+      case BLUETOOTH, DEVICE_NAME, GPS, BATTERY, BATTERY_SAVER -> List.of();
     };
   }
 
@@ -115,7 +122,8 @@ public enum Requirement {
   /** Returns the system screen on which the owner can meet the requirement. */
   public Intent createSettingsIntent(Context context) {
     return switch (this) {
-      case BLUETOOTH -> new Intent(Settings.ACTION_BLUETOOTH_SETTINGS);
+      case BLUETOOTH, DEVICE_NAME -> new Intent(Settings.ACTION_BLUETOOTH_SETTINGS);
+      case BATTERY_SAVER -> new Intent(Settings.ACTION_BATTERY_SAVER_SETTINGS);
       case GPS -> new Intent(Settings.ACTION_LOCATION_SOURCE_SETTINGS);
       case BATTERY ->
           new Intent(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS, getPackageUri(context));

@@ -1,5 +1,6 @@
 package org.driftpost.android;
 
+import java.security.ProviderException;
 import android.security.keystore.KeyGenParameterSpec;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,6 +24,9 @@ import javax.crypto.spec.SecretKeySpec;
 public final class FakeKeystore extends Provider {
   public static final Map<String, SecretKey> KEYS = new ConcurrentHashMap<>();
 
+  /** Makes each use of a key fail as a vendor's Keystore can. */
+  public static volatile boolean failing;
+
   private static final long serialVersionUID = 1;
   private static final String NAME = "AndroidKeyStore";
 
@@ -36,8 +40,15 @@ public final class FakeKeystore extends Provider {
   /** Installs an empty key store. */
   static void install() {
     KEYS.clear();
+    failing = false;
     Security.removeProvider(NAME);
     Security.addProvider(new FakeKeystore());
+  }
+
+  private static void checkWorking() {
+    if (failing) {
+      throw new ProviderException("Keystore operation failed");
+    }
   }
 
   public static final class Generator extends KeyGeneratorSpi {
@@ -56,6 +67,7 @@ public final class FakeKeystore extends Provider {
 
     @Override
     protected SecretKey engineGenerateKey() {
+      checkWorking();
       byte[] bytes = new byte[specification.getKeySize() / Byte.SIZE];
       new SecureRandom().nextBytes(bytes);
       SecretKey key = new SecretKeySpec(bytes, "AES");
@@ -67,6 +79,7 @@ public final class FakeKeystore extends Provider {
   public static final class Store extends KeyStoreSpi {
     @Override
     public Key engineGetKey(String alias, char[] password) {
+      checkWorking();
       return KEYS.get(alias);
     }
 

@@ -1,5 +1,6 @@
 package org.driftpost.android.background;
 
+import org.driftpost.android.Requirement;
 import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothDevice;
 import android.bluetooth.BluetoothManager;
@@ -30,12 +31,16 @@ import org.driftpost.host.ble.ThreadedChannel;
 import org.driftpost.host.ble.ThreadedRadio;
 import org.jspecify.annotations.Nullable;
 
-/** The phone's Bluetooth adapter. It never bonds, and never advertises the phone's name. */
+/** The phone's Bluetooth adapter. It never bonds, and keeps the phone's name generic. */
 public final class AndroidBleRadio extends ThreadedRadio {
+  /** On every Android version, a device that the phone dials can read its name. */
+  private static final String GENERIC_NAME = "Android";
+
   private static final ParcelUuid SERVICE_UUID = new ParcelUuid(Advertisement.SERVICE_UUID);
   private static final int DURATION_UNIT_MILLIS = 10;
   private static final int DYNAMIC_PSM_COUNT = 0x100 - Advertisement.MIN_PSM;
 
+  private final Context context;
   private final BluetoothAdapter adapter;
   private final Runnable wakeUp;
   private @Nullable BluetoothServerSocket listener;
@@ -45,6 +50,7 @@ public final class AndroidBleRadio extends ThreadedRadio {
 
   public AndroidBleRadio(Context context, Runnable wakeUp) {
     super(wakeUp);
+    this.context = context;
     this.wakeUp = wakeUp;
     adapter = context.getSystemService(BluetoothManager.class).getAdapter();
   }
@@ -52,6 +58,16 @@ public final class AndroidBleRadio extends ThreadedRadio {
   public static boolean isSupported(Context context) {
     return Build.VERSION.SDK_INT >= Build.VERSION_CODES.Q
         && context.getPackageManager().hasSystemFeature(PackageManager.FEATURE_BLUETOOTH_LE);
+  }
+
+  /** Returns true also while Bluetooth is off or not permitted, since nobody can read the name. */
+  public static boolean hasGenericName(Context context) {
+    BluetoothAdapter adapter = context.getSystemService(BluetoothManager.class).getAdapter();
+    try {
+      return adapter == null || !adapter.isEnabled() || GENERIC_NAME.equals(adapter.getName());
+    } catch (SecurityException e) {
+      return true;
+    }
   }
 
   @Override
@@ -67,15 +83,31 @@ public final class AndroidBleRadio extends ThreadedRadio {
       if (scanner == null || !adapter.isEnabled()) {
         return;
       }
+      if (!hasGenericName(context)) {
+        adapter.setName(GENERIC_NAME);
+      }
       int psm = Api29.getPsm(openListener());
       BluetoothLeAdvertiser advertiser = adapter.getBluetoothLeAdvertiser();
       if (advertiser != null) {
         advertising = startAdvertising(advertiser, new Advertisement(psm, token), durationMillis);
       }
-      scan = startScan(scanner);
+      scan = startScan(scanner, Advertisement.isActive(token));
     } catch (IOException | SecurityException | IllegalStateException e) {
       // Bluetooth has just been switched off, or lacks its permission. The page shows both.
       stopScanAndAdvertising();
+    }
+  }
+
+  @Override
+  public void resumeAdvertising(int remainingMillis) {
+    AdvertisingSet set = advertising == null ? null : advertising.timedSet;
+    // A duration of 0 would mean no limit.
+    if (set != null && remainingMillis >= DURATION_UNIT_MILLIS) {
+      try {
+        set.enableAdvertising(true, remainingMillis / DURATION_UNIT_MILLIS, 0);
+      } catch (SecurityException e) {
+        stopScanAndAdvertising();
+      }
     }
   }
 
@@ -147,27 +179,30 @@ public final class AndroidBleRadio extends ThreadedRadio {
     }
     AdvertiseData data =
         new AdvertiseData.Builder().addServiceData(SERVICE_UUID, content.encode()).build();
-    Advertising callback = new Advertising(advertiser);
+    // An exempt app's alarm ends the token on time, and Android resumes an advertisement without a
+    // duration after each connection.
+    boolean timed = !Requirement.BATTERY.isMet(context);
+    Advertising callback = new Advertising(advertiser, timed);
     advertiser.startAdvertisingSet(
         parameters.build(),
         data,
         null,
         null,
         null,
-        durationMillis / DURATION_UNIT_MILLIS,
+        timed ? durationMillis / DURATION_UNIT_MILLIS : 0,
         0,
         callback);
     return callback;
   }
 
   /** A scan without a filter would stop when the screen goes off. */
-  private Scan startScan(BluetoothLeScanner scanner) {
+  private Scan startScan(BluetoothLeScanner scanner, boolean active) {
     ScanFilter filter =
         new ScanFilter.Builder()
             .setServiceData(SERVICE_UUID, new byte[] {Advertisement.VERSION})
             .build();
-    ScanSettings settings =
-        new ScanSettings.Builder().setScanMode(ScanSettings.SCAN_MODE_LOW_POWER).build();
+    int mode = active ? ScanSettings.SCAN_MODE_BALANCED : ScanSettings.SCAN_MODE_LOW_POWER;
+    ScanSettings settings = new ScanSettings.Builder().setScanMode(mode).build();
     Scan callback = new Scan(scanner);
     scanner.startScan(List.of(filter), settings, callback);
     return callback;
@@ -215,22 +250,30 @@ public final class AndroidBleRadio extends ThreadedRadio {
 
   private final class Advertising extends AdvertisingSetCallback {
     final BluetoothLeAdvertiser advertiser;
+    final boolean timed;
     volatile boolean stopped;
 
-    Advertising(BluetoothLeAdvertiser advertiser) {
+    /** Null unless the advertisement has started, with a duration. */
+    volatile @Nullable AdvertisingSet timedSet;
+
+    Advertising(BluetoothLeAdvertiser advertiser, boolean timed) {
+      this.timed = timed;
       this.advertiser = advertiser;
     }
 
     @Override
     public void onAdvertisingSetStarted(AdvertisingSet set, int txPower, int status) {
       stopped = status != ADVERTISE_SUCCESS;
+      timedSet = timed && !stopped ? set : null;
     }
 
     /** The end of the duration arrives here, and wakes a sleeping phone for the next token. */
     @Override
     public void onAdvertisingEnabled(AdvertisingSet set, boolean enabled, int status) {
       stopped = !enabled;
-      wakeUp.run();
+      if (stopped) {
+        wakeUp.run();
+      }
     }
   }
 

@@ -64,6 +64,7 @@ public final class NodeService extends Service {
     IntentFilter filter = new IntentFilter(ACTION_WAKE_UP);
     filter.addAction(BluetoothAdapter.ACTION_STATE_CHANGED);
     filter.addAction(LocationManager.PROVIDERS_CHANGED_ACTION);
+    filter.addAction(Intent.ACTION_SCREEN_ON);
     // The Bluetooth process is another app, and a spurious broadcast only causes a poll.
     registerReceiver(wakeUpReceiver, filter, Context.RECEIVER_EXPORTED);
     app.getController().addChangeListener(notifier);
@@ -71,7 +72,15 @@ public final class NodeService extends Service {
 
   @Override
   public int onStartCommand(@Nullable Intent intent, int flags, int startId) {
-    enterForeground(notifier.createServiceNotification());
+    try {
+      enterForeground(notifier.createServiceNotification());
+    } catch (IllegalStateException e) {
+      // From Android 12, a restart without the battery exemption may be refused. A tap is not.
+      notifier.notifyStopped();
+      stopSelf();
+      return START_NOT_STICKY;
+    }
+    notifier.cancelStopped();
     wakeUpLoop(/* afterSettingsChange= */ true);
     attachTransport();
     return START_STICKY;

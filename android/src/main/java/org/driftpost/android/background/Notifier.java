@@ -18,6 +18,7 @@ import org.driftpost.host.api.Json;
 final class Notifier implements Runnable {
   static final int SERVICE_ID = 1;
   static final int MESSAGES_ID = 2;
+  static final int STOPPED_ID = 3;
 
   private static final String SERVICE_CHANNEL = "service";
   private static final String MESSAGES_CHANNEL = "messages";
@@ -51,6 +52,17 @@ final class Notifier implements Runnable {
         .setVisibility(Notification.VISIBILITY_SECRET)
         .setOngoing(true)
         .build();
+  }
+
+  /** Asks the owner to open the app, which starts the service. */
+  void notifyStopped() {
+    notifications.notify(
+        STOPPED_ID,
+        createBuilder(MESSAGES_CHANNEL).setContentTitle(getText(R.string.service_stopped)).build());
+  }
+
+  void cancelStopped() {
+    notifications.cancel(STOPPED_ID);
   }
 
   @Override

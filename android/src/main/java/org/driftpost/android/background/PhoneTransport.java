@@ -1,5 +1,6 @@
 package org.driftpost.android.background;
 
+import android.os.PowerManager;
 import android.content.Context;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class PhoneTransport implements Transport {
 
   private final AppContext app;
   private final EventLoop loop;
+  private final PowerManager power;
   private final SleepController sleep;
   private final RelayWifi relayWifi;
   private final PositionTracker position;
@@ -37,6 +39,7 @@ final class PhoneTransport implements Transport {
   PhoneTransport(Context context, AppContext app, EventLoop loop) {
     this.app = app;
     this.loop = loop;
+    power = context.getSystemService(PowerManager.class);
     sleep = new SleepController(context, loop);
     relayWifi = new RelayWifi(context, app.getSettings(), sleep::wakeUp);
     wifi = new WifiTransport(loop, relayWifi::getAddress);
@@ -70,6 +73,10 @@ final class PhoneTransport implements Transport {
     }
     long deadlineMillis = nowMillis + MAX_SLEEP_MILLIS;
     for (Transport transport : transports) {
+      if (transport instanceof BleTransport link) {
+        // Any use of the phone counts, so that a peer cannot tell when its owner writes.
+        link.setActive(position.isMoving() || power.isInteractive());
+      }
       try {
         deadlineMillis = Math.min(deadlineMillis, transport.poll(node, nowMillis));
       } catch (IOException | RuntimeException e) {

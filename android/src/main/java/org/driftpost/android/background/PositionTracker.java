@@ -10,43 +10,35 @@ import org.driftpost.host.loop.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the node's position current, and uses the satellite receiver only after the phone has
- * moved. Until it moves again, the node gets the same fix anew. The coordinates stay in memory.
+ * Tells the node when the phone moves, and uses the satellite receiver only after it has. The node
+ * keeps a fix until the phone has moved for long enough to have left the zone.
  */
 public final class PositionTracker implements Transport {
-  /** A node uploads to a relay only with a fix that is under 5 minutes old. */
   static final long FIX_INTERVAL_MILLIS = 4 * 60_000;
 
   /** A receiver with no assistance data needs about a minute under an open sky. */
   static final long FIX_TIMEOUT_MILLIS = 90_000;
 
+  /** Also the interval for a phone that moves only a few steps at a time, as indoors. */
   static final long MAX_RETRY_MILLIS = 32 * 60_000;
 
   /** A phone that moves after a night indoors may be setting out, so its backoff is shorter. */
   static final long MAX_MOVING_RETRY_MILLIS = 8 * 60_000;
 
-  static final long REPEAT_INTERVAL_MILLIS = 60_000;
-
   private final PositionSensors sensors;
+  private final MotionDetector motion;
   private final Runnable wakeUp;
   private final Queue<CompletableFuture<Boolean>> requests = new ConcurrentLinkedQueue<>();
 
-  /** The last fix, as long as the phone is known not to have moved since. */
-  private @Nullable Fix currentFix;
-
-  /** Whether the phone may have moved since the receiver was last switched on. */
-  private boolean moved;
-
   private boolean receiving;
   private boolean receiverUnavailable;
-  private long receiverEndMillis;
+  private long lastAttemptMillis;
   private long nextFixMillis = Long.MIN_VALUE;
-  private long motionRetryMillis = Long.MAX_VALUE;
   private long retryMillis = FIX_INTERVAL_MILLIS;
-  private long nextRepeatMillis;
 
   PositionTracker(PositionSensors sensors, Runnable wakeUp) {
     this.sensors = sensors;
+    motion = new MotionDetector(sensors);
     this.wakeUp = wakeUp;
   }
 
@@ -58,6 +50,10 @@ public final class PositionTracker implements Transport {
     return request;
   }
 
+  boolean isMoving() {
+    return motion.isMoving();
+  }
+
   /** Lets the next poll try a receiver that was unavailable, as after a permission was granted. */
   void resetBackoff() {
     if (receiverUnavailable) {
@@ -67,22 +63,19 @@ public final class PositionTracker implements Transport {
 
   @Override
   public long poll(Node node, long nowMillis) {
-    if (sensors.pollMotion()) {
-      moved = true;
-      currentFix = null;
-      motionRetryMillis = receiverEndMillis + MAX_MOVING_RETRY_MILLIS;
+    if (motion.poll(nowMillis)) {
+      handleMotion(nowMillis);
     }
+    node.setMoving(motion.isTravelling(nowMillis));
     if (!receiving && (!requests.isEmpty() || getNextFixMillis(node) <= nowMillis)) {
       startFix(nowMillis);
     }
     if (receiving) {
       pollReceiver(node, nowMillis);
     }
-    // This sets no deadline: an encounter begins with a poll, and that is when the fix is needed.
-    if (currentFix != null && nextRepeatMillis <= nowMillis) {
-      applyFix(node, currentFix, nowMillis);
-    }
-    return receiving ? receiverEndMillis : getNextFixMillis(node);
+    return Math.min(
+        motion.getDeadlineMillis(),
+        receiving ? lastAttemptMillis + FIX_TIMEOUT_MILLIS : getNextFixMillis(node));
   }
 
   @Override
@@ -97,47 +90,47 @@ public final class PositionTracker implements Transport {
     completeRequests(false);
   }
 
+  private void handleMotion(long nowMillis) {
+    long delayMillis =
+        motion.isTravelling(nowMillis)
+            ? Math.min(retryMillis, MAX_MOVING_RETRY_MILLIS)
+            : MAX_RETRY_MILLIS;
+    nextFixMillis = Math.min(nextFixMillis, lastAttemptMillis + delayMillis);
+  }
+
   private long getNextFixMillis(Node node) {
-    boolean needed = currentFix == null && node.getNetwork().getZoneMap().getZoneCount() > 1;
-    return needed ? Math.min(nextFixMillis, motionRetryMillis) : Long.MAX_VALUE;
+    return node.getNetwork().getZoneMap().getZoneCount() > 1 ? nextFixMillis : Long.MAX_VALUE;
   }
 
   private void startFix(long nowMillis) {
-    motionRetryMillis = Long.MAX_VALUE;
     receiving = sensors.startReceiver();
     receiverUnavailable = !receiving;
-    if (receiving) {
-      // Armed only here, since the sensor would wake a walker's phone every few seconds.
-      moved = !sensors.watchMotion();
-      receiverEndMillis = nowMillis + FIX_TIMEOUT_MILLIS;
-    } else {
-      nextFixMillis = nowMillis + FIX_INTERVAL_MILLIS;
+    lastAttemptMillis = nowMillis;
+    nextFixMillis = receiving ? Long.MAX_VALUE : nowMillis + FIX_INTERVAL_MILLIS;
+    if (!receiving) {
       completeRequests(false);
     }
   }
 
   private void pollReceiver(Node node, long nowMillis) {
     Fix fix = sensors.pollFix();
-    if (fix == null && nowMillis < receiverEndMillis) {
+    if (fix == null && nowMillis < lastAttemptMillis + FIX_TIMEOUT_MILLIS) {
       return;
     }
     receiving = false;
     sensors.stopReceiver();
     if (fix == null) {
-      nextFixMillis = nowMillis + retryMillis;
+      // A phone that has walked indoors keeps its zone, and needs no fix until it moves again.
+      if (node.getStatus().positionNeeded()) {
+        nextFixMillis = Math.min(nextFixMillis, nowMillis + retryMillis);
+      }
       retryMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryMillis);
     } else {
-      nextFixMillis = nowMillis + FIX_INTERVAL_MILLIS;
       retryMillis = FIX_INTERVAL_MILLIS;
-      currentFix = moved ? null : fix;
-      applyFix(node, fix, nowMillis);
+      node.setPosition(
+          node.getNetwork().getProjection().toPosition(fix.latitude(), fix.longitude()));
     }
     completeRequests(fix != null);
-  }
-
-  private void applyFix(Node node, Fix fix, long nowMillis) {
-    nextRepeatMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
-    node.setPosition(node.getNetwork().getProjection().toPosition(fix.latitude(), fix.longitude()));
   }
 
   private void completeRequests(boolean fixed) {

@@ -17,7 +17,7 @@ import org.driftpost.android.AppSettings;
 import org.driftpost.android.compat.Api29;
 import org.jspecify.annotations.Nullable;
 
-/** Asks Android to join relays' access points (docs/relay-hardware.md), and notices when it has. */
+/** Asks Android to join relays' access points (docs/relay-box.md), and notices when it has. */
 public final class RelayWifi extends ConnectivityManager.NetworkCallback {
   private static final String SSID = "Driftpost";
 
@@ -25,6 +25,7 @@ public final class RelayWifi extends ConnectivityManager.NetworkCallback {
   private static final String DHCP_DOMAIN = "driftpost.internal";
 
   private final ConnectivityManager connectivity;
+  private final WifiManager wifiManager;
   private final WifiManager.MulticastLock broadcastLock;
   private final AppSettings settings;
   private final Runnable wakeUp;
@@ -35,21 +36,20 @@ public final class RelayWifi extends ConnectivityManager.NetworkCallback {
     this.settings = settings;
     this.wakeUp = wakeUp;
     connectivity = context.getSystemService(ConnectivityManager.class);
-    broadcastLock = context.getSystemService(WifiManager.class).createMulticastLock(SSID);
+    wifiManager = context.getSystemService(WifiManager.class);
+    broadcastLock = wifiManager.createMulticastLock(SSID);
     broadcastLock.setReferenceCounted(false);
   }
 
-  /** Adds the relays' network to those that Android joins by itself, or removes it. */
-  public static boolean trySetSavedNetwork(Context context, boolean saved) {
-    WifiManager wifi = context.getApplicationContext().getSystemService(WifiManager.class);
-    if (Build.VERSION.SDK_INT < Build.VERSION_CODES.Q) {
-      return trySetConfiguredNetwork(wifi, saved);
-    }
-    return Api29.trySetSuggestion(wifi, SSID, saved);
+  /** From Android 10, the system stops joining a network that has no internet access. */
+  public static boolean isSupported() {
+    return Build.VERSION.SDK_INT < Build.VERSION_CODES.Q;
   }
 
-  @SuppressWarnings("deprecation") // Android 8 and 9 have no suggestions.
-  private static boolean trySetConfiguredNetwork(WifiManager wifi, boolean saved) {
+  /** Adds the relays' network to those that Android joins by itself, or removes it. */
+  @SuppressWarnings("deprecation") // Only Android 8 and 9 run this.
+  public static boolean trySetSavedNetwork(Context context, boolean saved) {
+    WifiManager wifi = context.getApplicationContext().getSystemService(WifiManager.class);
     String quotedSsid = '"' + SSID + '"';
     if (saved) {
       WifiConfiguration configuration = new WifiConfiguration();
@@ -66,6 +66,11 @@ public final class RelayWifi extends ConnectivityManager.NetworkCallback {
   }
 
   void start() {
+    // Release 0.2.0 offered Wi-Fi on every version, and its suggestion would outlive the switch.
+    if (!isSupported() && settings.isSet(AppSettings.Flag.RELAY_WIFI)) {
+      Api29.removeSuggestions(wifiManager);
+      settings.setFlag(AppSettings.Flag.RELAY_WIFI, false);
+    }
     connectivity.registerNetworkCallback(
         new NetworkRequest.Builder().addTransportType(NetworkCapabilities.TRANSPORT_WIFI).build(),
         this);

@@ -34,17 +34,8 @@ public final class Api29 {
     return device.createInsecureL2capChannel(psm);
   }
 
-  /** Adds or removes the suggestion to join an open network. */
-  public static boolean trySetSuggestion(WifiManager wifi, String ssid, boolean suggested) {
-    WifiNetworkSuggestion.Builder builder = new WifiNetworkSuggestion.Builder().setSsid(ssid);
-    if (Build.VERSION.SDK_INT >= Build.VERSION_CODES.S) {
-      Api31.requestChangingMacAddress(builder);
-    }
-    List<WifiNetworkSuggestion> suggestions = List.of(builder.build());
-    int status =
-        suggested
-            ? wifi.addNetworkSuggestions(suggestions)
-            : wifi.removeNetworkSuggestions(suggestions);
-    return status == WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
+  /** Removes every network that the app has suggested. */
+  public static void removeSuggestions(WifiManager wifi) {
+    wifi.removeNetworkSuggestions(List.of());
   }
 }

@@ -10,8 +10,4 @@ public final class Api31 {
   public static boolean canScheduleExactAlarms(AlarmManager alarms) {
     return alarms.canScheduleExactAlarms();
   }
-
-  static void requestChangingMacAddress(WifiNetworkSuggestion.Builder builder) {
-    builder.setMacRandomizationSetting(WifiNetworkSuggestion.RANDOMIZATION_NON_PERSISTENT);
-  }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.android.node;
 
+import java.security.ProviderException;
 import android.security.keystore.KeyGenParameterSpec;
 import android.security.keystore.KeyProperties;
 import java.io.IOException;
@@ -48,7 +49,7 @@ public final class KeystoreKeyWrapper implements KeyWrapper {
           .put(cipher.getIV())
           .put(ciphertext)
           .array();
-    } catch (GeneralSecurityException e) {
+    } catch (GeneralSecurityException | ProviderException e) {
       throw new IOException("the Keystore cannot encrypt the store's keys", e);
     }
   }
@@ -69,7 +70,7 @@ public final class KeystoreKeyWrapper implements KeyWrapper {
           key,
           new GCMParameterSpec(TAG_BITS, wrapped, Long.BYTES, NONCE_BYTES));
       return cipher.doFinal(wrapped, HEADER_BYTES, wrapped.length - HEADER_BYTES);
-    } catch (GeneralSecurityException e) {
+    } catch (GeneralSecurityException | ProviderException e) {
       throw new IOException("the Keystore cannot decrypt the store's keys", e);
     }
   }
@@ -92,7 +93,7 @@ public final class KeystoreKeyWrapper implements KeyWrapper {
           keyStore.deleteEntry(alias);
         }
       }
-    } catch (GeneralSecurityException e) {
+    } catch (GeneralSecurityException | ProviderException e) {
       throw new IOException("the Keystore cannot delete a key", e);
     }
   }

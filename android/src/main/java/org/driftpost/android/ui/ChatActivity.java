@@ -94,18 +94,11 @@ public final class ChatActivity extends LockableActivity {
   }
 
   private void showPage() {
-    PageView view;
-    try {
-      view = new PageView(this, this::handleRequest, this::handlePageCrash);
-    } catch (AndroidRuntimeException e) {
+    if (PageView.isOutdated(this)) {
       showFailure(R.string.webview_outdated);
       return;
     }
-    if (view.isOutdated()) {
-      view.destroy();
-      showFailure(R.string.webview_outdated);
-      return;
-    }
+    PageView view = new PageView(this, this::handleRequest, this::handlePageCrash);
     page = view;
     setContentView(R.layout.page);
     this.<ViewGroup>findViewById(R.id.page_frame).addView(view);

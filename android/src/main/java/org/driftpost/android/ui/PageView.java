@@ -1,5 +1,6 @@
 package org.driftpost.android.ui;
 
+import android.util.AndroidRuntimeException;
 import android.content.Context;
 import android.net.Uri;
 import android.os.Handler;
@@ -63,9 +64,14 @@ final class PageView extends WebView {
         "DriftpostBridge");
   }
 
-  boolean isOutdated() {
-    Matcher matcher = CHROMIUM_VERSION.matcher(getSettings().getUserAgentString());
-    return matcher.find() && Integer.parseInt(matcher.group(1)) < MIN_CHROMIUM_VERSION;
+  /** Returns whether the phone's WebView is missing or too old for the page. */
+  static boolean isOutdated(Context context) {
+    try {
+      Matcher matcher = CHROMIUM_VERSION.matcher(WebSettings.getDefaultUserAgent(context));
+      return matcher.find() && Integer.parseInt(matcher.group(1)) < MIN_CHROMIUM_VERSION;
+    } catch (AndroidRuntimeException e) {
+      return true;
+    }
   }
 
   void loadPage(String languageTag) {

@@ -1,5 +1,6 @@
 package org.driftpost.android.ui;
 
+import org.driftpost.android.background.RelayWifi;
 import android.os.Build;
 import java.util.Arrays;
 import org.driftpost.android.R;
@@ -39,16 +40,10 @@ public final class PermissionsActivity extends LockableActivity {
     layout.addButton(
         R.string.open_app_settings,
         () -> tryStartForResult(Requirement.createAppDetailsIntent(this), 0));
-    if (!AndroidBleRadio.isSupported(this)) {
+    if (RelayWifi.isSupported()) {
       layout.addHeading(R.string.no_bluetooth_title);
       layout.addParagraph(R.string.no_bluetooth_text);
       SettingsActivity.addWifiSwitch(this, layout);
-    } else if (Build.VERSION.SDK_INT < Build.VERSION_CODES.UPSIDE_DOWN_CAKE) {
-      layout.addHeading(R.string.device_name_title);
-      layout.addParagraph(R.string.device_name_text);
-      layout.addButton(
-          R.string.open_bluetooth_settings,
-          () -> tryStartForResult(Requirement.BLUETOOTH.createSettingsIntent(this), 0));
     }
     layout.addButton(R.style.PrimaryButton, R.string.done, this::finish);
   }

@@ -54,14 +54,22 @@ public final class SettingsActivity extends LockableActivity {
         settings.isSet(Flag.NOTIFICATION_TEXT),
         on -> settings.setFlag(Flag.NOTIFICATION_TEXT, on));
     layout.addParagraph(R.string.preview_text);
-    addWifiSwitch(this, layout);
+    if (RelayWifi.isSupported()) {
+      addWifiSwitch(this, layout);
+    }
 
-    layout.addButton(R.string.share_app, () -> startActivity(ApkProvider.createShareIntent(this)));
+    layout.addButton(R.string.share_app, () -> shareApp(ApkProvider.Format.APK));
+    layout.addButton(R.string.share_zip, () -> shareApp(ApkProvider.Format.ZIP));
+    layout.addParagraph(R.string.share_zip_text);
     layout.addButton(
         R.string.open_code_file,
         () -> tryStartForResult(PickedFiles.createOpenIntent(), CODE_FILE_REQUEST));
     layout.addButton(R.string.wipe_open, () -> openScreen(WipeActivity.class));
     layout.addParagraph(R.string.wipe_hint);
+  }
+
+  private void shareApp(ApkProvider.Format format) {
+    startActivity(ApkProvider.createShareIntent(this, format));
   }
 
   @Override

@@ -68,6 +68,12 @@ public final class SetupActivity extends BaseActivity {
     ScreenLayout layout = new ScreenLayout(this, R.string.app_name);
     addLanguageChoice(layout);
     layout.addParagraph(R.string.welcome_text);
+    // After enrolling, the owner may be where no update is available.
+    if (PageView.isOutdated(this)) {
+      layout.addError(R.string.webview_outdated);
+      layout.addButton(R.string.try_again, this::recreate);
+      return;
+    }
     layout.addHeading(R.string.join_title);
     layout.addParagraph(R.string.join_text);
     if (errorId != NO_ERROR) {

@@ -1,5 +1,19 @@
 package org.driftpost.android.background;
 
+import org.robolectric.annotation.Implements;
+import org.robolectric.annotation.Implementation;
+import org.driftpost.android.Requirement;
+import java.util.List;
+import java.util.ArrayList;
+import android.os.PowerManager;
+import android.content.pm.PackageManager;
+import android.bluetooth.le.ScanSettings;
+import android.bluetooth.le.PeriodicAdvertisingParameters;
+import android.bluetooth.le.BluetoothLeAdvertiser;
+import android.bluetooth.le.AdvertisingSetParameters;
+import android.bluetooth.le.AdvertisingSetCallback;
+import android.bluetooth.le.AdvertisingSet;
+import android.bluetooth.le.AdvertiseData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -87,6 +101,70 @@ public class AndroidBleRadioTest {
   }
 
   @Test
+  public void nameIsMadeGenericAndOtherwiseIsAWarning() {
+    shadowOf(getApplication().getPackageManager())
+        .setSystemFeature(PackageManager.FEATURE_BLUETOOTH_LE, true);
+    adapter.setName("Sita's phone");
+    assertThat(Requirement.DEVICE_NAME.isMet(getApplication())).isFalse();
+
+    radio.restart(3, DURATION_MILLIS);
+
+    assertThat(adapter.getName()).isEqualTo("Android");
+    assertThat(Requirement.DEVICE_NAME.isMet(getApplication())).isTrue();
+  }
+
+  @Test
+  public void activeTokenScansMore() {
+    assertThat(getScanMode()).isEqualTo(ScanSettings.SCAN_MODE_LOW_POWER);
+    radio.restart(1L << 62, DURATION_MILLIS);
+    assertThat(getScanMode()).isEqualTo(ScanSettings.SCAN_MODE_BALANCED);
+  }
+
+  @Test
+  @Config(shadows = {DurationRecorder.class, ResumeRecorder.class})
+  public void advertisementHasDurationAndIsResumedOnlyWithoutBatteryExemption() {
+    DurationRecorder.DURATIONS.clear();
+    for (boolean exempt : new boolean[] {false, true}) {
+      shadowOf(getApplication().getSystemService(PowerManager.class))
+          .setIgnoringBatteryOptimizations(getApplication().getPackageName(), exempt);
+      radio.restart(3, DURATION_MILLIS);
+      radio.resumeAdvertising(20_000);
+      radio.resumeAdvertising(5);
+    }
+
+    assertThat(DurationRecorder.DURATIONS).containsExactly(30_000, 2000, 0);
+  }
+
+  /** Records each duration that the stack gets, in its unit of 10 ms. */
+  @Implements(BluetoothLeAdvertiser.class)
+  public static class DurationRecorder extends ShadowBluetoothLeAdvertiser {
+    static final List<Integer> DURATIONS = new ArrayList<>();
+
+    @Implementation
+    protected void startAdvertisingSet(
+        AdvertisingSetParameters parameters,
+        AdvertiseData data,
+        AdvertiseData scanResponse,
+        PeriodicAdvertisingParameters periodicParameters,
+        AdvertiseData periodicData,
+        int duration,
+        int maxEventCount,
+        AdvertisingSetCallback callback) {
+      DURATIONS.add(duration);
+      callback.onAdvertisingSetStarted(
+          Shadow.newInstanceOf(AdvertisingSet.class), 0, AdvertisingSetCallback.ADVERTISE_SUCCESS);
+    }
+  }
+
+  @Implements(AdvertisingSet.class)
+  public static class ResumeRecorder {
+    @Implementation
+    protected void enableAdvertising(boolean enable, int duration, int maxEventCount) {
+      DurationRecorder.DURATIONS.add(duration);
+    }
+  }
+
+  @Test
   public void failedScanStopsRadio() {
     getScanCallback().onScanFailed(ScanCallback.SCAN_FAILED_INTERNAL_ERROR);
 
@@ -95,6 +173,10 @@ public class AndroidBleRadioTest {
 
   private ShadowBluetoothLeScanner getScanner() {
     return shadowOf(adapter.getBluetoothLeScanner());
+  }
+
+  private int getScanMode() {
+    return getScanner().getActiveScans().get(0).scanSettings().getScanMode();
   }
 
   private ScanCallback getScanCallback() {

@@ -1,5 +1,7 @@
 package org.driftpost.android.background;
 
+import android.app.ForegroundServiceStartNotAllowedException;
+import org.robolectric.annotation.Config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -58,6 +60,20 @@ public class NodeServiceTest {
   }
 
   @Test
+  @Config(sdk = 35)
+  public void refusedRestartAsksOwnerToOpenTheApp() {
+    NodeService service = phone.getService().get();
+    shadowOf(service).setThrowInStartForeground(new ForegroundServiceStartNotAllowedException(""));
+
+    assertThat(service.onStartCommand(null, 0, 2)).isEqualTo(NodeService.START_NOT_STICKY);
+
+    NotificationManager manager = getApplication().getSystemService(NotificationManager.class);
+    assertThat(shadowOf(manager).getNotification(Notifier.STOPPED_ID).contentIntent).isNotNull();
+    assertThat(shadowOf(service).isStoppedBySelf()).isTrue();
+  }
+
+  @Test
+  @Config(sdk = 26)
   public void udpRunsOnlyOnRelayWifiWithConsentAndInWindows() throws IOException {
     joinWifi("driftpost.internal");
     assertThat(isUdpRunning()).isFalse();

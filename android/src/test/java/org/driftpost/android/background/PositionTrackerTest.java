@@ -55,7 +55,7 @@ class PositionTrackerTest implements PositionSensors, Clock {
   void movingPhoneTakesFixEveryFourMinutesAndOneMoreAfterStopping() {
     runMinutes(10);
     moving = true;
-    runMinutes(59);
+    runMinutes(60);
     assertThat(receiverStartCount).isEqualTo(1 + 15);
 
     moving = false;
@@ -101,6 +101,39 @@ class PositionTrackerTest implements PositionSensors, Clock {
     runMinutes(9);
 
     assertThat(node.getStatus().currentZone()).isEqualTo(findZone(longitude));
+  }
+
+  @Test
+  void phoneThatWalksIndoorsKeepsItsFixThroughAnEveningOfShortMoves() {
+    moving = true;
+    runMinutes(20);
+    skyVisible = false;
+    runMinutes(1);
+    receiverStartCount = 0;
+    for (int quarterHour = 0; quarterHour < 24; quarterHour++) {
+      moving = false;
+      runMinutes(14);
+      moving = true;
+      runMinutes(1);
+    }
+
+    assertThat(node.getStatus().positionNeeded()).isFalse();
+    assertThat(receiverStartCount).as("at most one in 32 minutes").isLessThanOrEqualTo(13);
+  }
+
+  @Test
+  void phoneThatTravelsWithoutFixNeedsOneAndRetriesAtRest() {
+    runMinutes(10);
+    skyVisible = false;
+    moving = true;
+    runMinutes(45);
+    moving = false;
+    runMinutes(60);
+    assertThat(node.getStatus().positionNeeded()).isTrue();
+
+    skyVisible = true;
+    runMinutes(35);
+    assertThat(node.getStatus().positionNeeded()).isFalse();
   }
 
   private void runMinutes(int minutes) {

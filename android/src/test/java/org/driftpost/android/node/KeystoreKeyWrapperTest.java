@@ -1,5 +1,6 @@
 package org.driftpost.android.node;
 
+import org.driftpost.android.FakeKeystore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -39,5 +40,14 @@ public class KeystoreKeyWrapperTest {
       assertThatIOException().isThrownBy(() -> wrapper.unwrap(flipped));
       assertThatIOException().isThrownBy(() -> wrapper.unwrap(truncated));
     }
+  }
+
+  @Test
+  public void uncheckedKeystoreFailureBecomesIoException() throws IOException {
+    byte[] file = wrapper.wrap(new byte[32]);
+    FakeKeystore.failing = true;
+
+    assertThatIOException().isThrownBy(() -> wrapper.wrap(new byte[32]));
+    assertThatIOException().isThrownBy(() -> wrapper.unwrap(file));
   }
 }

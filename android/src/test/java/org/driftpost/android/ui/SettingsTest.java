@@ -1,5 +1,9 @@
 package org.driftpost.android.ui;
 
+import java.util.zip.ZipInputStream;
+import org.robolectric.shadows.ShadowWebSettings;
+import org.driftpost.android.AppSettings.Flag;
+import android.os.PowerManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -136,19 +140,39 @@ public class SettingsTest {
 
   @Test
   @Config(sdk = 35)
-  public void relayWifiIsSuggestedOnlyAfterConsentAndWithChangingAddress() {
+  public void relayWifiIsNotOfferedAndSuggestionOfEarlierReleaseIsRemoved() {
     WifiManager wifi = getApplication().getSystemService(WifiManager.class);
-    Activity settings = phone.openScreen(SettingsActivity.class).get();
+    wifi.addNetworkSuggestions(
+        List.of(new WifiNetworkSuggestion.Builder().setSsid("Driftpost").build()));
+    phone.getApp().getSettings().setFlag(Flag.RELAY_WIFI, true);
+    phone.killProcess();
+    phone.openChat();
+
+    assertThat(phone.getApp().getSettings().isSet(Flag.RELAY_WIFI)).isFalse();
     assertThat(wifi.getNetworkSuggestions()).isEmpty();
+    Activity settings = phone.openScreen(SettingsActivity.class).get();
+    assertThat(Screens.isTextShown(settings, R.string.wifi_title)).isFalse();
+  }
 
-    Screens.tapButton(settings, R.string.wifi_title);
+  @Test
+  @Config(sdk = 35)
+  public void batterySaverThatStopsLocationIsAWarning() {
+    assertThat(listWarningCodes()).doesNotContain("battery_saver");
+    var power = shadowOf(getApplication().getSystemService(PowerManager.class));
+    power.setIsPowerSaveMode(true);
+    power.setLocationPowerSaveMode(PowerManager.LOCATION_MODE_ALL_DISABLED_WHEN_SCREEN_OFF);
 
-    assertThat(wifi.getNetworkSuggestions())
-        .singleElement()
-        .matches(
-            suggestion ->
-                suggestion.getMacRandomizationSetting()
-                    == WifiNetworkSuggestion.RANDOMIZATION_NON_PERSISTENT);
+    assertThat(listWarningCodes()).contains("battery_saver");
+  }
+
+  @Test
+  public void oldWebViewIsReportedBeforeEnrollment() throws IOException {
+    ShadowWebSettings.setDefaultUserAgent("Mozilla/5.0 Chrome/58.0.3029.125 Mobile");
+
+    Activity setup = phones.addPhone("old").openScreen(SetupActivity.class).get();
+
+    assertThat(Screens.isTextShown(setup, R.string.webview_outdated)).isTrue();
+    assertThat(Screens.isTextShown(setup, R.string.scan_code)).isFalse();
   }
 
   @Test
@@ -163,25 +187,33 @@ public class SettingsTest {
   }
 
   @Test
-  @SuppressWarnings("deprecation") // The typed getParcelableExtra needs Android 13.
-  public void sharedFileIsInstalledApk() throws IOException {
+  public void sharedFilesHoldInstalledApk() throws IOException {
     File apk = phones.newFile();
     Files.writeString(apk.toPath(), "the installed APK");
     getApplication().getApplicationInfo().publicSourceDir = apk.getPath();
-    Activity settings = phone.openScreen(SettingsActivity.class).get();
-    Screens.tapButton(settings, R.string.share_app);
-    Intent share = Screens.takeStartedIntent(settings).getParcelableExtra(Intent.EXTRA_INTENT);
-    Uri uri = share.getParcelableExtra(Intent.EXTRA_STREAM);
 
-    ContentResolver resolver = getApplication().getContentResolver();
-    try (Cursor cursor =
-            resolver.query(uri, new String[] {OpenableColumns.DISPLAY_NAME}, null, null, null);
-        InputStream input =
-            new ParcelFileDescriptor.AutoCloseInputStream(resolver.openFileDescriptor(uri, "r"))) {
-      assertThat(cursor.moveToFirst()).isTrue();
-      assertThat(cursor.getString(0)).isEqualTo("driftpost.apk");
+    try (InputStream input = openSharedFile(R.string.share_app, "driftpost.apk")) {
       assertThat(input).hasContent("the installed APK");
     }
+    try (var zip = new ZipInputStream(openSharedFile(R.string.share_zip, "driftpost.zip"))) {
+      assertThat(zip.getNextEntry().getName()).isEqualTo("driftpost.apk");
+      assertThat(zip).hasContent("the installed APK");
+    }
+  }
+
+  @SuppressWarnings("deprecation") // The typed getParcelableExtra needs Android 13.
+  private InputStream openSharedFile(int buttonId, String expectedName) throws IOException {
+    Activity settings = phone.openScreen(SettingsActivity.class).get();
+    Screens.tapButton(settings, buttonId);
+    Intent share = Screens.takeStartedIntent(settings).getParcelableExtra(Intent.EXTRA_INTENT);
+    Uri uri = share.getParcelableExtra(Intent.EXTRA_STREAM);
+    ContentResolver resolver = getApplication().getContentResolver();
+    try (Cursor cursor =
+        resolver.query(uri, new String[] {OpenableColumns.DISPLAY_NAME}, null, null, null)) {
+      assertThat(cursor.moveToFirst()).isTrue();
+      assertThat(cursor.getString(0)).isEqualTo(expectedName);
+    }
+    return new ParcelFileDescriptor.AutoCloseInputStream(resolver.openFileDescriptor(uri, "r"));
   }
 
   private List<String> listWarningCodes() {

@@ -1,0 +1,16 @@
+package org.driftpost.android.compat;
+
+import android.content.Context;
+import android.os.PowerManager;
+
+/** Android 9. */
+public final class Api28 {
+  private Api28() {}
+
+  /** Returns false while Battery Saver switches the satellite receiver off with the screen. */
+  public static boolean hasLocationWithScreenOff(Context context) {
+    int mode = context.getSystemService(PowerManager.class).getLocationPowerSaveMode();
+    return mode == PowerManager.LOCATION_MODE_NO_CHANGE
+        || mode == PowerManager.LOCATION_MODE_FOREGROUND_ONLY;
+  }
+}
