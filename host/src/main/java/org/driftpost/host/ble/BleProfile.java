@@ -14,13 +14,13 @@ public final class BleProfile {
       BleChannel.MAX_WRITE_BYTES - FrameDecoder.MAX_FRAME_BYTES;
 
   /** The median time from coming into a phone's range to the first frame. */
-  public static final double PHONE_DISCOVERY_SECONDS = 6.6;
+  public static final double PHONE_DISCOVERY_SECONDS = 3.2;
 
   /** The median for a relay, which scans continuously. */
   public static final double RELAY_DISCOVERY_SECONDS = 2.0;
 
   /** Discovery times are about uniform within this share of their median, either way. */
-  public static final double DISCOVERY_SPREAD = 0.9;
+  public static final double DISCOVERY_SPREAD = 0.7;
 
   private BleProfile() {}
 }

@@ -9,8 +9,8 @@ final class BleSession {
   /** Bounds the connect, and then the handshake. A working connect takes about 2 s. */
   static final long SETUP_TIMEOUT_MILLIS = 8000;
 
-  /** Longer than the delay of a round after a change, and shorter than a link's keepalive. */
-  private static final long IDLE_TIMEOUT_MILLIS = 2000;
+  /** Longer than the delay of a round after a change, and shorter than that of one without. */
+  private static final long IDLE_TIMEOUT_MILLIS = 1250;
 
   private final BleChannel channel;
   private final PeerTable.@Nullable Entry dialedPeer;

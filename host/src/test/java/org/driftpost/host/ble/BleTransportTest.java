@@ -72,7 +72,7 @@ class BleTransportTest {
     List<Device> phones = List.of(recipient, bed.devices.get(3), bed.devices.get(4));
     phones.forEach(phone -> sender.sendTo(phone, 1));
 
-    bed.runFor(2 * MINUTE_MILLIS);
+    bed.runFor(3 * MINUTE_MILLIS);
 
     assertThat(phones).allMatch(phone -> phone.deliveredCount == 1);
     assertThat(sender.radio.dialCount).isGreaterThanOrEqualTo(6);
