@@ -1,11 +1,5 @@
 package org.driftpost.android;
 
-import java.io.UncheckedIOException;
-import java.util.zip.ZipOutputStream;
-import java.util.zip.ZipEntry;
-import java.nio.file.Files;
-import java.io.FileOutputStream;
-import java.io.IOException;
 import android.content.ContentProvider;
 import android.content.ContentValues;
 import android.content.Context;
@@ -17,6 +11,11 @@ import android.os.ParcelFileDescriptor;
 import android.provider.OpenableColumns;
 import java.io.File;
 import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the share target that the owner picks read the installed APK, and nothing else. */

@@ -14,8 +14,8 @@ public final class AppSettings {
     NOTIFICATION_TEXT,
 
     /**
-     * Joins relays' access points, which is offered only before Android 10, as the only link. It
-     * is off because Wi-Fi shows an address that lasts (journal/android-radios.md).
+     * Joins relays' access points, which is offered only before Android 10, as the only link. It is
+     * off because Wi-Fi shows an address that lasts (journal/android-radios.md).
      */
     RELAY_WIFI
   }

@@ -1,7 +1,5 @@
 package org.driftpost.android;
 
-import org.driftpost.android.background.RelayWifi;
-import org.driftpost.android.compat.Api28;
 import android.Manifest.permission;
 import android.app.NotificationManager;
 import android.bluetooth.BluetoothAdapter;
@@ -18,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.android.background.AndroidBleRadio;
+import org.driftpost.android.compat.Api28;
 
 /** What the owner has to allow or switch on, in the order in which the app asks. */
 public enum Requirement {

@@ -1,12 +1,12 @@
 package org.driftpost.android;
 
-import java.security.ProviderException;
 import android.security.keystore.KeyGenParameterSpec;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.Key;
 import java.security.KeyStoreSpi;
 import java.security.Provider;
+import java.security.ProviderException;
 import java.security.SecureRandom;
 import java.security.Security;
 import java.security.cert.Certificate;

@@ -1,6 +1,5 @@
 package org.driftpost.android.background;
 
-import org.driftpost.android.Requirement;
 import android.bluetooth.BluetoothAdapter;
 import android.bluetooth.BluetoothDevice;
 import android.bluetooth.BluetoothManager;
@@ -23,6 +22,7 @@ import android.os.Build;
 import android.os.ParcelUuid;
 import java.io.IOException;
 import java.util.List;
+import org.driftpost.android.Requirement;
 import org.driftpost.android.compat.Api29;
 import org.driftpost.android.compat.Api34;
 import org.driftpost.host.ble.Advertisement;

@@ -1,7 +1,7 @@
 package org.driftpost.android.background;
 
-import android.os.PowerManager;
 import android.content.Context;
+import android.os.PowerManager;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

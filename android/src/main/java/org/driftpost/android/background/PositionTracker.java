@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.driftpost.android.background.PositionSensors.Fix;
 import org.driftpost.core.Node;
 import org.driftpost.host.loop.Transport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the node when the phone moves, and uses the satellite receiver only after it has. The node

@@ -68,7 +68,7 @@ public final class RelayWifi extends ConnectivityManager.NetworkCallback {
   void start() {
     // Release 0.2.0 offered Wi-Fi on every version, and its suggestion would outlive the switch.
     if (!isSupported() && settings.isSet(AppSettings.Flag.RELAY_WIFI)) {
-      Api29.removeSuggestions(wifiManager);
+      Api29.removeSuggestion(wifiManager, SSID);
       settings.setFlag(AppSettings.Flag.RELAY_WIFI, false);
     }
     connectivity.registerNetworkCallback(

@@ -8,7 +8,6 @@ import android.bluetooth.BluetoothServerSocket;
 import android.bluetooth.BluetoothSocket;
 import android.net.wifi.WifiManager;
 import android.net.wifi.WifiNetworkSuggestion;
-import android.os.Build;
 import java.io.IOException;
 import java.util.List;
 
@@ -34,8 +33,8 @@ public final class Api29 {
     return device.createInsecureL2capChannel(psm);
   }
 
-  /** Removes every network that the app has suggested. */
-  public static void removeSuggestions(WifiManager wifi) {
-    wifi.removeNetworkSuggestions(List.of());
+  public static void removeSuggestion(WifiManager wifi, String ssid) {
+    wifi.removeNetworkSuggestions(
+        List.of(new WifiNetworkSuggestion.Builder().setSsid(ssid).build()));
   }
 }

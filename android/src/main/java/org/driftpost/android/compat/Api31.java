@@ -1,7 +1,6 @@
 package org.driftpost.android.compat;
 
 import android.app.AlarmManager;
-import android.net.wifi.WifiNetworkSuggestion;
 
 /** Android 12. */
 public final class Api31 {

@@ -2,7 +2,6 @@ package org.driftpost.android.ui;
 
 import android.content.Intent;
 import android.os.Bundle;
-import android.util.AndroidRuntimeException;
 import android.view.ViewGroup;
 import android.widget.ProgressBar;
 import java.io.IOException;

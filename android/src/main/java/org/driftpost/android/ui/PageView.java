@@ -1,9 +1,9 @@
 package org.driftpost.android.ui;
 
-import android.util.AndroidRuntimeException;
 import android.content.Context;
 import android.net.Uri;
 import android.os.Handler;
+import android.util.AndroidRuntimeException;
 import android.view.inputmethod.EditorInfo;
 import android.view.inputmethod.InputConnection;
 import android.webkit.JavascriptInterface;

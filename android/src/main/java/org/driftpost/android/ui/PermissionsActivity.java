@@ -1,12 +1,10 @@
 package org.driftpost.android.ui;
 
-import org.driftpost.android.background.RelayWifi;
-import android.os.Build;
 import java.util.Arrays;
 import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
-import org.driftpost.android.background.AndroidBleRadio;
 import org.driftpost.android.background.NodeService;
+import org.driftpost.android.background.RelayWifi;
 
 /** Asks for each {@link Requirement} beside its reason, and helps with battery restrictions. */
 public final class PermissionsActivity extends LockableActivity {

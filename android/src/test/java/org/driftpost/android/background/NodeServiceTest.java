@@ -1,12 +1,11 @@
 package org.driftpost.android.background;
 
-import android.app.ForegroundServiceStartNotAllowedException;
-import org.robolectric.annotation.Config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
 
 import android.app.AlarmManager;
+import android.app.ForegroundServiceStartNotAllowedException;
 import android.app.Notification;
 import android.app.NotificationManager;
 import android.net.ConnectivityManager;
@@ -27,6 +26,7 @@ import org.junit.Rule;
 import org.junit.Test;
 import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
+import org.robolectric.annotation.Config;
 import org.robolectric.shadows.ShadowNetwork;
 import org.robolectric.shadows.ShadowPowerManager;
 

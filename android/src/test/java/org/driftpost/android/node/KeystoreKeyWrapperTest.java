@@ -1,11 +1,11 @@
 package org.driftpost.android.node;
 
-import org.driftpost.android.FakeKeystore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.driftpost.android.FakeKeystore;
 import org.driftpost.android.PhoneRule;
 import org.junit.Rule;
 import org.junit.Test;

@@ -1,9 +1,5 @@
 package org.driftpost.android.ui;
 
-import java.util.zip.ZipInputStream;
-import org.robolectric.shadows.ShadowWebSettings;
-import org.driftpost.android.AppSettings.Flag;
-import android.os.PowerManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -21,6 +17,7 @@ import android.net.wifi.WifiManager;
 import android.net.wifi.WifiNetworkSuggestion;
 import android.os.Build;
 import android.os.ParcelFileDescriptor;
+import android.os.PowerManager;
 import android.provider.OpenableColumns;
 import android.provider.Settings;
 import android.view.WindowManager;
@@ -29,6 +26,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.zip.ZipInputStream;
+import org.driftpost.android.AppSettings.Flag;
 import org.driftpost.android.FakeKeystore;
 import org.driftpost.android.InstalledApp;
 import org.driftpost.android.PhoneRule;
@@ -44,6 +43,7 @@ import org.robolectric.RobolectricTestRunner;
 import org.robolectric.android.controller.ActivityController;
 import org.robolectric.annotation.Config;
 import org.robolectric.shadows.ShadowToast;
+import org.robolectric.shadows.ShadowWebSettings;
 
 /** The lock, the wipe, the permissions and the APK's hand-over. */
 @RunWith(RobolectricTestRunner.class)

@@ -10,8 +10,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.BindException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import org.driftpost.core.model.RefusedException;
@@ -64,7 +62,10 @@ public final class HttpApiServer implements Closeable {
     this.host = host;
     this.events = events;
     api = new NodeApi(host);
-    server = address == null ? StablePort.bindServer(host.getDirectory(), ownerToken, loop.getLog()) : bindAddress(address);
+    server =
+        address == null
+            ? StablePort.bindServer(host.getDirectory(), ownerToken, loop.getLog())
+            : bindAddress(address);
     credentials = new ApiCredentials(ownerToken, server.getAddress().getPort());
     server.setExecutor(executor);
     server.createContext("/", this::handleExchange);

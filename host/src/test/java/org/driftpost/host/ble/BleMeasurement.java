@@ -1,15 +1,15 @@
 package org.driftpost.host.ble;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.driftpost.core.model.Role;
 import org.driftpost.host.ble.BleTestBed.Device;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Prints the figures of docs/protocol/ble.md. Run it with -Dtest=BleMeasurement. */
 class BleMeasurement {
@@ -36,8 +36,13 @@ class BleMeasurement {
 
   @ParameterizedTest
   @CsvSource({
-    "1, true, false", "2, false, false", "10, false, false", "10, true, false", "50, false, false",
-    "2, false, true", "10, false, true"
+    "1, true, false",
+    "2, false, false",
+    "10, false, false",
+    "10, true, false",
+    "50, false, false",
+    "2, false, true",
+    "10, false, true"
   })
   void measureIdlePhones(int phoneCount, boolean hasRelay, boolean active) throws IOException {
     try (BleTestBed bed = new BleTestBed(directory, phoneCount)) {
@@ -45,7 +50,8 @@ class BleMeasurement {
         bed.addDevice(Role.RELAY, 0);
       }
       String label = phoneCount + (active ? " active" : " resting") + (hasRelay ? " at relay" : "");
-      System.out.printf("%s: awake %.1f%%%n", label, 100 * bed.measureAwakeShare(phoneCount, active));
+      System.out.printf(
+          "%s: awake %.1f%%%n", label, 100 * bed.measureAwakeShare(phoneCount, active));
       printQuantiles("visitor to " + label, measureVisitors(bed));
     }
   }
@@ -56,7 +62,9 @@ class BleMeasurement {
     try (BleTestBed bed = new BleTestBed(directory, phoneCount)) {
       System.out.printf(
           "team of %d in %d s: %.0f%% reached%n",
-          phoneCount, passSeconds, 100 * bed.measureReachedShare(phoneCount, 40, passSeconds * 1000L));
+          phoneCount,
+          passSeconds,
+          100 * bed.measureReachedShare(phoneCount, 40, passSeconds * 1000L));
     }
   }
 
@@ -78,6 +86,8 @@ class BleMeasurement {
     System.out.printf(
         "%s: percentiles 5, 25, 50, 75 and 95 in seconds: %s%n",
         label,
-        IntStream.of(5, 25, 50, 75, 95).mapToObj(p -> millis[millis.length * p / 100] / 1000.0).toList());
+        IntStream.of(5, 25, 50, 75, 95)
+            .mapToObj(p -> millis[millis.length * p / 100] / 1000.0)
+            .toList());
   }
 }
