@@ -1,5 +1,6 @@
 package org.driftpost.replay.disk;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -138,8 +139,12 @@ public final class SimulatedDisk implements Storage {
     return Math.toIntExact(total);
   }
 
-  /** Writes the name and the content of each file to {@code image}, a heap buffer. */
-  public void writeImage(ByteBuffer image) {
+  /**
+   * Writes the name and the content of each file to {@code image}, a heap buffer. Returns the start
+   * and the end of each shared envelope in it.
+   */
+  public IntArrayList writeImage(ByteBuffer image) {
+    IntArrayList envelopeRanges = new IntArrayList();
     image.putInt(files.size());
     files.forEach(
         (name, file) -> {
@@ -147,8 +152,10 @@ public final class SimulatedDisk implements Storage {
           int size = (int) file.getSize();
           image.putInt(nameBytes.length).put(nameBytes).putInt(size);
           file.read(0, getArray(image), image.position(), size);
+          file.addEnvelopeRanges(image.position(), envelopeRanges);
           image.position(image.position() + size);
         });
+    return envelopeRanges;
   }
 
   /** Adds the files of an image, all durable. */

@@ -3,6 +3,7 @@ package org.driftpost.replay.disk;
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 import static org.driftpost.replay.disk.TokenBuffer.NO_ENVELOPE;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.envelope.Envelope;
@@ -120,6 +121,16 @@ final class SimulatedFile {
             offset + copyStart - start);
       }
       tokenStart = tokenEnd;
+    }
+  }
+
+  /** Adds the start and the end of each shared envelope, if the file starts at {@code offset}. */
+  void addEnvelopeRanges(int offset, IntArrayList ranges) {
+    TokenBuffer buffer = TokenBuffer.load(tokens, 0, tokens.getSize());
+    for (int start = offset; buffer.moveToNext(); start += buffer.getContentLength()) {
+      if (buffer.getLiteralLength() < buffer.getContentLength()) {
+        ranges.add(start + buffer.getLiteralLength(), start + buffer.getContentLength());
+      }
     }
   }
 

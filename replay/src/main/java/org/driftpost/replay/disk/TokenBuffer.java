@@ -92,6 +92,10 @@ final class TokenBuffer {
     return true;
   }
 
+  int getLiteralLength() {
+    return literalLength;
+  }
+
   /** Returns the number of file bytes that the current token stands for. */
   int getContentLength() {
     return literalLength + getEnvelopeLength(sizeClass);

@@ -26,19 +26,20 @@ record Checkpoint(int period, List<Messages.Inventory> inventories) {
     return new Checkpoint(nodesByPeriod.keySet().stream().reduce(0, Math::max), inventories);
   }
 
-  /** Returns the worker from which each node's snapshot is read: its own, if that holds it. */
-  int[] findSources(int[] workerByNode) {
-    int[] sources = new int[workerByNode.length];
-    Arrays.fill(sources, -1);
-    for (int worker = 0; worker < inventories.size(); worker++) {
-      for (Messages.SnapshotSet set : inventories.get(worker).snapshots()) {
-        for (int node : set.nodes()) {
-          if (set.period() == period && (sources[node] < 0 || workerByNode[node] == worker)) {
-            sources[node] = worker;
+  /** Returns a worker that holds each node's snapshot, and one that wrote it if there is one. */
+  int[] findHolders(int nodeCount) {
+    int[] holders = new int[nodeCount];
+    for (boolean replica : List.of(true, false)) {
+      for (int worker = 0; worker < inventories.size(); worker++) {
+        for (Messages.SnapshotSet set : inventories.get(worker).snapshots()) {
+          if (set.period() == period && set.replica() == replica) {
+            for (int node : set.nodes()) {
+              holders[node] = worker;
+            }
           }
         }
       }
     }
-    return sources;
+    return holders;
   }
 }

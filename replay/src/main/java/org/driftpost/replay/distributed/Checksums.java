@@ -1,19 +1,19 @@
 package org.driftpost.replay.distributed;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URISyntaxException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipFile;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Sha256;
 
 /** Identifies builds and runs, so that a snapshot is never resumed by another one. */
 final class Checksums {
@@ -42,14 +42,9 @@ final class Checksums {
   /** Returns an ID of everything that determines a replay's result. */
   static long computeRunId(long buildChecksum, byte[] parameters, Path scenarioDirectory)
       throws IOException {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
-    digest.update(parameters);
-    addLong(digest, buildChecksum);
+    ByteArrayOutputStream inputs = new ByteArrayOutputStream();
+    inputs.write(parameters);
+    inputs.write(Pack.longToBigEndian(buildChecksum));
     List<Path> files;
     try (Stream<Path> paths = Files.list(scenarioDirectory)) {
       files = paths.filter(path -> path.toString().endsWith(".csv")).sorted().toList();
@@ -57,14 +52,10 @@ final class Checksums {
     for (Path file : files) {
       try (InputStream input = Files.newInputStream(file);
           CheckedInputStream checked = new CheckedInputStream(input, new CRC32C())) {
-        addLong(digest, checked.transferTo(OutputStream.nullOutputStream()));
-        addLong(digest, checked.getChecksum().getValue());
+        inputs.write(Pack.longToBigEndian(checked.transferTo(OutputStream.nullOutputStream())));
+        inputs.write(Pack.longToBigEndian(checked.getChecksum().getValue()));
       }
     }
-    return ByteBuffer.wrap(digest.digest()).getLong();
-  }
-
-  private static void addLong(MessageDigest digest, long value) {
-    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(0, value));
+    return Sha256.hash64(inputs.toByteArray(), 0, inputs.size());
   }
 }

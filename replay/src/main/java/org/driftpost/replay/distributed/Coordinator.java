@@ -61,7 +61,10 @@ public final class Coordinator {
     nodes = NodeSpec.listAll(scenario, settings);
     buildChecksum = Checksums.computeBuildChecksum();
     runId =
-        Checksums.computeRunId(buildChecksum, Messages.encode(settings), scenario.getDirectory());
+        Checksums.computeRunId(
+            buildChecksum,
+            Messages.encode(List.of(settings, scenario.getWifiUse())),
+            scenario.getDirectory());
   }
 
   public static DistributedResult run(
@@ -115,8 +118,7 @@ public final class Coordinator {
             + members.size()
             + " workers from "
             + (checkpoint.period() == 0 ? "the start" : "checkpoint " + checkpoint.period()));
-    try (PeriodPlanner planner =
-        new PeriodPlanner(scenario, settings, members, checkpoint.period())) {
+    try (PeriodPlanner planner = new PeriodPlanner(scenario, settings, members, checkpoint)) {
       return attempt.run(
           createAssignments(members, planner.getFirstWorkerByNode(), checkpoint), planner);
     }
@@ -129,7 +131,7 @@ public final class Coordinator {
     members.forEach(member -> shares.add(new ArrayList<>()));
     nodes.forEach(node -> shares.get(workerByNode[node.index()]).add(node));
     int[] relays = IntStream.range(0, nodes.size()).filter(scenario::isRelay).toArray();
-    int[] sourceByNode = checkpoint.findSources(workerByNode);
+    int[] sourceByNode = checkpoint.findHolders(nodes.size());
     long attemptId = new SecureRandom().nextLong();
     return worker ->
         new Messages.Assignment(

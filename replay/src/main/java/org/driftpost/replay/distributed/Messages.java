@@ -18,8 +18,8 @@ final class Messages {
   /** The snapshots of run {@code runId} whose period is below {@code period}. */
   record SnapshotRange(long runId, int period) {}
 
-  /** The nodes whose snapshot of {@code period} a worker holds. */
-  record SnapshotSet(int period, int[] nodes) {}
+  /** The nodes of one archive. A {@code replica} was written by another worker. */
+  record SnapshotSet(int period, boolean replica, int[] nodes) {}
 
   record Inventory(long buildChecksum, int threadCount, List<SnapshotSet> snapshots) {}
 

@@ -30,20 +30,23 @@ final class PeriodPlanner implements AutoCloseable {
   private final int[] firstPlan;
   private List<Messages.Status> statuses = List.of();
 
-  /** Places the nodes for {@code firstPeriod}. */
+  /** Places the nodes for the period that starts at {@code checkpoint}. */
   PeriodPlanner(
       Scenario scenario,
       RunSettings settings,
       List<WorkerPool.PooledWorker> members,
-      int firstPeriod) {
+      Checkpoint checkpoint) {
     this.scenario = scenario;
     this.settings = settings;
-    this.firstPeriod = firstPeriod;
+    firstPeriod = checkpoint.period();
     connections = members.stream().map(WorkerPool.PooledWorker::connection).toList();
     speeds =
         new SpeedEstimator(
             members.stream().mapToDouble(member -> member.inventory().threadCount()).toArray());
     placement = new Placement(scenario, settings, members.size());
+    if (firstPeriod > 0) {
+      placement.startFrom(checkpoint.findHolders(scenario.getNodeCount()));
+    }
     firstPlan = placement.readPeriod(firstPeriod).createPlan(speeds.getSpeeds());
   }
 

@@ -118,6 +118,11 @@ final class Placement implements AutoCloseable {
     events = ScenarioEvents.openEncounters(scenario, settings);
   }
 
+  /** Makes the first plan start from where the nodes' snapshots are. */
+  void startFrom(int[] workerByNode) {
+    lastWorkerByNode = workerByNode;
+  }
+
   /** Reads {@code period}. The period before it has its plan, unless this is the first call. */
   Period readPeriod(int period) {
     return new Period((long) period * periodSeconds);

@@ -3,13 +3,14 @@ package org.driftpost.replay.distributed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import org.driftpost.replay.engine.Snapshot;
 import org.driftpost.replay.engine.SnapshotHost;
 
 /**
@@ -24,10 +25,14 @@ final class SnapshotTransfers implements SnapshotHost {
   /** The attempt ID and the node. */
   private static final int MOVE_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
+  /** Another archive starts at this size, so that positions fit an int. */
+  private static final int MAX_ARCHIVE_BYTES = 1 << 30;
+
+  private record OpenArchive(long id, ArchiveEncoder encoder) {}
+
   private final Messages.Assignment assignment;
   private final SnapshotStore store;
   private final PeerLinks peers;
-  private final Consumer<Messages.Failure> failureListener;
   private final int[] sourceByNode;
 
   /** By node, a move that only the sender or only the receiver has reached. */
@@ -35,18 +40,14 @@ final class SnapshotTransfers implements SnapshotHost {
 
   private final ArrayDeque<CompletableFuture<Boolean>> reservations = new ArrayDeque<>();
   private final Map<Integer, Integer> unsavedCountByPeriod = new HashMap<>();
+  private final Map<Integer, OpenArchive> archivesByPeriod = new HashMap<>();
   private int transferCount;
   private int checkpointPeriod;
 
-  SnapshotTransfers(
-      Messages.Assignment assignment,
-      SnapshotStore store,
-      PeerLinks peers,
-      Consumer<Messages.Failure> failureListener) {
+  SnapshotTransfers(Messages.Assignment assignment, SnapshotStore store, PeerLinks peers) {
     this.assignment = assignment;
     this.store = store;
     this.peers = peers;
-    this.failureListener = failureListener;
     sourceByNode = new int[assignment.settings().nodeCount()];
     for (int index = 0; index < assignment.nodes().size(); index++) {
       sourceByNode[assignment.nodes().get(index).index()] = assignment.snapshotSources()[index];
@@ -88,11 +89,10 @@ final class SnapshotTransfers implements SnapshotHost {
   }
 
   @Override
-  public void saveSnapshot(int period, int node, byte[] snapshot) {
-    byte[] sealed =
-        SnapshotStore.seal(new SnapshotStore.Key(assignment.runId(), period, node), snapshot);
+  public void saveSnapshot(int period, int node, Snapshot snapshot) {
+    byte[] part = encodePart(period, node, snapshot);
     try {
-      store.write(sealed);
+      store.writePart(part, false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -102,39 +102,37 @@ final class SnapshotTransfers implements SnapshotHost {
     CompletableFuture<byte[]> replica =
         workerCount == 1
             ? CompletableFuture.completedFuture(Connection.EMPTY)
-            : peers.call(replicaWorker, MessageType.PUT_SNAPSHOT, sealed);
+            : peers.call(replicaWorker, MessageType.PUT_SNAPSHOT, part);
     replica.thenRun(this::releaseTransfer).thenRun(() -> countUnsaved(period, -1));
   }
 
-  @Override
-  public CompletableFuture<Boolean> fetchSnapshot(int node) {
-    int source = sourceByNode[node];
-    if (source == assignment.workerIndex()) {
-      return CompletableFuture.completedFuture(true);
+  private synchronized byte[] encodePart(int period, int node, Snapshot snapshot) {
+    OpenArchive archive = archivesByPeriod.get(period);
+    if (archive == null || archive.encoder().getSize() > MAX_ARCHIVE_BYTES) {
+      archive = new OpenArchive(new SecureRandom().nextLong(), new ArchiveEncoder());
+      archivesByPeriod.put(period, archive);
     }
-    CompletableFuture<Boolean> stored = new CompletableFuture<>();
-    reserveTransfer()
-        .thenCompose(
-            unused -> peers.call(source, MessageType.GET_SNAPSHOT, getStartKey(node).encode()))
-        .thenAccept(
-            bytes -> {
-              try {
-                // The source may hold the last copy, if the other holder is the worker that failed.
-                store.write(bytes);
-                stored.complete(true);
-                releaseTransfer();
-              } catch (IOException e) {
-                failureListener.accept(new Messages.Failure(e.toString(), -1));
-              }
-            });
-    return stored;
+    int position = archive.encoder().getSize();
+    return SnapshotStore.createPart(
+        assignment.runId(),
+        period,
+        archive.id(),
+        position,
+        archive.encoder().encodeRecord(node, snapshot));
   }
 
   @Override
-  public byte[] loadSnapshot(int node) {
+  public CompletableFuture<byte[]> fetchSnapshot(int node) {
+    SnapshotStore.Key key = new SnapshotStore.Key(assignment.period(), node);
+    if (sourceByNode[node] != assignment.workerIndex()) {
+      return reserveTransfer()
+          .thenCompose(
+              unused ->
+                  peers.call(sourceByNode[node], MessageType.GET_SNAPSHOT, Messages.encode(key)))
+          .whenComplete((snapshot, failure) -> releaseTransfer());
+    }
     try {
-      byte[] sealed = store.read(getStartKey(node));
-      return Arrays.copyOfRange(sealed, SnapshotStore.HEADER_BYTES, sealed.length);
+      return CompletableFuture.completedFuture(store.read(key));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -179,10 +177,7 @@ final class SnapshotTransfers implements SnapshotHost {
     int next = Math.max(checkpointPeriod, assignment.period()) + 1;
     for (; unsavedCountByPeriod.remove(next, 0); next++) {
       checkpointPeriod = next;
+      archivesByPeriod.remove(next);
     }
-  }
-
-  private SnapshotStore.Key getStartKey(int node) {
-    return new SnapshotStore.Key(assignment.runId(), assignment.period(), node);
   }
 }

@@ -2,7 +2,6 @@ package org.driftpost.replay.distributed;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,12 +58,12 @@ public final class Worker implements AutoCloseable {
         return getAttempt(connection).takeLogPage();
       }
       case GET_SNAPSHOT -> {
-        return snapshots.read(SnapshotStore.Key.read(ByteBuffer.wrap(payload)));
+        return snapshots.read(Messages.decode(payload, SnapshotStore.Key.class));
       }
       case START_ATTEMPT ->
           startAttempt(connection, Messages.decode(payload, Messages.Assignment.class));
       case EVENTS, START_PERIOD -> getAttempt(connection).addInput(type, payload);
-      case PUT_SNAPSHOT -> snapshots.write(payload);
+      case PUT_SNAPSHOT -> snapshots.writePart(payload, true);
       case MOVE_NODE -> notifyAttempt(attempt -> attempt.deliverNode(payload));
       case PRUNE_SNAPSHOTS ->
           snapshots.deleteSnapshots(Messages.decode(payload, Messages.SnapshotRange.class));

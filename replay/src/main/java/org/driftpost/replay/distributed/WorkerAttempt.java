@@ -59,7 +59,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     }
     eventLoop = transport.createLoopExecutor();
     peers = new PeerLinks(transport, assignment, threadCount, peerHandler, this::recordFailure);
-    transfers = new SnapshotTransfers(assignment, snapshots, peers, this::recordFailure);
+    transfers = new SnapshotTransfers(assignment, snapshots, peers);
     shard =
         new Shard(
             assignment.settings(), assignment.nodes(), pool, threadCount, EncounterHook.NONE, this);

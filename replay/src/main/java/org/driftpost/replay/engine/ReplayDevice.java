@@ -297,7 +297,7 @@ final class ReplayDevice {
     disk.erase();
   }
 
-  byte[] createSnapshot() {
+  Snapshot createSnapshot() {
     byte[] encodedLog = log.encode();
     byte[] snapshot =
         new byte
@@ -314,8 +314,7 @@ final class ReplayDevice {
     budgets.values().forEach(budget -> budget.write(target));
     residence.write(target);
     sensors.write(target);
-    disk.writeImage(target.put(encodedLog));
-    return snapshot;
+    return new Snapshot(snapshot, disk.writeImage(target.put(encodedLog)));
   }
 
   void restore(byte[] snapshot) {

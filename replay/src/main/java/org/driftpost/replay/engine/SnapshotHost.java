@@ -13,13 +13,10 @@ public interface SnapshotHost {
   /** Completes when there is memory for one call of {@link #saveSnapshot} or {@link #sendNode}. */
   CompletableFuture<Boolean> reserveTransfer();
 
-  void saveSnapshot(int period, int node, byte[] snapshot);
+  void saveSnapshot(int period, int node, Snapshot snapshot);
 
-  /** Completes when {@link #loadSnapshot} can be called. */
-  CompletableFuture<Boolean> fetchSnapshot(int node);
-
-  /** Returns the snapshot from which {@code node} starts. */
-  byte[] loadSnapshot(int node);
+  /** Completes with the snapshot from which {@code node} starts. */
+  CompletableFuture<byte[]> fetchSnapshot(int node);
 
   void sendNode(int worker, int node, byte[] snapshot);
 

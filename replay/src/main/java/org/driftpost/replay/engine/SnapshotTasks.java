@@ -28,10 +28,7 @@ final class SnapshotTasks {
 
   /** Boots a new device from the checkpoint. */
   void submitRestore(ReplayDevice device) throws InterruptedException {
-    submit(
-        device,
-        () -> host.fetchSnapshot(device.getIndex()),
-        unused -> device.restore(host.loadSnapshot(device.getIndex())));
+    submit(device, () -> host.fetchSnapshot(device.getIndex()), device::restore);
   }
 
   /** Sends a device that is shut down to {@code worker}. */
@@ -40,7 +37,7 @@ final class SnapshotTasks {
         device,
         host::reserveTransfer,
         unused -> {
-          host.sendNode(worker, device.getIndex(), device.createSnapshot());
+          host.sendNode(worker, device.getIndex(), device.createSnapshot().bytes());
           device.eraseDisk();
         });
   }

@@ -1,0 +1,10 @@
+package org.driftpost.replay.engine;
+
+import com.carrotsearch.hppc.IntArrayList;
+
+/**
+ * All the state of a device that is shut down.
+ *
+ * @param envelopeRanges the start and the end of each envelope in {@code bytes}, ascending
+ */
+public record Snapshot(byte[] bytes, IntArrayList envelopeRanges) {}
