@@ -314,8 +314,9 @@ public final class Node implements AutoCloseable {
         zone,
         node.movement.getHomeZone(),
         node.copies.getCopies(Label.LOCAL).getSize()
-            + node.copies.getCopies(Label.PRIVATE).getSize(),
-        node.records.getLiveBytes() + cacheBytes,
+            + node.copies.getCopies(Label.PRIVATE).getSize()
+            + node.relayLinks.getEnvelopeCapacity(),
+        node.records.getLiveBytes() + cacheBytes + node.relayLinks.getLogBytes(),
         node.storage.getUsedBytes(),
         node.records.getCapacityBytes(),
         node.encounters.getOpenCount(),

@@ -28,17 +28,11 @@ public final class CopyIndex {
   /** An authored envelope whose loss costs little. It shares the bit of a flag of vaccines. */
   public static final int CONTROL = DELAYED;
 
-  /** At a relay: the wrapped item is for the relay's own zone. */
-  public static final int FOR_THIS_ZONE = 16;
+  /** An authored envelope that no other device has taken. */
+  public static final int UNSENT = 16;
 
-  /** An authored envelope that no other device has taken. It shares a bit of wrapped items. */
-  public static final int UNSENT = FOR_THIS_ZONE;
-
-  /** At a relay: the wrapped item is a vaccine. */
-  public static final int WRAPPED_VACCINE = 32;
-
-  /** A relay wrote the envelope, and would recognize it in an upload by its size and expiry. */
-  public static final int FROM_RELAY = 64;
+  /** The envelope is flooded as well. Bit 64 is unused, and may be set in a stored state. */
+  public static final int URGENT = 32;
 
   /** Leaves bits of an int for a rank beside the slot. */
   public static final int SLOT_BITS = 22;
@@ -115,13 +109,9 @@ public final class CopyIndex {
     weights[slot] = (char) Weight.encode(weight);
   }
 
-  /** Returns the destination zone; at a relay, the number of the upload that brought the item. */
+  /** Returns the destination zone. */
   public int getZone(int slot) {
     return zones[slot];
-  }
-
-  public void setZone(int slot, int zone) {
-    zones[slot] = (char) zone;
   }
 
   /** Returns the expiry in hours since the Unix epoch. */

@@ -21,14 +21,12 @@ public final class CopyLoader {
   private final CopyStore store;
   private final CacheState state;
   private final boolean sameStay;
-  private final boolean keepsWrapped;
   private boolean labelsMixed;
 
-  private CopyLoader(CopyStore store, CacheState state, long stayId, boolean keepsWrapped) {
+  private CopyLoader(CopyStore store, CacheState state, long stayId, boolean blindRelay) {
     this.store = store;
     this.state = state;
-    this.keepsWrapped = keepsWrapped;
-    sameStay = state.getStayId() == stayId && !keepsWrapped;
+    sameStay = state.getStayId() == stayId && !blindRelay;
   }
 
   /** What a store is loaded from. */
@@ -38,15 +36,14 @@ public final class CopyLoader {
   /**
    * Loads the copies. Those saved in another stay than {@code stayId} are private.
    *
-   * @param keepsWrapped whether the node is a blind relay, whose local label is for wrapped items
+   * @param blindRelay whether the node is a blind relay, whose copies are all private
    */
   public static CopyStore load(
-      Sources sources, Platform platform, Counters counters, long stayId, boolean keepsWrapped) {
+      Sources sources, Platform platform, Counters counters, long stayId, boolean blindRelay) {
     CopyStore store =
         new CopyStore(
             sources.storage, sources.records, sources.clock, sources.zones, platform, counters);
-    CopyLoader loader =
-        new CopyLoader(store, CacheState.load(sources.storage), stayId, keepsWrapped);
+    CopyLoader loader = new CopyLoader(store, CacheState.load(sources.storage), stayId, blindRelay);
     sources.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
     // Before the merge, whose removals a listener must see as changes to these counts.
     loader.reportCounts();
@@ -119,16 +116,11 @@ public final class CopyLoader {
     int flags = known ? CacheState.getFlags(attributes) & ~CopyIndex.COUNTED : 0;
     CopyIndex index;
     int slot = CopyIndex.ABSENT;
-    if (CacheItem.isWrapped(content[offset])) {
-      index = store.getCopies(Label.LOCAL);
-      if (keepsWrapped && !index.contains(CacheItem.getTag(content, offset))) {
-        slot = store.indexWrapped(content, offset, location, 0);
-      }
-    } else if (CacheItem.isVaccine(content[offset])) {
+    if (CacheItem.isVaccine(content[offset])) {
       index = store.getVaccines(getLabel(attributes));
       long address = Vaccine.computeAddress(content, offset + 1);
       if (!index.contains(address)) {
-        // A vaccine of unknown origin may be this node's own, which no relay may get.
+        // A vaccine of unknown origin may be this node's own, which must wait for its delay.
         flags = known ? flags : CopyIndex.AUTHORED | CopyIndex.DELAYED;
         slot = store.indexVaccine(index, address, content, offset, location, flags);
         index.setWeight(slot, 1);
@@ -137,8 +129,6 @@ public final class CopyLoader {
       index = store.getCopies(getLabel(attributes));
       if (!index.contains(Envelope.getAddress(content, offset))) {
         flags &= ~CopyIndex.AUTHORED & (sameStay ? flags : ~CopyIndex.AT_RELAY);
-        // A copy of unknown origin may be a relay's marker.
-        flags |= known ? 0 : CopyIndex.FROM_RELAY;
         slot = store.indexEnvelope(index, content, offset, location, flags);
         index.setWeight(slot, DEFAULT_WEIGHT);
       }

@@ -33,7 +33,6 @@ public final class CopyStore {
   /** Local copies, private copies, local vaccines, private vaccines. */
   final List<CopyIndex> indexes;
 
-  private final EvictedTags evictedTags = new EvictedTags();
   private final SharedStorage storage;
   private final RecordStore records;
   private final NodeClock clock;
@@ -41,9 +40,6 @@ public final class CopyStore {
   private final Counters counters;
   private int scannedConfirmedHour;
   private int scannedHour;
-
-  /** Whether the local label holds wrapped items. */
-  private boolean wrapped;
 
   /** Creates an empty store, which {@link CopyLoader} fills. */
   CopyStore(
@@ -65,21 +61,15 @@ public final class CopyStore {
         Arrays.asList(
             new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
     log = new CacheLog(storage, records.getCapacityBytes(), indexes);
-    evictedTags.load(storage, getNowHour());
   }
 
-  /** Returns the envelopes of {@code label}. A blind relay's wrapped items are local. */
+  /** Returns the envelopes of {@code label}. */
   public CopyIndex getCopies(Label label) {
     return indexes.get(label.ordinal());
   }
 
   public CopyIndex getVaccines(Label label) {
     return indexes.get(2 + label.ordinal());
-  }
-
-  /** Returns what a blind relay has evicted; empty on any other node. */
-  public EvictedTags getEvictedTags() {
-    return evictedTags;
   }
 
   public int getNowHour() {
@@ -132,8 +122,7 @@ public final class CopyStore {
       return 0;
     }
     // An item whose first byte is damaged would make the peer end every link that carries it.
-    if (CacheItem.getLength(target[offset]) != length
-        || CacheItem.isWrapped(target[offset]) != (wrapped && index == getCopies(Label.LOCAL))) {
+    if (CacheItem.getLength(target[offset]) != length) {
       log.markDamaged(index.getLocation(slot));
       return 0;
     }
@@ -197,16 +186,6 @@ public final class CopyStore {
     reportStored(buffer, offset);
     countPayload(buffer, offset);
     return indexEnvelope(getCopies(label), buffer, offset, location, 0);
-  }
-
-  /** Stores a wrapped item whose tag is absent, and returns its slot, or absent. */
-  public int addWrapped(byte[] buffer, int offset, int uploadNumber) {
-    int location = log.append(buffer, offset, CacheItem.getLength(buffer[offset]));
-    if (location == CacheLog.NO_LOCATION) {
-      return CopyIndex.ABSENT;
-    }
-    counters.add(Counter.ENVELOPES_STORED, 1);
-    return indexWrapped(buffer, offset, location, uploadNumber);
   }
 
   /** Stages an envelope of this node, and returns its slot among the private copies, or absent. */
@@ -369,7 +348,6 @@ public final class CopyStore {
   /** Saves the weights and labels. The local label holds only while {@code stayId} is current. */
   public void saveState(long stayId) {
     log.flush();
-    evictedTags.save(storage, log);
     CacheState.save(storage, log, indexes, stayId);
   }
 
@@ -388,24 +366,6 @@ public final class CopyStore {
     int zone = resolveZone(Vaccine.getZone(item, offset + 1));
     int expiryHour = CacheItem.getVaccineExpiryHour(item, offset);
     return index.add(address, location, CacheItem.VACCINE_BYTES, zone, expiryHour, flags);
-  }
-
-  int indexWrapped(byte[] buffer, int offset, int location, int uploadNumber) {
-    wrapped = true;
-    int flags =
-        (CacheItem.isForThisZone(buffer, offset) ? CopyIndex.FOR_THIS_ZONE : 0)
-            | (CacheItem.isVaccine(buffer[offset]) ? CopyIndex.WRAPPED_VACCINE : 0);
-    CopyIndex index = getCopies(Label.LOCAL);
-    int slot =
-        index.add(
-            CacheItem.getTag(buffer, offset),
-            location,
-            CacheItem.getLength(buffer[offset]),
-            uploadNumber,
-            CacheItem.getWrapExpiryHour(buffer, offset, getNowHour()),
-            flags);
-    index.setWeight(slot, CacheItem.getPriority(buffer, offset));
-    return slot;
   }
 
   /** Frees an entry and its payload, without a report. */

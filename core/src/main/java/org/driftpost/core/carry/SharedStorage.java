@@ -67,12 +67,12 @@ public final class SharedStorage extends ForwardingStorage {
   }
 
   /** Returns the names of the cache files in ascending order. */
-  String[] listCacheFiles() {
+  public String[] listCacheFiles() {
     return cacheNames.toArray(new String[0]);
   }
 
   /** Returns the size of a file without I/O, or 0 if it does not exist. */
-  long getKnownSize(String name) {
+  public long getKnownSize(String name) {
     return sizes.get(name);
   }
 

@@ -50,13 +50,6 @@ public final class Weight {
     return Math.max(0, Math.min(COARSE_CODE_LIMIT - 1, code));
   }
 
-  /** Returns a power of two next to {@code weight}, whose mean is {@code weight}. */
-  public static float roundToPowerOfTwo(float weight, RandomSource random) {
-    int noise = (int) (random.nextLong() >>> (Long.SIZE - MANTISSA_BITS));
-    return Float.intBitsToFloat(
-        (Float.floatToRawIntBits(weight) + noise) >> MANTISSA_BITS << MANTISSA_BITS);
-  }
-
   public static float decodeCoarse(int code) {
     return Float.intBitsToFloat(MAX_COARSE_BITS - (code % COARSE_CODE_LIMIT << COARSE_SHIFT));
   }

@@ -1,6 +1,7 @@
 package org.driftpost.core.encounter;
 
 import java.util.List;
+import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 
@@ -22,7 +23,7 @@ public interface EncounterHost {
   /** Returns whether a storage error has ended the encounters. */
   boolean isFailed();
 
-  RelayRoundFactory getRelayRounds();
+  RelayLinks getRelayLinks();
 
   /** Returns the side protocols in wire order. */
   List<Extension.Factory> getExtensions();

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.encounter.relay.RelaySession;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.Link;
@@ -12,6 +13,7 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class Exchange implements Link.Handler {
   private byte[] handshakeHash = new byte[0];
   private boolean initiator;
   private RoundFactory.@Nullable Session session;
-  private RelayRoundFactory.@Nullable Session relaySession;
+  private @Nullable RelaySession relaySession;
 
   /** Until the peer's hello, its records still belong to this round, and this side sends none. */
   private @Nullable Round round;
@@ -73,8 +75,7 @@ final class Exchange implements Link.Handler {
   }
 
   void startRound() {
-    timer.handleRoundStarted(
-        platform.clock().getMonotonicMillis(), seenChangeCount != receiver.getChangeCount());
+    timer.handleRoundStarted(platform.clock().getMonotonicMillis(), hasChanged());
     lapsed |= host.hasStayLapsed();
     host.runDueTasks();
     seenChangeCount = receiver.getChangeCount();
@@ -95,9 +96,7 @@ final class Exchange implements Link.Handler {
             && endSent
             && endReceived
             && !getSession().handoffs.giver.hasOpenBatch();
-    return finished
-        ? timer.getDeadlineMillis(seenChangeCount != receiver.getChangeCount())
-        : Long.MAX_VALUE;
+    return finished ? timer.getDeadlineMillis(hasChanged()) : Long.MAX_VALUE;
   }
 
   boolean isDrained() {
@@ -176,11 +175,23 @@ final class Exchange implements Link.Handler {
   }
 
   private Round createRound(LinkProof proof, Hello hello) {
-    if (relaySession == null) {
-      relaySession = host.getRelayRounds().startSession(link, handshakeHash, initiator);
+    if (!host.getRelayLinks().isRelayLink(hello.role())) {
+      return getSession().createRound(roundNumber, proof, hello);
     }
-    Round relayRound = relaySession.createRound(roundNumber, proof, hello, getSession().handoffs);
-    return relayRound != null ? relayRound : getSession().createRound(roundNumber, proof, hello);
+    if (hello.role() == host.getRole()) {
+      return Round.EMPTY;
+    }
+    if (relaySession == null) {
+      relaySession = host.getRelayLinks().startSession(link);
+    }
+    relaySession.startRound(proof);
+    return relaySession;
+  }
+
+  /** A phone's timer ignores its store unless the peer is proved, or a relay could query it. */
+  private boolean hasChanged() {
+    return (hasProvedPeer() || host.getRole() == Role.RELAY)
+        && seenChangeCount != receiver.getChangeCount();
   }
 
   /** Returns whether the peer has proved the worker key, or the network asks for no proof. */
@@ -224,6 +235,9 @@ final class Exchange implements Link.Handler {
     if (session != null) {
       session.handoffs.close();
     }
+    if (relaySession != null) {
+      relaySession.commit();
+    }
     round = null;
     host.handleEncounterClosed();
   }
@@ -242,15 +256,15 @@ final class Exchange implements Link.Handler {
 
   private static Counter getCounter(byte kind) {
     return switch (kind) {
-      case RecordKind.PAGE, RecordKind.INVENTORY -> Counter.ANNOUNCEMENT_BYTES;
-      case RecordKind.REQUEST -> Counter.REQUEST_BYTES;
+      case RecordKind.PAGE, RecordKind.INDEXES -> Counter.ANNOUNCEMENT_BYTES;
+      case RecordKind.REQUEST, RecordKind.BLOCK_REQUEST -> Counter.REQUEST_BYTES;
       case RecordKind.REPLY -> Counter.REPLY_BYTES;
       case RecordKind.DIRECT -> Counter.DIRECT_BYTES;
       case RecordKind.OFFER, RecordKind.OFFER_ANSWER -> Counter.OFFER_BYTES;
       case RecordKind.BATCH -> Counter.SPRAY_BYTES;
-      case RecordKind.COPIES -> Counter.TRANSIT_BYTES;
+      case RecordKind.COPIES, RecordKind.REPORT -> Counter.TRANSIT_BYTES;
       case RecordKind.VACCINES -> Counter.VACCINE_BYTES;
-      case RecordKind.WRAPPED_ITEMS -> Counter.WRAPPED_BYTES;
+      case RecordKind.UPLOAD, RecordKind.BLOCK -> Counter.WRAPPED_BYTES;
       default -> Counter.CONTROL_BYTES;
     };
   }

@@ -2,7 +2,6 @@ package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.driftpost.core.channel.Endpoint;
@@ -23,9 +22,6 @@ final class Requester {
   /** In an announcement with a smaller margin, too many addresses match by chance. */
   private static final int MIN_MARGIN_BITS = 8;
 
-  /** An index in {@link #addresses}, and the position of its value in the announcement. */
-  private record Match(int address, int position) {}
-
   private final Endpoint endpoint;
   private final Counters counters;
   private final RandomSource random;
@@ -37,7 +33,6 @@ final class Requester {
 
   private final LongArrayList hashes = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
-  private final ArrayDeque<Match> pendingMatches = new ArrayDeque<>();
   private @Nullable AddressPrf tags;
   private int maxTestCount;
 
@@ -62,33 +57,6 @@ final class Requester {
     findMatches(table, (address, position) -> positions.add(position));
     positions.resize(Math.min(positions.size(), Request.MAX_ENTRY_COUNT - 1));
     if (withDecoys && random.nextInt(2) == 0) {
-      addDecoy(positions, table, page);
-    }
-    return encode(positions, table);
-  }
-
-  /**
-   * Returns the request to a relay for the latest page. Its size, 2 to 6, does not depend on the
-   * matches, which only take the place of decoys.
-   *
-   * @param anyPage whether to request matches of earlier pages too, which no decoy hides. Only a
-   *     phone that depends on relays does
-   */
-  byte @Nullable [] requestFixed(
-      ValueTable table, Page page, RequestLimiter limiter, boolean anyPage) {
-    int size = Math.min(page.values().length, 2 + random.nextInt(5));
-    int pageStart = table.getSize() - page.values().length;
-    IntArrayList positions = new IntArrayList();
-    findMatches(table, (address, position) -> pendingMatches.add(new Match(address, position)));
-    while (positions.size() < size && !pendingMatches.isEmpty()) {
-      Match match = pendingMatches.remove();
-      if ((anyPage || match.position >= pageStart)
-          && !positions.contains(match.position)
-          && limiter.tryAcquire(names.get(match.address))) {
-        positions.add(match.position);
-      }
-    }
-    while (positions.size() < size) {
       addDecoy(positions, table, page);
     }
     return encode(positions, table);

@@ -39,16 +39,10 @@ public enum Setting {
   PHONE_ANNOUNCEMENT_SECONDS(2.5, 0.1, 60),
 
   /** The most airtime for a relay's announcement on a slow link. */
-  RELAY_ANNOUNCEMENT_SECONDS(11, 0.1, 60),
+  RELAY_ANNOUNCEMENT_SECONDS(15, 0.1, 60),
 
   /** The most that a relay streams to a phone in one round. */
   RELAY_STREAM_BYTES(4e6, 1e4, 1e8),
-
-  /**
-   * The most envelopes that a phone uploads over fast links at one site in a day. The sizes and
-   * expiries of a larger load identify the phone at the next relay: see journal/link-classes.md.
-   */
-  DAILY_UPLOADS(500, 1, 1e6),
 
   /** The UTC hour at which workers are asleep. */
   NIGHT_HOUR_UTC(2, 0, 23),

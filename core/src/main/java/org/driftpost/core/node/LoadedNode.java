@@ -11,8 +11,8 @@ import org.driftpost.core.encounter.EncounterHost;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
-import org.driftpost.core.encounter.RelayRoundFactory;
 import org.driftpost.core.encounter.RoundFactory;
+import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
@@ -51,6 +51,7 @@ public final class LoadedNode implements EncounterHost {
   public final CopyStore copies;
   public final Endpoint endpoint;
   public final EncounterTable encounters;
+  public final RelayLinks relayLinks;
   public final PeerClocks peerClocks = new PeerClocks();
 
   private final Platform platform;
@@ -61,7 +62,6 @@ public final class LoadedNode implements EncounterHost {
   private final OwnCopies ownCopies;
   private final ReceivedCopies receivedCopies;
   private final RoundFactory rounds;
-  private final RelayRoundFactory relayRounds;
   private List<Extension.Factory> extensions = List.of();
   private Preferences preferences;
 
@@ -139,9 +139,10 @@ public final class LoadedNode implements EncounterHost {
             clock,
             platform,
             counters);
-    relayRounds =
-        new RelayRoundFactory(
+    relayLinks =
+        new RelayLinks(
             role,
+            storage,
             network,
             keyring,
             movement,
@@ -284,7 +285,7 @@ public final class LoadedNode implements EncounterHost {
     if (!Policies.isBlindRelay(network, role)) {
       copies.endStay();
       policy.handleStayEnded();
-      relayRounds.handleStayEnded();
+      relayLinks.handleStayEnded();
       stateChanged = true;
     }
   }
@@ -356,8 +357,8 @@ public final class LoadedNode implements EncounterHost {
   }
 
   @Override
-  public RelayRoundFactory getRelayRounds() {
-    return relayRounds;
+  public RelayLinks getRelayLinks() {
+    return relayLinks;
   }
 
   @Override

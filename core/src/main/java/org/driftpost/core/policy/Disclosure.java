@@ -6,7 +6,7 @@ import org.driftpost.core.carry.Label;
 
 /**
  * The one table of what a link to a phone can observe. A {@link LinkClass#RELAY} link observes only
- * the wrapped items of a {@link RelayVisit}.
+ * the blocks of a {@link RelayVisit}.
  *
  * @param labels the copies and vaccines that the link sees, and that decide the answers to offers
  * @param authoredCopies whether it sees this node's own envelopes, though not the private label

@@ -14,7 +14,7 @@ import org.driftpost.core.time.NodeClock;
 public final class Policies {
   private Policies() {}
 
-  /** Returns whether a node of {@code role} holds only wrapped items. */
+  /** Returns whether a node of {@code role} holds only opaque blocks. */
   public static boolean isBlindRelay(NetworkFile network, Role role) {
     return role == Role.RELAY && !network.areKeysDerived();
   }

@@ -158,13 +158,7 @@ final class ZonedPolicy implements RoutingPolicy {
     Valuation valuation = createValuation();
     Claim own = createClaim(link);
     return new RelayVisit(
-        copies,
-        valuation,
-        own,
-        new LinkBudget(network, link, own.throttle()),
-        cacheBudget,
-        history.isWithoutPhones(),
-        platform.random());
+        copies, valuation, own, cacheBudget, history.isWithoutPhones(), platform.random());
   }
 
   @Override

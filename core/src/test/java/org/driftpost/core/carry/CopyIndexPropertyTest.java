@@ -56,7 +56,7 @@ class CopyIndexPropertyTest {
     int slot = index.add(address, entry.location, entry.length, entry.zone, entry.expiryHour, 0);
     index.setHint(slot, entry.hint);
     index.setBackoff(slot, entry.backoff);
-    index.setFlag(slot, CopyIndex.FROM_RELAY, random.nextBoolean());
+    index.setFlag(slot, CopyIndex.URGENT, random.nextBoolean());
     return entry;
   }
 

@@ -3,11 +3,13 @@ package org.driftpost.core.encounter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
@@ -44,7 +46,7 @@ class EncounterFaultTest {
   void phonesThatStayInRangeDoNotShutOutANewOne() {
     TestDevice relay = network.addRelay(0);
     for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT; i++) {
-      new TestLink(network.addPhone(0), relay, TestLink.WIFI).runFor(1, true);
+      new ScriptedUploader(network, 0, Collections.emptyIterator()).connect(relay).runFor(1, true);
     }
     assertThat(relay.node.startEncounter(TestLink.WIFI)).isNull();
 

@@ -30,14 +30,14 @@ class RelayCapacityTest {
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final TestDevice phone = network.addPhone(0);
 
-  /** {@link AnnouncementBenchmark} measures this for a week of arrivals. */
+  /** Indexes take 4 bytes an envelope, so the encounter reaches back about 6 hours of arrivals. */
   @Test
   void relayWith60000EnvelopesServesA30SecondRadioEncounter() {
     TestDevice relay = network.addDevice(Role.RELAY, 0, 20_000_000, NodeListener.NONE);
     for (int day = 0; day < 3; day++) {
       List<byte[]> envelopes = network.createEnvelopes(20_000, 1, network.getZone(0));
       if (day == 2) {
-        envelopes.addAll(10_000, network.sealMessages(phone, 5, 2));
+        envelopes.addAll(15_000, network.sealMessages(phone, 5, 2));
       }
       ScriptedUploader.upload(network, 0, relay, envelopes);
       network.clock.advanceSeconds(day == 2 ? 0 : 24 * 3600);
@@ -60,9 +60,7 @@ class RelayCapacityTest {
       ScriptedUploader flooder =
           new ScriptedUploader(
               network, 0, network.createEnvelopes(300, 7, network.getZone(0)).iterator());
-      (withZoneKey ? flooder : flooder.removeSignature())
-          .connect(relay)
-          .runAndClose(Integer.MAX_VALUE);
+      (withZoneKey ? flooder : flooder.removeSignature()).uploadAndClose(relay);
       network.clock.advanceMillis(500 - network.clock.getMonotonicMillis() % 500);
     }
     network.meet(phone, relay);
@@ -98,23 +96,23 @@ class RelayCapacityTest {
       X25519.useProvider(Conscrypt.isAvailable() ? Conscrypt.newProvider() : null);
       TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
       TestDevice relay = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
-      new ScriptedUploader(network, 0, generateEnvelopes(network, 100_000))
-          .connect(relay)
-          .runAndClose(Integer.MAX_VALUE);
+      for (int i = 0; i < 40; i++) {
+        new ScriptedUploader(network, 0, generateEnvelopes(network, UPLOAD_COUNT))
+            .uploadAndClose(relay);
+      }
       network.clock.advanceSeconds(3600);
       List<ScriptedUploader> peers = new ArrayList<>();
       List<TestLink> links = new ArrayList<>();
       for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT; i++) {
-        peers.add(
-            new ScriptedUploader(network, 0, generateEnvelopes(network, UPLOAD_COUNT))
-                .requestStream());
+        peers.add(new ScriptedUploader(network, 0, generateEnvelopes(network, UPLOAD_COUNT)));
         links.add(peers.get(i).connect(relay));
       }
       for (int frame = 0; frame < 1000; frame++) {
         links.forEach(TestLink::step);
       }
       assertThat(relay.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
-      assertThat(peers).allMatch(peer -> peer.getStreamedCount() > 1000);
+      assertThat(peers).allMatch(peer -> peer.getStreamedBlockCount() > 50);
+      links.forEach(TestLink::close);
       assertThat(relay.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isPositive();
       assertThat(relay.storage.getPeakBytes())
           .isBetween(CAPACITY_BYTES * 8L / 10, (long) CAPACITY_BYTES);

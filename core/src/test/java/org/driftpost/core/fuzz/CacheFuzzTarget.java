@@ -10,7 +10,6 @@ import java.util.zip.CRC32;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
 
@@ -29,15 +28,13 @@ final class CacheFuzzTarget implements FuzzTarget {
   public List<byte[]> createSeeds() throws IOException {
     TestNetwork devices = new TestNetwork(network, 1);
     TestDevice phone = devices.addPhone(0);
-    TestDevice relay = devices.addRelay(0);
     List<byte[]> envelopes = devices.createEnvelopes(6, 0, 0);
     devices
         .createPeer(0, 0)
         .sendCopies(envelopes, 1)
         .sendVaccines(envelopes.subList(0, 2))
         .visit(phone);
-    ScriptedUploader.upload(devices, 0, relay, envelopes);
-    return List.of(createSeed(phone), createSeed(relay));
+    return List.of(createSeed(phone));
   }
 
   @Override
@@ -50,6 +47,9 @@ final class CacheFuzzTarget implements FuzzTarget {
         byte[] content = appendChecksum(chunks.get(i), i > 0);
         device.storage.append(
             i == 0 ? STATE_NAME : getSegmentName(i - 1), content, 0, content.length);
+        for (String name : List.of("indexes-000000000", "blocks-000000000")) {
+          device.storage.append(SharedStorage.CACHE_PREFIX + name + i, content, 0, content.length);
+        }
       }
       device.restartAfterProcessKill();
       TestDevice peer = devices.addPhone(0);

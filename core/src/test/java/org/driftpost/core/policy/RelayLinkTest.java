@@ -6,16 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.driftpost.core.carry.CacheItem;
-import org.driftpost.core.encounter.SiteCipher;
+import org.driftpost.core.encounter.relay.BlockFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.VisitClaim;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelaySite;
-import org.driftpost.core.network.Setting;
 import org.driftpost.core.testing.RecordLog;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.TestDevice;
@@ -36,101 +34,50 @@ class RelayLinkTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void localAndPrivateCopiesArriveWrappedAndNothingElseDoes(int site) {
+  void localAndPrivateCopiesArriveInBlocksAndNothingElseDoes(int site) {
     giveCopies(phone, 0);
     phone.moveTo(site);
 
-    List<byte[]> items = visitRelay(phone, site, TestLink.WIFI);
-
-    SiteCipher cipher = network.createCipher(site);
-    assertThat(items.stream().map(item -> cipher.unwrap(item, 0)))
+    assertThat(visitRelay(phone, site, TestLink.WIFI))
         .containsExactlyInAnyOrderElementsOf(envelopes);
     assertThat(log.listKinds())
         .filteredOn(kind -> kind < RecordKind.FIRST_EXTENSION)
-        .containsOnly(
-            RecordKind.HELLO, RecordKind.VISIT_CLAIM, RecordKind.WRAPPED_ITEMS, RecordKind.END);
-    assertThat(collectSubstrings(items)).doesNotContainAnyElementsOf(collectSubstrings(envelopes));
+        .containsOnly(RecordKind.HELLO, RecordKind.VISIT, RecordKind.UPLOAD, RecordKind.END);
+    assertThat(collectSubstrings(listUploads()))
+        .doesNotContainAnyElementsOf(collectSubstrings(envelopes));
   }
 
   @Test
-  void wrappingIsEqualForAllPhonesAtOneSiteAndSharesNothingWithAnother() {
-    TestDevice neighbor = network.addPhone(0);
-    TestDevice traveller = network.addPhone(0);
-    List.of(phone, neighbor, traveller).forEach(device -> giveCopies(device, 0));
-    traveller.moveTo(1);
+  void twoUploadsOfTheSameCopiesShareNothing() {
+    giveCopies(phone, 0);
+    visitRelay(new TestDevice(phone, 1), 0, TestLink.RADIO);
+    Set<Long> substrings = collectSubstrings(listUploads());
 
-    List<byte[]> items = visitRelay(phone, 0, TestLink.WIFI);
-
-    assertThat(listTags(visitRelay(neighbor, 0, TestLink.WIFI)))
-        .hasSize(20)
-        .isEqualTo(listTags(items));
-    assertThat(collectSubstrings(visitRelay(traveller, 1, TestLink.WIFI)))
-        .isNotEmpty()
-        .doesNotContainAnyElementsOf(collectSubstrings(items));
+    assertThat(visitRelay(phone, 0, TestLink.RADIO)).hasSize(20);
+    assertThat(substrings.removeAll(collectSubstrings(listUploads()))).isFalse();
   }
 
   @Test
-  void twoSitesOfOneZoneGetDifferentCiphertexts() {
+  void anotherSiteOfTheZoneHasAnotherKey() {
     Position otherSite = new Position(0, 4000);
     NetworkFile file =
         TestNetwork.createBuilder(0)
             .addRelay(new RelaySite("first", TestNetwork.getPosition(0), 200), 0)
             .addRelay(new RelaySite("second", otherSite, 200), 0)
+            .addRelay(new RelaySite("third", TestNetwork.getPosition(1), 200), 1)
             .build();
-    TestNetwork oneZone = new TestNetwork(file, 1);
-    TestDevice carrier = oneZone.addPhone(0);
-    oneZone.createPeer(0, 0).sendCopies(oneZone.createEnvelopes(20, 2, 0), 4).visit(carrier);
-    oneZone.meet(carrier, oneZone.addDevice(Role.RELAY, 0, 1_000_000, log));
-    List<byte[]> items = log.listWrappedItems();
+    TestNetwork twoSites = new TestNetwork(file, 1);
+    TestDevice carrier = twoSites.addPhone(0);
+    twoSites.createPeer(0, 0).sendCopies(twoSites.createEnvelopes(20, 2, 0), 4).visit(carrier);
+    twoSites.meet(carrier, twoSites.addDevice(Role.RELAY, 0, 1_000_000, log));
+    assertThat(log.listUploadedEnvelopes(twoSites.createCipher(0))).hasSize(20);
     log.clear();
 
     carrier.node.setPosition(otherSite);
-    oneZone.meet(carrier, oneZone.addDevice(Role.RELAY, 0, 1_000_000, log));
+    twoSites.meet(carrier, twoSites.addDevice(Role.RELAY, 0, 1_000_000, log));
 
-    assertThat(items).hasSize(20);
-    assertThat(collectSubstrings(log.listWrappedItems()))
-        .isNotEmpty()
-        .doesNotContainAnyElementsOf(collectSubstrings(items));
-  }
-
-  @Test
-  void phoneWithAStaleFixDownloadsButUploadsNothing() {
-    giveCopies(phone, 0);
-    TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
-    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(5, 2, network.getZone(0)));
-    log.clear();
-    phone.setFix(0);
-    network.clock.advanceSeconds(6 * 60);
-
-    network.meet(phone, relay);
-    assertThat(log.listWrappedItems()).isEmpty();
-    assertThat(phone.getCounts()).hasSize(25);
-
-    phone.setFix(0);
-    network.meet(phone, relay);
-    assertThat(log.listWrappedItems()).hasSize(20);
-  }
-
-  @Test
-  void fastLinksAtOneSiteShareTheDailyUploadLimit() {
-    int limit = 15;
-    TestNetwork limited =
-        new TestNetwork(TestNetwork.createBuilder(6).set(Setting.DAILY_UPLOADS, limit).build(), 1);
-    TestDevice carrier = limited.addPhone(0);
-    limited
-        .createPeer(0, 0)
-        .sendCopies(limited.createEnvelopes(20, 2, limited.getZone(2)), 4)
-        .visit(carrier);
-
-    // Each new relay lists nothing, as one that lies would.
-    limited.meet(carrier, limited.addDevice(Role.RELAY, 0, 1_000_000, log));
-    limited.meet(carrier, limited.addDevice(Role.RELAY, 0, 1_000_000, log));
-    assertThat(log.listWrappedItems()).hasSize(limit);
-
-    log.clear();
-    carrier.moveTo(1);
-    limited.meet(carrier, limited.addDevice(Role.RELAY, 1, 1_000_000, log));
-    assertThat(log.listWrappedItems()).hasSize(limit);
+    assertThat(listUploads()).isNotEmpty();
+    assertThat(log.listUploadedEnvelopes(twoSites.createCipher(0))).isEmpty();
   }
 
   @Test
@@ -138,7 +85,9 @@ class RelayLinkTest {
     giveCopies(phone, 0);
     phone.moveTo(4);
 
-    assertThat(visitRelay(phone, 4, TestLink.WIFI)).isEmpty();
+    visitRelay(phone, 4, TestLink.WIFI);
+
+    assertThat(log.listKinds()).doesNotContain(RecordKind.VISIT, RecordKind.UPLOAD);
     assertThat(phone.node.getStatus().zoneKeyMissing()).isTrue();
   }
 
@@ -146,39 +95,88 @@ class RelayLinkTest {
   void relayIgnoresUploadsWithoutTheZoneKeysSignature() {
     TestDevice relay = network.addRelay(0);
 
-    new ScriptedUploader(network, 0, envelopes.iterator())
-        .removeSignature()
-        .connect(relay)
-        .runAndClose(10_000);
+    new ScriptedUploader(network, 0, envelopes.iterator()).removeSignature().uploadAndClose(relay);
     ScriptedUploader.upload(network, 4, relay, envelopes);
-    assertThat(relay.getCounts()).isEmpty();
+    assertThat(relay.node.getStatus().envelopeCount()).isZero();
 
     ScriptedUploader.upload(network, 0, relay, envelopes);
-    assertThat(relay.getCounts()).hasSize(20);
+    assertThat(relay.node.getStatus().envelopeCount()).isPositive();
   }
 
   @Test
-  void relayThatNamesAnotherZoneNeitherMovesThePhoneNorChangesItsWrapping() {
+  void phoneOmitsWhatTheIndexesList() {
     giveCopies(phone, 0);
+    TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
+    ScriptedUploader.upload(network, 0, relay, envelopes.subList(0, 15));
+    log.clear();
 
-    List<byte[]> items = visitRelay(phone, 1, TestLink.RADIO);
+    network.meet(phone, relay);
 
-    SiteCipher cipher = network.createCipher(0);
-    assertThat(items).isNotEmpty().allMatch(item -> cipher.unwrap(item, 0) != null);
-    assertThat(phone.node.getStatus().currentZone()).isEqualTo(network.getZone(0));
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0)))
+        .containsExactlyInAnyOrderElementsOf(envelopes.subList(15, 20));
   }
 
   @Test
-  void cursorDoesNotOutliveTheStay() {
-    visitRelay(phone, 0, TestLink.WIFI);
-    visitRelay(phone, 0, TestLink.WIFI);
-    assertThat(readCursor()).isNotEqualTo(RelayCache.NO_CURSOR);
+  void vaccineReachesTheNextPhoneThroughTheLog() {
+    TestDevice relay = network.addRelay(0);
+    TestDevice neighbor = network.addPhone(0);
+    TestDevice newcomer = network.addPhone(0);
+    giveCopies(phone, 0);
+    giveCopies(neighbor, 0);
+    network.meet(phone, relay);
+    network.createPeer(0, 0).sendVaccines(envelopes.subList(0, 5)).visit(phone);
 
-    phone.moveTo(1);
-    phone.moveTo(0);
-    visitRelay(phone, 0, TestLink.WIFI);
+    List.of(phone, neighbor, newcomer).forEach(device -> network.meet(device, relay));
 
-    assertThat(readCursor()).isEqualTo(RelayCache.NO_CURSOR);
+    List<Long> expected = TestNetwork.getAddresses(envelopes.subList(5, 20));
+    assertThat(neighbor.getCounts()).containsOnlyKeys(expected);
+    assertThat(newcomer.getCounts()).containsOnlyKeys(expected);
+  }
+
+  @Test
+  void logSurvivesAKill() {
+    TestDevice relay = network.addRelay(0);
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 5, 2));
+
+    relay.restartAfterProcessKill();
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(10);
+  }
+
+  @Test
+  void authorUploadsAgainOnceItsBlockIsDropped() {
+    network.connect(phone, "phone", network.addPhone(1), "friend");
+    phone.send("friend", "hello");
+    TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
+    network.meet(phone, relay);
+    byte[] envelope = log.listUploadedEnvelopes(network.createCipher(0)).get(0);
+    log.clear();
+    network.meet(phone, relay);
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).doesNotContain(envelope);
+
+    for (int hour = 0; hour < 10; hour++) {
+      network.clock.advanceSeconds(HOUR_SECONDS);
+      ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(500, 6, 0));
+    }
+    log.clear();
+    network.meet(phone, relay);
+
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelope);
+  }
+
+  @Test
+  void linkThatStaysUpForSixHoursUploadsLittleAndStreamsNothingTwice() {
+    TestDevice relay = network.addDevice(Role.RELAY, 0, 8_000_000, log);
+    ScriptedUploader.upload(network, 0, relay, envelopes);
+    TestLink link = new TestLink(phone, relay, TestLink.WIFI).runFor(60, false);
+    long streamedBytes = relay.node.getCounters().get(Counter.WRAPPED_BYTES);
+    log.clear();
+
+    link.runFor(6 * HOUR_SECONDS, false);
+
+    assertThat(listUploads().size() * BlockFormat.BLOCK_BYTES).isBetween(100_000, 160_000);
+    assertThat(relay.node.getCounters().get(Counter.WRAPPED_BYTES)).isEqualTo(streamedBytes);
   }
 
   @Test
@@ -195,24 +193,21 @@ class RelayLinkTest {
   }
 
   @Test
-  void phoneRequestsOnlyOnASlowLinkAndNeverGivesItsOwnVaccine() {
-    TestDevice sender = network.addPhone(1);
-    network.connect(sender, "sender", phone, "phone");
-    sender.send("phone", "hello");
+  void phoneRequestsOnlyOnASlowLinkAndDelaysItsOwnVaccine() {
     TestDevice relay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
-    sender.moveTo(0);
-    network.clock.advanceSeconds(12 * HOUR_SECONDS);
-    network.meet(sender, relay);
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
 
     network.meet(new TestDevice(phone, 1), relay);
-    assertThat(log.listKinds()).doesNotContain(RecordKind.REQUEST);
+    assertThat(log.listKinds()).doesNotContain(RecordKind.BLOCK_REQUEST);
     new TestLink(phone, relay, TestLink.RADIO).runAndClose(10_000);
-    assertThat(log.listKinds()).contains(RecordKind.REQUEST);
-    assertThat(phone.receiveTexts()).containsExactly("hello");
+    assertThat(log.listKinds()).contains(RecordKind.BLOCK_REQUEST);
+    assertThat(phone.receiveTexts()).hasSize(1);
+    network.meet(phone, relay);
+    assertThat(log.listUploadedVaccines(network.createCipher(0))).isEmpty();
 
     network.clock.advanceSeconds(2 * HOUR_SECONDS);
     network.meet(phone, relay);
-    assertThat(log.listWrappedItems()).noneMatch(item -> CacheItem.isVaccine(item[0]));
+    assertThat(log.listUploadedVaccines(network.createCipher(0))).hasSize(1);
   }
 
   private void giveCopies(TestDevice device, int site) {
@@ -224,21 +219,17 @@ class RelayLinkTest {
     log.clear();
     new TestLink(device, network.addDevice(Role.RELAY, site, 1_000_000, log), link)
         .runAndClose(10_000);
-    return log.listWrappedItems();
+    return log.listUploadedEnvelopes(network.createCipher(site));
   }
 
-  private long readCursor() {
-    return VisitClaim.decode(log.listBodies(RecordKind.VISIT_CLAIM).get(0)).cursor();
-  }
-
-  private static List<Long> listTags(List<byte[]> items) {
-    return items.stream().map(item -> CacheItem.getTag(item, 0)).toList();
+  private List<byte[]> listUploads() {
+    return log.listBodies(RecordKind.UPLOAD).stream().map(ByteBuffer::array).toList();
   }
 
   private static Set<Long> collectSubstrings(List<byte[]> items) {
     Set<Long> substrings = new HashSet<>();
     for (byte[] item : items) {
-      for (int start = 0; start + Long.BYTES <= item.length; start++) {
+      for (int start = 1; start + Long.BYTES <= item.length; start++) {
         substrings.add(ByteBuffer.wrap(item).getLong(start));
       }
     }

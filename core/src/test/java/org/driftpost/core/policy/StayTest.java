@@ -110,10 +110,13 @@ class StayTest {
     oneZone.createPeer(0, 0).sendCopies(oneZone.createEnvelopes(3, 2, 0), 4).visit(carrier);
     TestDevice relay = oneZone.addRelay(0);
 
+    TestDevice neighbor = oneZone.addPhone(0);
+
     oneZone.meet(carrier, relay);
+    oneZone.meet(neighbor, relay);
 
     assertThat(carrier.node.getStatus().positionNeeded()).isFalse();
-    assertThat(relay.getCounts()).hasSize(3);
+    assertThat(neighbor.getCounts()).hasSize(3);
   }
 
   @Test

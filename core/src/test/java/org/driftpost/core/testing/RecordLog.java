@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.encounter.relay.BlockCipher;
+import org.driftpost.core.encounter.relay.BlockContent;
+import org.driftpost.core.encounter.relay.BlockFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.WrappedItems;
+import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.platform.NodeListener;
 
 /** Keeps the plaintext records that a node receives. */
@@ -36,15 +39,28 @@ public final class RecordLog implements NodeListener {
         .toList();
   }
 
-  public List<byte[]> listWrappedItems() {
+  /** Returns the envelopes in the uploads that {@code cipher} decrypts. */
+  public List<byte[]> listUploadedEnvelopes(BlockCipher cipher) {
+    return listUploadedItems(cipher).stream().filter(item -> item.length > Vaccine.BYTES).toList();
+  }
+
+  public List<byte[]> listUploadedVaccines(BlockCipher cipher) {
+    return listUploadedItems(cipher).stream().filter(item -> item.length == Vaccine.BYTES).toList();
+  }
+
+  private List<byte[]> listUploadedItems(BlockCipher cipher) {
     List<byte[]> items = new ArrayList<>();
-    for (ByteBuffer body : listBodies(RecordKind.WRAPPED_ITEMS)) {
-      byte[] buffer = body.array();
-      WrappedItems.forEach(
-          body,
-          start ->
-              items.add(
-                  Arrays.copyOfRange(buffer, start, start + CacheItem.getLength(buffer[start]))));
+    for (ByteBuffer body : listBodies(RecordKind.UPLOAD)) {
+      byte[] content = cipher.openBlock(body.array(), 1 + BlockFormat.INDEX_BYTES);
+      if (content != null) {
+        BlockContent.forEachItem(
+            content,
+            (start, weight, urgent) ->
+                items.add(
+                    Arrays.copyOfRange(
+                        content, start, start + CacheItem.getLength(content[start]))),
+            start -> items.add(Arrays.copyOfRange(content, start, start + Vaccine.BYTES)));
+      }
     }
     return items;
   }

@@ -1,56 +1,66 @@
 package org.driftpost.core.testing;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.Weight;
 import org.driftpost.core.encounter.LinkAdapter;
 import org.driftpost.core.encounter.LinkProof;
-import org.driftpost.core.encounter.SiteCipher;
+import org.driftpost.core.encounter.relay.BlockCipher;
+import org.driftpost.core.encounter.relay.BlockContent;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.VisitClaim;
-import org.driftpost.core.encounter.wire.WrappedItems;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.policy.RelayCache;
 
 /** A phone of a blind relay's village that uploads the given envelopes, and keeps nothing. */
 public final class ScriptedUploader extends LinkAdapter implements Link.Handler {
-  private static final int RECORD_ITEM_COUNT = 20;
-
   private final TestNetwork network;
   private final int site;
   private final Keyring keyring;
-  private final SiteCipher cipher;
+  private final BlockCipher cipher;
   private final Link link;
   private final Iterator<byte[]> envelopes;
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private boolean signing = true;
-  private boolean downloading;
-  private boolean ended;
+  private int uploadedCount;
+  private byte[] nextEnvelope;
+  private int requestedCount;
+  private boolean uploadEnded;
   private int streamedCount;
 
   public ScriptedUploader(TestNetwork network, int site, Iterator<byte[]> envelopes) {
     this.network = network;
     this.site = site;
     this.envelopes = envelopes;
+    nextEnvelope = envelopes.hasNext() ? envelopes.next() : null;
     keyring = network.createKeyring(Role.PHONE, site);
     cipher = network.createCipher(site);
     byte[] key = keyring.getNetworkKeys(getNowSeconds()).get(0);
     link = new Link(true, key, TestLink.WIFI, network.clock, network.random, this);
   }
 
+  /** Uploads on as many links as the envelopes need. */
   public static void upload(
       TestNetwork network, int site, TestDevice relay, List<byte[]> envelopes) {
-    new ScriptedUploader(network, site, envelopes.iterator())
-        .connect(relay)
-        .runAndClose(Integer.MAX_VALUE);
+    for (int start = 0; start < envelopes.size(); ) {
+      ScriptedUploader uploader =
+          new ScriptedUploader(network, site, envelopes.listIterator(start));
+      uploader.uploadAndClose(relay);
+      if (uploader.uploadedCount == 0) {
+        return;
+      }
+      start += uploader.uploadedCount;
+    }
+  }
+
+  /** Leaves once the upload is acknowledged, without waiting for the stream's end. */
+  public void uploadAndClose(TestDevice relay) {
+    TestLink testLink = connect(relay);
+    while (!(uploadEnded && link.isIdle()) && testLink.step()) {}
+    testLink.close();
   }
 
   /** Sends random bytes in place of the zone key's signature. */
@@ -59,12 +69,7 @@ public final class ScriptedUploader extends LinkAdapter implements Link.Handler 
     return this;
   }
 
-  public ScriptedUploader requestStream() {
-    downloading = true;
-    return this;
-  }
-
-  public int getStreamedCount() {
+  public int getStreamedBlockCount() {
     return streamedCount;
   }
 
@@ -91,49 +96,35 @@ public final class ScriptedUploader extends LinkAdapter implements Link.Handler 
                 Hello.toCoarseTime(getNowSeconds()),
                 proof.createCodes(network.random))
             .encode());
-    records.add(new VisitClaim(downloading, RelayCache.NO_CURSOR, signature).encode());
+    records.add(RecordKind.createRecord(RecordKind.VISIT, signature));
+    records.add(new byte[] {RecordKind.END});
   }
 
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
-    if (buffer[offset] == RecordKind.WRAPPED_ITEMS) {
-      WrappedItems.forEach(
-          ByteBuffer.wrap(buffer, offset + 1, length - 1), start -> streamedCount++);
-    }
+    streamedCount += buffer[offset] == RecordKind.BLOCK ? 1 : 0;
+    requestedCount += buffer[offset] == RecordKind.UPLOAD_REQUEST ? buffer[offset + 1] : 0;
   }
 
   @Override
   public byte[] pollRecord() {
-    if (records.isEmpty() && !envelopes.hasNext() && !ended) {
-      ended = true;
-      records.add(new byte[] {RecordKind.END});
-    }
-    if (!records.isEmpty() || ended) {
+    if (!records.isEmpty() || requestedCount == 0 || nextEnvelope == null) {
+      uploadEnded = uploadedCount > 0;
       return records.poll();
     }
-    List<byte[]> items = new ArrayList<>();
-    while (items.size() < RECORD_ITEM_COUNT && envelopes.hasNext()) {
-      items.add(wrapEnvelope(envelopes.next()));
+    requestedCount--;
+    BlockContent block = new BlockContent();
+    while (nextEnvelope != null && block.canAddEnvelope(nextEnvelope.length)) {
+      block.addEnvelope(nextEnvelope, Weight.encodeCoarse(1), false);
+      nextEnvelope = envelopes.hasNext() ? envelopes.next() : null;
+      uploadedCount++;
     }
-    return ScriptedPeer.joinItems(RecordKind.WRAPPED_ITEMS, items);
+    return cipher.seal(block, network.random.nextLong());
   }
 
   @Override
   public boolean isIdle() {
     return link.isIdle() || link.isClosed();
-  }
-
-  private byte[] wrapEnvelope(byte[] envelope) {
-    byte[] item = new byte[envelope.length + CacheItem.WRAP_OVERHEAD_BYTES];
-    CacheItem.writeWrapHeader(
-        item,
-        0,
-        envelope[0],
-        cipher.getTags().apply(Envelope.getAddress(envelope, 0)),
-        (int) (Envelope.getExpirySeconds(envelope, 0) / 3600),
-        Envelope.getZone(envelope, 0) == network.getZone(site));
-    cipher.wrap(envelope, item, 0);
-    return item;
   }
 
   private long getNowSeconds() {

@@ -3,7 +3,7 @@ package org.driftpost.core.testing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.encounter.SiteCipher;
+import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.keys.KeyAuthority;
@@ -81,11 +81,11 @@ public final class TestNetwork {
         file, enrolled ? authority.issueVillageCode(getPosition(site)) : null, role);
   }
 
-  /** Returns the cipher with which phones wrap for the relay at {@code site}. */
-  public SiteCipher createCipher(int site) {
-    return new SiteCipher(
+  /** Returns the cipher with which phones encrypt for the relay at {@code site}. */
+  public BlockCipher createCipher(int site) {
+    return new BlockCipher(
         createKeyring(Role.PHONE, site).getZoneKeys(getZone(site), clock.getWallMillis() / 1000),
-        file.getZoneMap().findSite(getPosition(site)));
+        file.getZoneMap().getZoneCount() == 1 ? 0 : file.getZoneMap().findSite(getPosition(site)));
   }
 
   /** Returns a phone that is enrolled at {@code enrolledSite} and now at {@code site}, on Wi-Fi. */

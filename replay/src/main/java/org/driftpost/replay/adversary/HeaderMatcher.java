@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What is common to all of the visits is subtracted first, which leaves each phone's own excess.
  */
 final class HeaderMatcher {
-  static final int FEATURE_COUNT = 14;
+  static final int FEATURE_COUNT = 11;
 
   /** An envelope that expires sooner is worth too little to be uploaded. */
   private static final int MIN_REMAINING_HOURS = 12;
@@ -80,12 +80,9 @@ final class HeaderMatcher {
     row.add((sumCells(candidate.counts[0], cells) + 1) / (queryTotal + 1));
     float[] markers =
         HeaderHistogram.toFloats((marked == null ? query.visit : marked).markerCounts);
-    float[] echoes = HeaderHistogram.toFloats((marked == null ? query.visit : marked).echoCounts);
-    float[] echoMask = new float[echoes.length];
     float leastShare = Float.MAX_VALUE;
     float leastExcess = Float.MAX_VALUE;
     for (int cell : cells) {
-      echoMask[cell] = Math.signum(echoes[cell]);
       if (markers[cell] > 0) {
         leastShare = Math.min(leastShare, candidate.counts[0][cell] / markers[cell]);
         leastExcess = Math.min(leastExcess, candidate.excess[0][cell]);
@@ -93,10 +90,6 @@ final class HeaderMatcher {
     }
     row.add(leastShare, leastExcess, computeMarkerScore(markers, candidate, cells));
     row.add(computeCorrelation(markers, candidate.excess[1], cells));
-    // The sign makes a gap score high, as a match does in the other features.
-    for (float[] excess : candidate.excess) {
-      row.add(-computeCorrelation(echoMask, excess, cells));
-    }
   }
 
   /** Returns how well the candidate's excess matches {@code markers}. */

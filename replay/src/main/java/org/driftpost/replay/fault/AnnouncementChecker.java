@@ -43,11 +43,6 @@ final class AnnouncementChecker implements Device.Observer {
       Page page = Page.decode(body);
       compareValues(
           Statistic.COMPARED_ANNOUNCEMENT_PAIRS, Arrays.stream(page.values()), page.valueBits());
-    } else if (sent && kind == RecordKind.INVENTORY) {
-      // The lowest bit marks a vaccine, and is no part of the hash.
-      Page page = Page.decode(body);
-      IntStream values = Arrays.stream(page.values()).map(value -> value >>> 1);
-      compareValues(Statistic.COMPARED_INVENTORY_PAIRS, values, page.valueBits() - 1);
     }
   }
 

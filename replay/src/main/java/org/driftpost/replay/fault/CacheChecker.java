@@ -140,7 +140,7 @@ final class CacheChecker implements Device.Observer {
   private void countRecord(byte kind) {
     switch (kind) {
       case RecordKind.COPIES -> world.count(Statistic.RECORDS_OF_CACHE_COPIES);
-      case RecordKind.WRAPPED_ITEMS -> world.count(Statistic.RECORDS_OF_WRAPPED_ITEMS);
+      case RecordKind.UPLOAD -> world.count(Statistic.RECORDS_OF_WRAPPED_ITEMS);
       default -> {}
     }
   }

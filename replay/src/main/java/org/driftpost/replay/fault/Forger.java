@@ -7,13 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.carry.CacheItem;
-import org.driftpost.core.encounter.SiteCipher;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.WrappedItems;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
-import org.jspecify.annotations.Nullable;
 
 /** Records what honest devices send, and draws replayed, altered and forged items from it. */
 final class Forger implements Device.Observer {
@@ -23,7 +20,6 @@ final class Forger implements Device.Observer {
   private final int zoneCount;
   private final List<byte[]> envelopes = new ArrayList<>();
   private final List<byte[]> vaccines = new ArrayList<>();
-  private final List<byte[]> wrappedItems = new ArrayList<>();
   private final Set<Long> forgedAddresses = new HashSet<>();
 
   Forger(World world, int zoneCount) {
@@ -40,8 +36,6 @@ final class Forger implements Device.Observer {
     switch (buffer[offset]) {
       case RecordKind.BATCH -> recordEnvelopes(Batch.decodeHandoffs(body));
       case RecordKind.COPIES -> recordEnvelopes(Batch.decodeCopies(body));
-      case RecordKind.WRAPPED_ITEMS ->
-          WrappedItems.forEach(body, start -> wrappedItems.add(copyItem(buffer, start)));
       case RecordKind.VACCINES -> {
         while (body.hasRemaining()) {
           vaccines.add(RecordKind.readBytes(body, Vaccine.BYTES));
@@ -80,26 +74,6 @@ final class Forger implements Device.Observer {
         world.random.nextBoolean() ? Envelope.getAddress(envelope, 0) : world.random.nextLong(),
         Envelope.getZone(envelope, 0),
         (int) expiryDay - world.random.nextInt(4));
-  }
-
-  /** Returns a wrapped item, which is authentic if it is new and {@code cipher} is given. */
-  byte[] drawWrappedItem(@Nullable SiteCipher cipher, double forgeryProbability) {
-    if (!wrappedItems.isEmpty() && !world.drawChance(forgeryProbability)) {
-      return drawAltered(wrappedItems);
-    }
-    byte[] envelope = drawEnvelope(forgeryProbability);
-    int expiryHour = (int) (Envelope.getExpirySeconds(envelope, 0) / 3600);
-    byte[] inner =
-        world.drawChance(0.2) ? CacheItem.createVaccine(drawVaccine(), 0, expiryHour) : envelope;
-    byte[] item =
-        world.createRandomSource().nextBytes(inner.length + CacheItem.WRAP_OVERHEAD_BYTES);
-    long address = Envelope.getAddress(envelope, 0);
-    long tag = cipher == null ? address : cipher.getTags().apply(address);
-    CacheItem.writeWrapHeader(item, 0, inner[0], tag, expiryHour, world.random.nextBoolean());
-    if (cipher != null) {
-      cipher.wrap(inner, item, 0);
-    }
-    return item;
   }
 
   /** Keeps the first byte, which gives the length of an item. */

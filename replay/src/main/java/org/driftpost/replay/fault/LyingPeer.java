@@ -9,19 +9,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.driftpost.core.encounter.LinkProof;
-import org.driftpost.core.encounter.SiteCipher;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.RelayClaim;
 import org.driftpost.core.encounter.wire.Request;
-import org.driftpost.core.encounter.wire.VisitClaim;
-import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.keys.Keyring;
-import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
@@ -59,9 +54,7 @@ final class LyingPeer implements LinkEnd, Link.Handler {
   private final boolean floods;
   private final Role role;
   private final int zone;
-  private final int site;
   private final @Nullable Keyring keyring;
-  private final @Nullable SiteCipher cipher;
   private final boolean expectsWorkerRecords;
 
   private byte @Nullable [] zoneSignature;
@@ -79,14 +72,11 @@ final class LyingPeer implements LinkEnd, Link.Handler {
     NetworkFile network = population.network;
     long nowSeconds = world.nowMillis / 1000;
     zone = network.getZoneMap().findZone(Topology.getPosition(target.getSite()));
-    site = network.getZoneMap().findSite(Topology.getPosition(target.getSite()));
     int enrolledSite =
         floods || world.drawChance(0.7)
             ? target.getSite()
             : world.random.nextInt(population.siteCount);
     keyring = floods || world.drawChance(0.7) ? population.topology.getKeyring(enrolledSite) : null;
-    List<ZoneKey> zoneKeys = keyring == null ? List.of() : keyring.getZoneKeys(zone, nowSeconds);
-    cipher = zoneKeys.isEmpty() ? null : new SiteCipher(zoneKeys, site);
     role =
         world.drawChance(0.3) && (!floods || target.role == Role.PHONE) ? Role.RELAY : Role.PHONE;
     expectsWorkerRecords =
@@ -107,9 +97,13 @@ final class LyingPeer implements LinkEnd, Link.Handler {
       LinkProof proof =
           new LinkProof(keyring, world.nowMillis / 1000, zone, handshakeHash, initiator);
       codes = proof.createCodes(world.createRandomSource());
-      zoneSignature = cipher == null ? null : proof.createSignature();
+      zoneSignature = proof.createSignature();
     }
     records.add(new Hello(role, 0, world.random.nextInt(1 << 16), codes).encode());
+    if (role == Role.PHONE && zoneSignature != null) {
+      world.count(Statistic.LYING_UPLOADS);
+      records.add(RecordKind.createRecord(RecordKind.VISIT, zoneSignature));
+    }
     if (!expectsWorkerRecords && world.random.nextBoolean()) {
       sendPhoneRecords(RecordKind.createRecord(RecordKind.CLAIM, createRandomBytes(Claim.BYTES)));
     }
@@ -123,8 +117,7 @@ final class LyingPeer implements LinkEnd, Link.Handler {
     }
     switch (record[0]) {
       case RecordKind.CLAIM -> sendPhoneRecords(record);
-      case RecordKind.RELAY_CLAIM -> sendUploads();
-      case RecordKind.VISIT_CLAIM -> sendRelayRecords();
+      case RecordKind.VISIT -> sendRelayRecords();
       case RecordKind.PAGE -> echoPage(record);
       case RecordKind.OFFER -> answerOffer(record);
       case RecordKind.BATCH -> addRandomAnswer(RecordKind.ACKNOWLEDGMENT);
@@ -137,7 +130,7 @@ final class LyingPeer implements LinkEnd, Link.Handler {
     if (!floods && world.drawChance(0.03)) {
       records.add(
           RecordKind.createRecord(
-              world.random.nextInt(RecordKind.CURSOR + 1),
+              world.random.nextInt(RecordKind.REPORT + 1),
               createRandomBytes(world.drawSkewed(300))));
     }
   }
@@ -153,31 +146,10 @@ final class LyingPeer implements LinkEnd, Link.Handler {
     addItems(RecordKind.OFFER, () -> createRandomBytes(Integer.BYTES));
   }
 
-  private void sendUploads() {
-    world.count(Statistic.LYING_UPLOADS);
-    byte[] signature =
-        zoneSignature == null ? createRandomBytes(ZoneKey.SIGNATURE_BYTES) : zoneSignature;
-    records.add(new VisitClaim(!floods, world.drawSkewed(100), signature).encode());
-    addWrappedItems(RecordKind.WRAPPED_ITEMS);
-  }
-
   private void sendRelayRecords() {
     world.count(Statistic.LYING_RELAYS);
-    boolean withInventory = world.random.nextBoolean();
-    boolean truthful = world.drawChance(0.8);
-    records.add(
-        new RelayClaim(withInventory, truthful ? zone : world.drawSkewed(1 << 16), site).encode());
-    // The narrowest values, so that a page matches a part of what the phone holds or expects.
-    int valueBits = RicePage.MIN_VALUE_BITS;
-    int[] values =
-        world.random.ints(world.drawSkewed(Page.ENTRY_COUNT), 0, 1 << valueBits).toArray();
-    records.add(
-        new Page(true, valueBits, values)
-            .encode(withInventory ? RecordKind.INVENTORY : RecordKind.PAGE));
-    addCopies();
-    addWrappedItems(RecordKind.WRAPPED_ITEMS);
-    addWrappedItems(RecordKind.REPLY);
-    records.add(RecordKind.createRecord(RecordKind.CURSOR, createRandomBytes(Long.BYTES)));
+    records.add(RecordKind.createRecord(RecordKind.UPLOAD_REQUEST, createRandomBytes(1)));
+    records.add(RecordKind.createRecord(RecordKind.REPORT, forger.drawEnvelope(0.5)));
   }
 
   /** Announces the device's own page, and requests its entries. */
@@ -219,10 +191,6 @@ final class LyingPeer implements LinkEnd, Link.Handler {
 
   private void addCopies() {
     addItems(RecordKind.COPIES, () -> drawCopy(floods ? 1 : 0.6));
-  }
-
-  private void addWrappedItems(byte kind) {
-    addItems(kind, () -> forger.drawWrappedItem(cipher, floods ? 1 : 0.5));
   }
 
   private byte[] drawCopy(double forgeryProbability) {

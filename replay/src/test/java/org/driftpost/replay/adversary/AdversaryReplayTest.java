@@ -170,7 +170,7 @@ class AdversaryReplayTest {
 
     assertThat(visits)
         .allMatch(visit -> visit.enrolled && visit.getTrait(Visit.Trait.CLAIMS_RESIDENCE) < 0)
-        .anyMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) > 0)
+        .anyMatch(visit -> visit.getTrait(Visit.Trait.BLOCK_COUNT) > 0)
         .anyMatch(visit -> !visit.getEnvelopeIds(Visit.Evidence.REQUESTED).isEmpty());
   }
 

@@ -22,11 +22,13 @@ public final class RecordKind {
   public static final byte END = 14;
 
   // Between a phone and a blind relay.
-  public static final byte RELAY_CLAIM = 15;
-  public static final byte VISIT_CLAIM = 16;
-  public static final byte INVENTORY = 17;
-  public static final byte WRAPPED_ITEMS = 18;
-  public static final byte CURSOR = 19;
+  public static final byte VISIT = 15;
+  public static final byte INDEXES = 16;
+  public static final byte UPLOAD_REQUEST = 17;
+  public static final byte UPLOAD = 18;
+  public static final byte BLOCK = 19;
+  public static final byte BLOCK_REQUEST = 20;
+  public static final byte REPORT = 21;
 
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;

@@ -1,0 +1,93 @@
+package org.driftpost.core.encounter.relay;
+
+import com.carrotsearch.hppc.LongHashSet;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.encounter.CopyReceiver;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.network.ZoneMap;
+import org.driftpost.core.policy.RelayVisit;
+
+/** Keeps what the phone chooses from the blocks of one round. The relay learns nothing of it. */
+final class Downloader {
+  private static final int MAX_VACCINE_COUNT = 1 << 16;
+
+  private final CopyStore copies;
+  private final CopyReceiver receiver;
+  private final RelayVisit visit;
+  private final ZoneMap zones;
+
+  /** The newest blocks come first, so a vaccine precedes its envelope. */
+  private final LongHashSet vaccinatedAddresses = new LongHashSet();
+
+  Downloader(CopyStore copies, CopyReceiver receiver, RelayVisit visit, ZoneMap zones) {
+    this.copies = copies;
+    this.receiver = receiver;
+    this.visit = visit;
+    this.zones = zones;
+  }
+
+  /** Handles the {@code content} of a block that {@code streamCount} phones have had before. */
+  void handleBlock(byte[] content, int streamCount) {
+    BlockContent.forEachItem(
+        content,
+        (offset, weight, urgent) ->
+            handleEnvelope(
+                content, offset, RelayVisit.getStreamedWeight(weight, streamCount), urgent),
+        offset -> handleVaccine(content, offset));
+  }
+
+  /** Handles an envelope of the relay itself, whose weight the relay must not choose. */
+  void handleReport(byte[] buffer, int offset) {
+    receiver.deliverIfOwn(buffer, offset);
+    CopyIndex index = copies.getCopies(Label.LOCAL);
+    if (!index.contains(Envelope.getAddress(buffer, offset))) {
+      int slot = receiver.storeCached(buffer, offset, 0);
+      if (slot != CopyIndex.ABSENT) {
+        index.setWeight(slot, RelayVisit.REPORT_WEIGHT);
+      }
+    }
+  }
+
+  private void handleEnvelope(byte[] content, int offset, float weight, boolean urgent) {
+    receiver.deliverIfOwn(content, offset);
+    long address = Envelope.getAddress(content, offset);
+    CopyIndex index = copies.getCopies(Label.LOCAL);
+    int slot = index.find(address);
+    if (slot == CopyIndex.ABSENT
+        && !vaccinatedAddresses.contains(address)
+        && receiver.isAdmissible(content, offset)
+        && visit.isWorthKeeping(
+            weight,
+            zones.resolveZone(Envelope.getZone(content, offset)),
+            (int) (Envelope.getExpirySeconds(content, offset) / 3600))) {
+      slot = receiver.storeCached(content, offset, weight);
+      if (slot != CopyIndex.ABSENT) {
+        index.setWeight(slot, weight);
+        index.setFlag(slot, CopyIndex.URGENT, urgent);
+      }
+    }
+    if (slot != CopyIndex.ABSENT) {
+      visit.markAtRelay(index, slot);
+    }
+  }
+
+  private void handleVaccine(byte[] content, int offset) {
+    long address = Vaccine.computeAddress(content, offset);
+    if (vaccinatedAddresses.size() < MAX_VACCINE_COUNT) {
+      vaccinatedAddresses.add(address);
+    }
+    for (Label label : Label.VALUES) {
+      if (copies.getCopies(label).contains(address)) {
+        receiver.applyVaccine(content, offset);
+      }
+      CopyIndex vaccines = copies.getVaccines(label);
+      int slot = vaccines.find(address);
+      if (slot != CopyIndex.ABSENT) {
+        vaccines.setFlag(slot, CopyIndex.AT_RELAY, true);
+      }
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.driftpost.core.encounter.relay;
+
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.platform.Clock;
+
+/** What one relay link may carry. It follows from the link's type and age, and nothing else. */
+final class LinkAllowance {
+  private static final double UPLOAD_SECONDS = 3;
+  private static final int MAX_UPLOAD_COUNT = 120;
+
+  /** A link that stays up earns a block in this time, for the messages that the owner writes. */
+  private static final long RENEWAL_MILLIS = 5 * 60_000;
+
+  /** About the share of the time for which a phone would transmit without a duty cycle. */
+  private static final double NEEDED_DUTY_CYCLE = 0.02;
+
+  private final Clock clock;
+  private final long startMillis;
+  private final double bytesPerSecond;
+  private int usedCount;
+
+  LinkAllowance(LinkProperties link, Clock clock) {
+    this.clock = clock;
+    startMillis = clock.getMonotonicMillis();
+    bytesPerSecond = link.bytesPerSecond() * Math.min(1, link.dutyCycle() / NEEDED_DUTY_CYCLE);
+  }
+
+  /** Returns how many items of {@code itemBytes} fit in {@code seconds} of airtime; at least 1. */
+  int countItems(double seconds, int itemBytes) {
+    return (int) Math.max(1, bytesPerSecond * seconds / itemBytes);
+  }
+
+  /** Returns the blocks that a new link may upload. */
+  int getVisitCount() {
+    return Math.min(MAX_UPLOAD_COUNT, countItems(UPLOAD_SECONDS, BlockFormat.BLOCK_BYTES));
+  }
+
+  /** Takes up to {@code maxCount} of the blocks that may be uploaded now; returns their number. */
+  int takeUploads(int maxCount) {
+    long renewalCount = (clock.getMonotonicMillis() - startMillis) / RENEWAL_MILLIS;
+    int count = Math.min(maxCount, getVisitCount() + (int) renewalCount - usedCount);
+    usedCount += count;
+    return count;
+  }
+}

@@ -1,0 +1,220 @@
+package org.driftpost.core.encounter.relay;
+
+import static org.driftpost.core.encounter.relay.BlockFormat.BLOCK_BYTES;
+import static org.driftpost.core.encounter.relay.BlockFormat.INDEX_BYTES;
+import static org.driftpost.core.encounter.relay.BlockFormat.MAX_PAGE_ITEM_COUNT;
+import static org.driftpost.core.encounter.relay.BlockFormat.PAGE_ITEM_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.encounter.LinkProof;
+import org.driftpost.core.encounter.relay.BlockLog.Entry;
+import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.keys.ZoneKey;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** A blind relay's end of a link: sends indexes, appends the phone's upload, and streams. */
+final class RelayEnd implements RelaySession {
+  private static final double FAST_INDEX_SECONDS = 2;
+  private static final double FAST_STREAM_SECONDS = 30;
+  private static final double SLOW_STREAM_SECONDS = 5;
+
+  /** A page is useless until it is whole. */
+  private static final double PAGE_SECONDS = 3;
+
+  private final BlockLog log;
+  private final HealthReports reports;
+  private final Runnable changeListener;
+  private final LinkAllowance allowance;
+  private final Clock clock;
+  private final long linkNumber;
+  private final boolean fast;
+  private final int maxIndexCount;
+  private final int maxStreamCount;
+  private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
+  private final ArrayDeque<Entry> requestedEntries = new ArrayDeque<>();
+  private final Set<Entry> sentEntries = new HashSet<>();
+  private final List<byte[]> uploads = new ArrayList<>();
+
+  /** On a slow link, the entries of this round's pages, which requests name by position. */
+  private final List<Entry> listedEntries = new ArrayList<>();
+
+  private @Nullable LinkProof proof;
+  private boolean signed;
+  private boolean peerEnded;
+  private long reportMillis = Long.MIN_VALUE;
+  private long knownSequence;
+  private @Nullable BlockOrder indexOrder;
+  private @Nullable BlockOrder streamOrder;
+  private int remainingIndexCount;
+  private int remainingStreamCount;
+  private int remainingRequestCount;
+  private int remainingUploadCount;
+
+  RelayEnd(
+      BlockLog log,
+      HealthReports reports,
+      Runnable changeListener,
+      NetworkFile network,
+      LinkProperties link,
+      Clock clock,
+      long linkNumber) {
+    this.log = log;
+    this.reports = reports;
+    this.changeListener = changeListener;
+    this.clock = clock;
+    this.linkNumber = linkNumber;
+    allowance = new LinkAllowance(link, clock);
+    fast = link.isFast();
+    double indexSeconds =
+        fast ? FAST_INDEX_SECONDS : network.get(Setting.RELAY_ANNOUNCEMENT_SECONDS);
+    maxIndexCount = allowance.countItems(indexSeconds, PAGE_ITEM_BYTES);
+    maxStreamCount =
+        Math.min(
+            network.getInt(Setting.RELAY_STREAM_BYTES) / BLOCK_BYTES,
+            allowance.countItems(fast ? FAST_STREAM_SECONDS : SLOW_STREAM_SECONDS, BLOCK_BYTES));
+  }
+
+  @Override
+  public void startRound(LinkProof roundProof) {
+    commit();
+    proof = roundProof;
+    peerEnded = false;
+    if (signed) {
+      startStream();
+    }
+    if (clock.getMonotonicMillis() >= reportMillis) {
+      reportMillis = clock.getMonotonicMillis() + BlockFormat.REPORT_PERIOD_MILLIS;
+      urgentRecords.addAll(reports.createRecords());
+    }
+  }
+
+  @Override
+  public void commit() {
+    sentEntries.forEach(entry -> entry.streamCount++);
+    sentEntries.clear();
+    for (int position = 0; position < uploads.size(); position++) {
+      log.append(uploads.get(position), position, linkNumber);
+      changeListener.run();
+    }
+    uploads.clear();
+  }
+
+  private void startStream() {
+    indexOrder = new BlockOrder(log, knownSequence, linkNumber);
+    streamOrder = new BlockOrder(log, knownSequence, linkNumber);
+    knownSequence = log.getLastSequence();
+    listedEntries.clear();
+    remainingIndexCount = maxIndexCount;
+    remainingStreamCount = maxStreamCount;
+  }
+
+  @Override
+  public void handleRecord(byte kind, ByteBuffer body) {
+    if (kind == RecordKind.VISIT && !signed && proof != null) {
+      signed = proof.verifySignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));
+      // One verification a round bounds the work that an outsider can cause.
+      proof = null;
+      if (signed) {
+        startStream();
+      }
+    } else if (kind == RecordKind.UPLOAD && remainingUploadCount > 0) {
+      if (body.remaining() != INDEX_BYTES + BLOCK_BYTES) {
+        throw new MalformedDataException("upload of " + body.remaining() + " bytes");
+      }
+      remainingUploadCount--;
+      uploads.add(RecordKind.readBytes(body, body.remaining()));
+    } else if (kind == RecordKind.BLOCK_REQUEST) {
+      for (; body.hasRemaining() && remainingRequestCount > 0; remainingRequestCount--) {
+        int position = body.getShort() & 0xffff;
+        if (position < listedEntries.size()) {
+          requestedEntries.add(listedEntries.get(position));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handlePeerEnd() {
+    peerEnded = true;
+  }
+
+  @Override
+  public byte @Nullable [] pollUrgent() {
+    byte[] record = urgentRecords.poll();
+    while (record == null && !requestedEntries.isEmpty()) {
+      record = createBlockRecord(requestedEntries.remove());
+    }
+    return record;
+  }
+
+  @Override
+  public byte @Nullable [] pollBulk() {
+    if (indexOrder != null) {
+      return createPage(indexOrder);
+    }
+    while (streamOrder != null) {
+      Entry entry = remainingStreamCount > 0 ? streamOrder.poll() : null;
+      if (entry == null) {
+        streamOrder = null;
+      } else if (!entry.isDropped() && !sentEntries.contains(entry)) {
+        remainingStreamCount--;
+        byte[] record = createBlockRecord(entry);
+        if (record != null) {
+          return record;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the next page, and queues the request for the uploads that follow it. */
+  private byte[] createPage(BlockOrder order) {
+    int itemCount =
+        Math.min(MAX_PAGE_ITEM_COUNT, allowance.countItems(PAGE_SECONDS, PAGE_ITEM_BYTES));
+    ByteBuffer page = ByteBuffer.allocate(1 + itemCount * PAGE_ITEM_BYTES);
+    page.put(RecordKind.INDEXES);
+    while (page.hasRemaining() && indexOrder != null) {
+      Entry entry = remainingIndexCount-- > 0 ? order.poll() : null;
+      if (entry == null) {
+        indexOrder = null;
+      } else {
+        page.put((byte) (entry.isDropped() ? 1 : 0)).put(entry.index);
+        if (!fast) {
+          listedEntries.add(entry);
+        }
+      }
+    }
+    remainingRequestCount += BlockFormat.REQUEST_COUNT;
+    // The pages may outlast an encounter on a slow link, so there the upload starts among them.
+    int uploadCount = allowance.takeUploads(indexOrder == null ? Byte.MAX_VALUE : fast ? 0 : 1);
+    if (uploadCount > 0) {
+      remainingUploadCount += uploadCount;
+      urgentRecords.add(new byte[] {RecordKind.UPLOAD_REQUEST, (byte) uploadCount});
+    }
+    return Arrays.copyOf(page.array(), page.position());
+  }
+
+  private byte @Nullable [] createBlockRecord(Entry entry) {
+    byte[] record = new byte[2 + BLOCK_BYTES];
+    record[0] = RecordKind.BLOCK;
+    record[1] = (byte) Math.min(0xff, entry.streamCount);
+    sentEntries.add(entry);
+    return log.read(entry, record, 2) ? record : null;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return signed || peerEnded;
+  }
+}
