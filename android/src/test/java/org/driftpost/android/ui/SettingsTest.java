@@ -1,5 +1,10 @@
 package org.driftpost.android.ui;
 
+import org.robolectric.annotation.Implements;
+import org.robolectric.annotation.Implementation;
+import org.robolectric.shadows.ShadowWifiManager;
+import org.robolectric.shadow.api.Shadow;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -139,7 +144,7 @@ public class SettingsTest {
   }
 
   @Test
-  @Config(sdk = 35)
+  @Config(sdk = 35, shadows = SuggestionRemover.class)
   public void relayWifiIsNotOfferedAndSuggestionOfEarlierReleaseIsRemoved() {
     WifiManager wifi = getApplication().getSystemService(WifiManager.class);
     wifi.addNetworkSuggestions(
@@ -149,7 +154,8 @@ public class SettingsTest {
     phone.openChat();
 
     assertThat(phone.getApp().getSettings().isSet(Flag.RELAY_WIFI)).isFalse();
-    assertThat(wifi.getNetworkSuggestions()).isEmpty();
+    assertThat(Shadow.<SuggestionRemover>extract(wifi).removed)
+        .isEqualTo(wifi.getNetworkSuggestions());
     Activity settings = phone.openScreen(SettingsActivity.class).get();
     assertThat(Screens.isTextShown(settings, R.string.wifi_title)).isFalse();
   }
@@ -233,5 +239,17 @@ public class SettingsTest {
   private static void confirmCredential(Activity lock, int resultCode) {
     Screens.tapButton(lock, R.string.unlock);
     shadowOf(lock).receiveResult(Screens.takeStartedIntent(lock), resultCode, null);
+  }
+
+  /** Robolectric's own shadow does not remove suggestions. */
+  @Implements(WifiManager.class)
+  public static class SuggestionRemover extends ShadowWifiManager {
+    private final List<WifiNetworkSuggestion> removed = new ArrayList<>();
+
+    @Implementation
+    protected int removeNetworkSuggestions(List<WifiNetworkSuggestion> suggestions) {
+      removed.addAll(suggestions);
+      return WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS;
+    }
   }
 }
