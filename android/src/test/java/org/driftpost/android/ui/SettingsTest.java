@@ -1,10 +1,5 @@
 package org.driftpost.android.ui;
 
-import org.robolectric.annotation.Implements;
-import org.robolectric.annotation.Implementation;
-import org.robolectric.shadows.ShadowWifiManager;
-import org.robolectric.shadow.api.Shadow;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -30,6 +25,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipInputStream;
 import org.driftpost.android.AppSettings.Flag;
@@ -47,8 +43,12 @@ import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.android.controller.ActivityController;
 import org.robolectric.annotation.Config;
+import org.robolectric.annotation.Implementation;
+import org.robolectric.annotation.Implements;
+import org.robolectric.shadow.api.Shadow;
 import org.robolectric.shadows.ShadowToast;
 import org.robolectric.shadows.ShadowWebSettings;
+import org.robolectric.shadows.ShadowWifiManager;
 
 /** The lock, the wipe, the permissions and the APK's hand-over. */
 @RunWith(RobolectricTestRunner.class)

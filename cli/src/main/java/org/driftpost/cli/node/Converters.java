@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -61,7 +60,7 @@ public final class Converters {
       try {
         return text.matches(".*T.*[Z+-].*")
             ? OffsetDateTime.parse(text).toInstant()
-            : LocalDateTime.parse(text).atZone(ZoneId.systemDefault()).toInstant();
+            : LocalTimes.toInstant(LocalDateTime.parse(text), System.getenv("TZ"));
       } catch (DateTimeException e) {
         throw new TypeConversionException(
             "'" + value + "' is not a time such as '2030-01-31 18:00' or 2030-01-31T15:00Z");

@@ -60,4 +60,15 @@ class AppBridgeTest extends PageFixture {
       app.waitForRequest("/app/wipe");
     }
   }
+
+  @Test
+  void villageCanBeChosenWithoutSatellites() throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    try (MockApp app = new MockApp(page, nurse)) {
+      app.open("");
+      page.tapButtons("menu.title", "travel.title", "position.title");
+      page.tap("#screen .name", "Sikles");
+      page.waitForText("[data-key='position.title']", "Sikles");
+    }
+  }
 }

@@ -67,6 +67,16 @@ class DeviceTest extends PageFixture {
     page.type("code", code);
     page.tapButtons("enrollment.submit");
     page.waitForText("#screen h2", "not finished");
+    page.pressBack();
+    page.waitForTexts("#screen .notice h2", "Enrollment is not finished");
+    page.pressBack();
+    page.tapButtons("add.title", "invite.title");
+    page.type("name", "Nurse");
+    page.tapButtons("invite.submit");
+    page.waitForText(".error", "Enroll this phone first");
+    page.pressBack();
+    page.pressBack();
+    page.tapButtons("menu.title", "enrollment.title");
     colleague.meet(nurse);
     page.waitForText("#screen h2", "Enrolled: Ghandruk");
   }

@@ -3,6 +3,8 @@ package org.driftpost.cli.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +92,76 @@ class MessageTest extends PageFixture {
     page.sendText(nepali);
     nurse.meet(clinic);
     assertThat(clinic.listField(Route.LIST_INBOX, "text")).containsExactly(nepali);
+  }
+
+  @Test
+  void longPasteIsKeptAndCounterCountsLetters() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    page.type("text", "a".repeat(100_000));
+    page.waitForTexts(".remaining", "Too long by about 99770 letters");
+    page.waitForText(".composer .error", "Only the start");
+    assertThat(page.listTexts("[name=text]").get(0)).hasSize(100_000);
+
+    // Each takes 4 bytes, so 57 fit.
+    page.type("text", "😀".repeat(50));
+    page.waitForTexts(".remaining", "About 7 letters left");
+    page.type("text", "😀".repeat(58));
+    page.waitForTexts(".remaining", "Too long by about 1 letter");
+  }
+
+  @Test
+  void deletionSaysSoIfTheMessageHasLeftMeanwhile() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    nurse.send("Clinic", "mistake");
+    page.openChat(nurse, "Clinic");
+    page.tap(".text", "mistake");
+    page.tapButtons("message.delete");
+    page.waitForText("dialog", "will not be sent");
+    nurse.meet(startPhone("Carrier"));
+
+    page.tapButtons("delete_message.submit");
+
+    page.waitForText("dialog .error", "already left");
+    page.waitForText("dialog", "from this phone only");
+    page.tapButtons("delete_message.submit");
+    page.waitForText(".history .empty", "No messages");
+  }
+
+  @Test
+  void lateMessageFromYesterdayKeepsDaysAndConversationsInOrder() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    startContact(nurse, "Driver").deliver(nurse, "I am here.");
+    nurse.send("Clinic", "Any news?");
+    clinic.execute(Route.SET_CLOCK, "time", Instant.now().minus(Duration.ofDays(1)).toString());
+    clinic.send("Nurse", "The road is open.");
+    clinic.execute(Route.SET_CLOCK, "time", Instant.now().toString());
+    clinic.meet(nurse);
+
+    page.open(nurse);
+    page.waitForTexts("#home .name", "Clinic", "Driver");
+    page.openChat("Clinic");
+    page.waitForText(".incoming .meta", "Yesterday");
+    assertThat(page.listTexts(".day")).containsExactly("Today");
+  }
+
+  @Test
+  void replacementNamesTheMessagesThatTheOldPhoneCanRead() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    nurse.send("Clinic", "has left");
+    nurse.meet(startPhone("Carrier"));
+    nurse.send("Clinic", "is waiting");
+    page.openChat(nurse, "Clinic");
+    page.tap(".chat-title", "");
+
+    page.tapButtons("contact.replace");
+
+    page.waitForText("dialog", "can also still read 1 message");
+    assertThat(page.listTexts("dialog .quote")).containsExactly("has left");
   }
 
   @Test

@@ -52,6 +52,7 @@ class OutageTest extends PageFixture {
       page.pressBack();
       page.openChat("Clinic");
       page.waitForText(".composer .error", "Not sent yet");
+      assertThat(page.listTexts("[name=text]:read-only")).containsExactly("20 doses");
       page.runScript("document.querySelector('.composer').requestSubmit()");
     } finally {
       resume.run();
@@ -64,6 +65,27 @@ class OutageTest extends PageFixture {
 
     page.sendText("20 doses");
     page.waitForTexts(".outgoing .text", "20 doses", "20 doses");
+  }
+
+  @Test
+  void editDuringOutageWithdrawsTheOldText() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    nurse.close();
+    page.waitForText("#connection", "not running");
+    page.type("text", "20 doses");
+    page.tap("#send", "");
+    page.waitForText(".composer .error", "Not sent yet");
+    page.type("text", "30 doses");
+    page.waitForAbsence(".composer .error");
+    page.waitForAbsence("#send:disabled");
+    nurse.start();
+
+    page.tap("#send", "");
+
+    page.waitForTexts(".outgoing .text", "30 doses");
+    assertThat(nurse.listField(Route.LIST_OUTBOX, "text")).containsExactly("30 doses");
   }
 
   @Test

@@ -44,11 +44,14 @@ final class ConversationViews {
     ReceivedMessage received = item == null ? null : item.received();
     SentMessage sent = item == null ? null : item.sent();
     if (received != null) {
-      return describeMessage("in", received.text(), received.createdSeconds()).putNull("state");
+      return describeMessage("in", received.text(), received.createdSeconds())
+          .put("stored", formatTime(received.deliveredSeconds()))
+          .putNull("state");
     }
     return sent == null
         ? null
         : describeMessage("out", sent.text(), sent.createdSeconds())
+            .put("stored", formatTime(sent.createdSeconds()))
             .put("state", formatName(sent.state()));
   }
 

@@ -111,6 +111,10 @@ final class StatusReport {
           "restored",
           "The data directory is a copy, or was damaged, so its latest changes may be missing. Your contacts are told which messages to send again.");
     }
+    if (status.enrollment().state() == EnrollmentStatus.State.PENDING) {
+      // The end of the enrollment gives the phone its first position.
+      return;
+    }
     if (status.currentZone() < 0) {
       addWarning(warnings, "zone_unknown", "The zone is unknown. " + POSITION_ADVICE);
     } else if (status.positionNeeded()) {

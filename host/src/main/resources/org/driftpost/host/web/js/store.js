@@ -1,7 +1,7 @@
 // The page's copy of the node's status and conversation list. Values are replaced, never mutated.
 
 import { IS_APP, callApi, callSlowApi, getConnectionError } from './api/client.js';
-import { ignoreApiError } from './api/errors.js';
+import { ApiError, ignoreApiError } from './api/errors.js';
 import { canWriteTo, getCondition } from './chat/states.js';
 import { Signal, coalesceCalls } from './tasks.js';
 
@@ -48,7 +48,7 @@ export function compareNames(first, second) {
 }
 
 function compareConversations(first, second) {
-  const getTime = ({ last_message: message }) => (message ? message.time : '');
+  const getTime = ({ last_message: message }) => (message ? message.stored : '');
   const [firstTime, secondTime] = [getTime(first), getTime(second)];
   return (
     canWriteTo(first) - canWriteTo(second) ||
@@ -107,7 +107,11 @@ const refreshStatus = coalesceCalls(async () => {
 
 /** Calls an operation that changes the node, and resolves to its result once the store shows it. */
 export async function changeNode(method, path, parameters) {
-  const result = await callApi(method, path, parameters);
+  const result = await callApi(method, path, parameters).catch((error) => {
+    // Enrolling gives the phone its first position.
+    const needsEnrollment = ['missing', 'pending'].includes(status.enrollment.state);
+    throw error.code === 'zone_unknown' && needsEnrollment ? new ApiError('not_enrolled') : error;
+  });
   await refreshStore();
   return result;
 }

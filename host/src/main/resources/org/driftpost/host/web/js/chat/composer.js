@@ -7,27 +7,32 @@ import { translate } from '../i18n.js';
 import { coalesceCalls } from '../tasks.js';
 import { createInput } from '../widgets/controls.js';
 import { createIcon } from '../widgets/icons.js';
+import { getStoredPart } from './draft.js';
 
-// The node stores 3,900 bytes of a draft, and a UTF-16 code unit takes at most 3.
-const MAX_DRAFT_LENGTH = 1300;
 // Only the node knows a text's encoded size, which never exceeds its size in UTF-8.
 const MIN_MEASURED_BYTES = 170;
-const MAX_SHOWN_REMAINING_BYTES = 60;
+const MAX_SHOWN_LETTER_COUNT = 60;
 const BLANK_TEXT = /^[\s\p{Cf}\p{Cc}]*$/u;
+
+/** A letter takes 1 to 4 bytes, so this assumes that further letters are like those of `text`. */
+async function estimateRemainingLetters(text) {
+  const measuredText = getStoredPart(text);
+  if (new TextEncoder().encode(measuredText).length < MIN_MEASURED_BYTES) {
+    return Infinity;
+  }
+  const size = await callApi('POST', '/v1/text-sizes', { text: measuredText });
+  const fittingCount = ([...measuredText].length * size.max_bytes) / size.size_bytes;
+  return Math.floor(fittingCount) - [...text].length;
+}
 
 export class Composer {
   constructor(draft, onSent) {
     const label = translate('composer.placeholder');
     this.draft = draft;
     this.onSent = onSent;
-    this.remainingBytes = Infinity;
-    this.measureText = coalesceCalls(() => this.fetchRemainingBytes().catch(ignoreApiError));
-    const properties = {
-      rows: 1,
-      maxLength: MAX_DRAFT_LENGTH,
-      placeholder: label,
-      'aria-label': label,
-    };
+    this.remainingLetterCount = Infinity;
+    this.measureText = coalesceCalls(() => this.countRemainingLetters().catch(ignoreApiError));
+    const properties = { rows: 1, placeholder: label, 'aria-label': label };
     this.input = createInput('text', properties, 'textarea');
     this.sendButton = createElement(
       'button#send.icon-button',
@@ -68,12 +73,10 @@ export class Composer {
     }
   }
 
-  async fetchRemainingBytes() {
+  async countRemainingLetters() {
     const text = this.draft.text.trim();
     if (text !== this.measuredText) {
-      const isShort = new TextEncoder().encode(text).length < MIN_MEASURED_BYTES;
-      const size = isShort ? null : await callApi('POST', '/v1/text-sizes', { text });
-      this.remainingBytes = size ? size.max_bytes - size.size_bytes : Infinity;
+      this.remainingLetterCount = await estimateRemainingLetters(text);
       this.measuredText = text;
       this.renderControls();
     }
@@ -84,7 +87,9 @@ export class Composer {
     if (input.value !== draft.text) {
       input.value = draft.text;
     }
-    input.readOnly = !draft.idempotencyKey;
+    // A request that the node has not answered yet cannot be taken back.
+    const isStalled = draft.isSending && getConnectionError() === 'stalled';
+    input.readOnly = !draft.idempotencyKey || isStalled;
     input.style.height = 'auto';
     input.style.height = `${input.scrollHeight}px`;
     this.renderControls();
@@ -92,19 +97,21 @@ export class Composer {
   }
 
   renderControls() {
-    const { draft, remainingBytes } = this;
-    const isTooLong = remainingBytes < 0;
+    const { draft, remainingLetterCount } = this;
+    const isTooLong = remainingLetterCount < 0;
     this.sendButton.disabled =
       !draft.idempotencyKey || draft.isSending || isTooLong || BLANK_TEXT.test(draft.text);
     this.counter.classList.toggle('exceeded', isTooLong);
     this.counter.textContent =
-      remainingBytes > MAX_SHOWN_REMAINING_BYTES
+      remainingLetterCount > MAX_SHOWN_LETTER_COUNT
         ? ''
         : translate(isTooLong ? 'composer.too_long' : 'composer.remaining', {
-            count: Math.abs(remainingBytes),
+            count: Math.abs(remainingLetterCount),
           });
-    if (draft.isSending && getConnectionError()) {
+    if (draft.isSending && !draft.isWithdrawn && getConnectionError()) {
       this.error.textContent = translate('composer.waiting');
+    } else if (draft.text !== getStoredPart(draft.text)) {
+      this.error.textContent = translate('composer.partly_saved');
     } else {
       this.error.textContent = draft.sendError ? describeError(draft.sendError) : '';
     }

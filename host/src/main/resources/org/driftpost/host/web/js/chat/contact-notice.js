@@ -14,9 +14,11 @@ import {
 } from '../widgets/controls.js';
 import { openFormDialog } from '../widgets/dialog.js';
 import { showToast } from '../widgets/toast.js';
+import { describeExposedMessages } from './exposed-messages.js';
 import { getCondition, isReadOnlyList } from './states.js';
 
 const PRIMARY = { style: 'primary' };
+const REPLACING_KEYS = ['replacement', 'restore'];
 
 const acceptContact = ({ contact_id }, parameters) =>
   changeNode('POST', '/v1/contacts/accept', { contact_id, ...parameters });
@@ -42,10 +44,13 @@ function createIntroductionButtons(contact) {
 
 /** Each decision sends messages to another device, so it states its risk and asks first. */
 function createDecisionButton(key, decide, contact, options) {
-  const openDialog = () =>
+  const openDialog = async () =>
     openFormDialog(key, {
       values: contact,
-      children: createParagraph(`${key}.text`, contact),
+      children: [
+        createParagraph(`${key}.text`, contact),
+        REPLACING_KEYS.includes(key) && (await describeExposedMessages(contact)),
+      ],
       isDanger: true,
       action: () => decide(contact),
     });

@@ -9,14 +9,21 @@ import { Signal, coalesceCalls, waitMillis } from '../tasks.js';
 
 const SAVE_DELAY_MILLIS = 500;
 const RETRY_DELAY_MILLIS = 1000;
+// The node stores 3,900 bytes of a draft, and a UTF-16 code unit takes at most 3.
+const MAX_STORED_LENGTH = 1300;
 
 const draftsByContactId = new Map();
 
-/** Repeats an idempotent request until the node answers it. */
+/** Returns as much of `text` as the node stores in a draft, without half of a surrogate pair. */
+export function getStoredPart(text) {
+  return text.slice(0, MAX_STORED_LENGTH).replace(/[\ud800-\udbff]$/, '');
+}
+
+/** Repeats an idempotent request until the node answers it, or `getParameters` returns null. */
 async function callUntilAnswered(method, path, getParameters) {
-  for (;;) {
+  for (let parameters = getParameters(); parameters; parameters = getParameters()) {
     try {
-      return await callApi(method, path, getParameters());
+      return await callApi(method, path, parameters);
     } catch (error) {
       if (!isOutage(error)) {
         throw error;
@@ -24,6 +31,7 @@ async function callUntilAnswered(method, path, getParameters) {
     }
     await waitMillis(RETRY_DELAY_MILLIS);
   }
+  return null;
 }
 
 class Draft {
@@ -33,6 +41,7 @@ class Draft {
     // Null until the key of a stored draft has loaded. Until then the draft must not change.
     this.idempotencyKey = this.text ? null : createRandomHex();
     this.isSending = false;
+    this.isWithdrawn = false;
     this.sendError = null;
     this.saveTimeoutId = 0;
     this.changed = new Signal();
@@ -55,6 +64,8 @@ class Draft {
   }
 
   setText(text) {
+    // An edit during an outage corrects the message, so the old text must not be tried again.
+    this.isWithdrawn = this.isSending && (this.isWithdrawn || Boolean(getConnectionError()));
     this.text = text;
     this.sendError = null;
     if (!text) {
@@ -70,14 +81,18 @@ class Draft {
       let text;
       await callUntilAnswered('PUT', '/v1/drafts', () => {
         text = this.text;
-        return { contact_id: this.contactId, text, idempotency_key: this.idempotencyKey };
+        return {
+          contact_id: this.contactId,
+          text: getStoredPart(text),
+          idempotency_key: this.idempotencyKey,
+        };
       });
       this.savedText = text;
       refreshStore();
     }
   }
 
-  /** Resolves to whether the node stored the message; if not, `sendError` says why. */
+  /** Resolves to whether the node stored the message. `sendError` holds a refusal. */
   async send() {
     const { contactId, text, idempotencyKey } = this;
     const parameters = {
@@ -88,19 +103,23 @@ class Draft {
     this.isSending = true;
     this.sendError = null;
     this.changed.notifyListeners();
+    let result = null;
     try {
-      await callUntilAnswered('POST', '/v1/messages', () => parameters);
+      const getParameters = () => (this.isWithdrawn ? null : parameters);
+      result = await callUntilAnswered('POST', '/v1/messages', getParameters);
+    } catch (error) {
+      this.sendError = error;
+    }
+    this.isSending = this.isWithdrawn = false;
+    if (result) {
       // The send deletes the stored draft, but a concurrent save can have stored it again.
       this.savedText = null;
       this.idempotencyKey = createRandomHex();
       // What was typed during the send is the next draft.
       this.setText(this.text.startsWith(text) ? this.text.slice(text.length) : this.text);
-    } catch (error) {
-      this.sendError = error;
     }
-    this.isSending = false;
     this.changed.notifyListeners();
-    return !this.sendError;
+    return Boolean(result);
   }
 }
 

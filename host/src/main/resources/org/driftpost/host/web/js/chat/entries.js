@@ -1,7 +1,7 @@
 // The lines of a history: messages and gaps from the node, and the labels between them.
 
 import { createElement, createUserText } from '../dom.js';
-import { formatDay, formatTime, translate } from '../i18n.js';
+import { formatDay, formatDayAndTime, formatTime, translate } from '../i18n.js';
 import { createButton } from '../widgets/controls.js';
 import { createIcon } from '../widgets/icons.js';
 import { openMessageMenu, resendMessage } from './message-menu.js';
@@ -10,18 +10,21 @@ import { MESSAGE_STATE_ICONS, isFailedState } from './states.js';
 /** Returns distinct JSON values. Only those that stand for an item have a `cursor`. */
 export function listEntries(items, dividerCursor) {
   const entries = [];
-  let previousDay = null;
+  let latestTime = null;
   items.forEach((item, index) => {
-    const day = item.created ? formatDay(item.created) : previousDay;
-    if (day !== previousDay) {
-      entries.push({ type: 'day', day, nextCursor: item.cursor });
-      previousDay = day;
+    const { created } = item;
+    const isOtherDay = created && (!latestTime || formatDay(created) !== formatDay(latestTime));
+    // Day labels only go forward. A message that arrives late shows its own day.
+    const hasOwnDay = isOtherDay && latestTime !== null && created < latestTime;
+    if (isOtherDay && !hasOwnDay) {
+      entries.push({ type: 'day', day: formatDay(created), nextCursor: item.cursor });
+      latestTime = created;
     }
     if (item.cursor === dividerCursor) {
       entries.push({ type: 'divider' });
     }
     // Reading a message does not change its element.
-    entries.push({ ...item, unread: undefined });
+    entries.push({ ...item, unread: undefined, hasOwnDay });
     if (item.state === 'queued' && (items[index + 1] || {}).state !== 'queued') {
       entries.push({ type: 'reason', reason: item.queued_reason, previousCursor: item.cursor });
     }
@@ -41,7 +44,8 @@ function createMessage(message) {
       count: message.delivered_count,
       total: message.recipient_count,
     });
-  const meta = [formatTime(message.created), label, progress].filter(Boolean).join(' · ');
+  const time = (message.hasOwnDay ? formatDayAndTime : formatTime)(message.created);
+  const meta = [time, label, progress].filter(Boolean).join(' · ');
   const element = createElement(
     isOutgoing ? `li.message.outgoing.${state}` : 'li.message.incoming',
     { onclick: (event) => event.target.closest('button.secondary') || openMessageMenu(message) },

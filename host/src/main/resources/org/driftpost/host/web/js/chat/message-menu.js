@@ -13,12 +13,24 @@ export async function resendMessage({ id }) {
   showToast(translate('message.resent'));
 }
 
-function confirmDeletion({ id, can_cancel: isUnsent }) {
-  openFormDialog('delete_message', {
-    children: createParagraph(isUnsent ? 'delete_message.unsent' : 'delete_message.text'),
-    isDanger: true,
-    action: () => changeNode('DELETE', '/v1/messages', { id }),
-  });
+function confirmDeletion({ id, can_cancel: canCancel }) {
+  let isUnsent = canCancel;
+  const paragraph = createParagraph(isUnsent ? 'delete_message.unsent' : 'delete_message.text');
+  const deleteMessage = async () => {
+    // The message can leave while the dialog is open, and only the node can tell.
+    if (isUnsent) {
+      await changeNode('POST', '/v1/messages/cancel', { id }).catch((error) => {
+        if (error.code === 'already_sent') {
+          isUnsent = false;
+          paragraph.replaceWith(createParagraph('delete_message.text'));
+        }
+        throw error;
+      });
+      isUnsent = false;
+    }
+    await changeNode('DELETE', '/v1/messages', { id });
+  };
+  openFormDialog('delete_message', { children: paragraph, isDanger: true, action: deleteMessage });
 }
 
 export function openMessageMenu(message) {

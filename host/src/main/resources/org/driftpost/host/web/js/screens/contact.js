@@ -1,6 +1,7 @@
 // A contact's details, and the actions on the contact.
 
 import { forgetDraft } from '../chat/draft.js';
+import { describeExposedMessages } from '../chat/exposed-messages.js';
 import { getCondition } from '../chat/states.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
@@ -33,11 +34,12 @@ function openRenameDialog({ contact_id, name, group }) {
   });
 }
 
-function confirmReplacement({ contact_id, name }) {
+async function confirmReplacement({ contact_id, name }) {
   openFormDialog('replace', {
     values: { name },
     children: [
       createParagraph('replace.text', { name }),
+      await describeExposedMessages({ name }),
       createParagraph('replace.others', { name }),
     ],
     isDanger: true,

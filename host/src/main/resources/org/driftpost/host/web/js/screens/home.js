@@ -52,7 +52,7 @@ function getPreview(conversation) {
 function createRow(conversation) {
   const { contact_id: contactId, name, unread_count: count, last_message: message } = conversation;
   const { icon, text, isProblem } = getPreview(conversation);
-  const time = message && createElement('small.time', {}, formatTimeOrDay(message.time));
+  const time = message && createElement('small.time', {}, formatTimeOrDay(message.stored));
   const badge =
     count > 0 &&
     createElement(

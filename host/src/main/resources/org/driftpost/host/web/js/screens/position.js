@@ -1,4 +1,4 @@
-// Where the phone is. The app takes a fix; a daemon's owner chooses a village or types coordinates.
+// Where the phone is. The owner chooses a village, lets the app take a fix, or types coordinates.
 
 import { IS_APP, callSlowApi } from '../api/client.js';
 import { ApiError } from '../api/errors.js';
@@ -15,7 +15,7 @@ import {
   createParagraph,
 } from '../widgets/controls.js';
 import { openFormDialog } from '../widgets/dialog.js';
-import { createListPage, createPage } from '../widgets/layout.js';
+import { createListPage } from '../widgets/layout.js';
 import { showToast } from '../widgets/toast.js';
 import { createVillageList } from '../widgets/village-list.js';
 import { describePlace } from './travel.js';
@@ -53,22 +53,15 @@ async function takeFix() {
 }
 
 export function createPositionScreen() {
-  const title = translate('position.title');
-  if (IS_APP) {
-    return {
-      content: createPage(
-        title,
-        createForm('position.locate', takeFix, createParagraph('position.app_text')),
-      ),
-    };
-  }
-  const instruction = [
-    createParagraph('position.text'),
-    createElement('div.buttons', {}, createButton('coordinates.title', openCoordinatesDialog)),
-  ];
+  const instruction = IS_APP
+    ? createForm('position.locate', takeFix, createParagraph('position.app_text'))
+    : [
+        createParagraph('position.text'),
+        createElement('div.buttons', {}, createButton('coordinates.title', openCoordinatesDialog)),
+      ];
   const list = createVillageList(
     (village) => setPosition(village).then(showResult),
     translate('position.no_villages'),
   );
-  return { content: createListPage(title, instruction, list) };
+  return { content: createListPage(translate('position.title'), instruction, list) };
 }
