@@ -86,7 +86,7 @@ public final class Node implements AutoCloseable {
             new NetworkTransfer(
                 node.keyring,
                 node.clock::getNowSeconds,
-                () -> node.movement.isZoneCertain() ? node.movement.getLatestPosition() : null,
+                node.movement::getSite,
                 platform.random(),
                 update -> runUnlessUpdated(() -> updateNetwork(update))),
             new EnrollmentTransfer(enroller, code -> runUnlessUpdated(() -> enroll(code)))));
@@ -122,9 +122,9 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Tells the node where it is now. Only the zone is stored. A phone passes envelopes on only
-   * within 30 minutes of a fix, and to a relay within 5. A fix in another zone ends the open
-   * encounters.
+   * Tells the node where it is now. Only the zone and the nearest site are stored. A fix is valid
+   * for 30 minutes of {@linkplain #setMoving motion}. One that is clearly in another zone ends the
+   * stay and the open encounters.
    */
   public void setPosition(Position position) {
     LoadedNode node = refreshNode();
@@ -200,11 +200,12 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Removes what has expired, erases old keys and commits the uptime. Encounters do this too, so a
-   * host needs to call it only about hourly, for a node without peers.
+   * Removes what has expired, erases old keys, and saves the uptime and the routing state. Call it
+   * every five minutes: after a kill, the time since the last call counts as time in motion.
    */
   public void runDueTasks() {
     LoadedNode node = refreshNode();
+    node.updateStay();
     node.runDueTasks();
     node.commit();
   }
@@ -239,12 +240,15 @@ public final class Node implements AutoCloseable {
 
   /**
    * Stores the keys of {@code code} in place of any earlier enrollment, and its network file if
-   * that is newer. A node that has no zone yet takes the code's as its home. A one-time code takes
-   * effect in an encounter with its issuer. The node's next call ends its open encounters.
+   * that is newer. The code's zone becomes the home zone. A one-time code takes effect in an
+   * encounter with its issuer. The node's next call ends its open encounters.
    */
   public void enroll(EnrollmentCode code) {
     LoadedNode node = refreshNode();
     enroller.stageCode(code, node::reserveSpace);
+    if (!code.isOneTime()) {
+      node.movement.clearHome();
+    }
     node.commit();
     networkUpdated = true;
   }
@@ -275,7 +279,7 @@ public final class Node implements AutoCloseable {
   /** Starts an encounter with a peer known to be in range; null at the encounter limit. */
   public @Nullable Encounter startEncounter(LinkProperties properties) {
     byte[] networkKey = getNetworkKeys().get(0);
-    loaded.prepareEncounter();
+    loaded.updateStay();
     return loaded.encounters.canAdd()
         ? loaded.encounters.add(loaded.createEncounter(properties, networkKey, true))
         : null;
@@ -294,7 +298,7 @@ public final class Node implements AutoCloseable {
       boolean beacon = Beacon.isBeacon(networkKey, frame, length);
       LinkEncounter encounter = loaded.createEncounter(properties, networkKey, beacon);
       if (beacon || encounter.tryHandleFrame(frame, length)) {
-        loaded.prepareEncounter();
+        loaded.updateStay();
         return loaded.encounters.add(encounter);
       }
     }

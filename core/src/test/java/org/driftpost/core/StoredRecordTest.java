@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.RelaySite;
@@ -62,7 +63,11 @@ class StoredRecordTest {
   @Test
   void networkUpdateAfterDamageDoesNotRepeatTheRestore() throws IOException {
     network.connect(alice, "alice", bob, "bob");
-    String segment = alice.storage.listFiles().get(0);
+    String segment =
+        alice.storage.listFiles().stream()
+            .filter(name -> !name.startsWith(SharedStorage.CACHE_PREFIX))
+            .findFirst()
+            .orElseThrow();
     long channelRecordPosition = alice.storage.getSize(segment) + 80;
     alice.node.getMessenger().createInvitation("damaged");
     alice.node.getMessenger().createInvitation("intact");

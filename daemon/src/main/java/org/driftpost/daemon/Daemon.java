@@ -29,6 +29,7 @@ import org.driftpost.host.api.NodeApi;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
+import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
@@ -43,7 +44,6 @@ public final class Daemon implements Closeable {
   // A daemon that has just been killed may hold the lock a little longer.
   private static final long OTHER_DAEMON_TIMEOUT_MILLIS = 1000;
   // Expiry and key erasure have a resolution of an hour.
-  private static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
   private static final long RESTORE_RETRY_MILLIS = 30_000;
 
   /** Adds transports or periodic tasks to the loop, before the loop starts. */
@@ -76,7 +76,7 @@ public final class Daemon implements Closeable {
       udp = new UdpTransport(loop, settings.listenAddress(), settings.discoveryPort());
       loop.addTransport(udp);
       udp.setStaticPeers(settings.peers());
-      loop.addPeriodicTask(MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
+      loop.addPeriodicTask(PhoneProfile.MAINTENANCE_PERIOD_MILLIS, Node::runDueTasks);
       loop.addPeriodicTask(RESTORE_RETRY_MILLIS, node -> host.tryFinishRestore());
       for (Extension extension : extensions) {
         extension.attachTo(loop);

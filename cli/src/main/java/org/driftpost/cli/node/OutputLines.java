@@ -88,6 +88,7 @@ final class OutputLines {
           + ")";
     }
     return switch (message.path("queued_reason").asText()) {
+      case "no_position" -> " (this device needs a position)";
       case "not_connected" -> " (the invitation is unanswered)";
       case "contact_blocked" -> " (see 'contact list')";
       case "clock_untrusted" -> " (the clock is untrusted)";

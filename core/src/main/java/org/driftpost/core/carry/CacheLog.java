@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +37,12 @@ final class CacheLog {
     final int slot;
     final long sequence;
     final String name;
+
+    /** The items that have become garbage since the state was saved. */
+    final IntArrayList removedLocations = new IntArrayList(0);
+
     int size;
+    int savedSize;
     int liveBytes;
     boolean failed;
 
@@ -102,7 +108,7 @@ final class CacheLog {
         if (segments.size() < MAX_SEGMENT_COUNT - 1 && storage.getKnownSize(name) <= OFFSET_MASK) {
           addSegment().size = (int) storage.getKnownSize(name);
         } else {
-          deleteFile(name);
+          storage.tryDelete(name);
         }
       }
     }
@@ -162,9 +168,11 @@ final class CacheLog {
     getSegment(location).failed = true;
   }
 
-  /** Counts {@code change} bytes at {@code location} as live, or as garbage if it is negative. */
-  void changeLiveBytes(int location, int change) {
-    getSegment(location).liveBytes += change;
+  /** Makes the item at {@code location} garbage. */
+  void release(int location, int length) {
+    Segment segment = getSegment(location);
+    segment.liveBytes -= length;
+    segment.removedLocations.add(location);
   }
 
   /** Writes the buffer, and drops the segments that are empty or lost, with their copies. */
@@ -198,14 +206,6 @@ final class CacheLog {
     flush();
     if (!segments.isEmpty()) {
       removeSegment(segments.get(0), EMPTY);
-    }
-  }
-
-  void deleteFile(String name) {
-    try {
-      storage.delete(name);
-    } catch (IOException undeletable) {
-      // The next start finds a file that remains, and tries again.
     }
   }
 
@@ -255,7 +255,7 @@ final class CacheLog {
       head = null;
       bufferedBytes = 0;
     }
-    deleteFile(segment.name);
+    storage.tryDelete(segment.name);
     for (CopyIndex index : indexes) {
       for (int slot = index.getSize() - 1; slot >= 0 && segment.liveBytes > 0; slot--) {
         int location = index.getLocation(slot);
@@ -345,7 +345,7 @@ final class CacheLog {
     return segment;
   }
 
-  private static int computeChecksum(byte[] bytes, int start, int end) {
+  static int computeChecksum(byte[] bytes, int start, int end) {
     CRC32 checksum = new CRC32();
     checksum.update(bytes, start, end - start);
     return (int) checksum.getValue();

@@ -1,30 +1,34 @@
 package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongIntHashMap;
-import java.io.IOException;
+import com.carrotsearch.hppc.LongLongHashMap;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.zip.CRC32;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
- * The file that saves each copy's weight, hint, flags and label, which change too often to log.
- * Losing it costs no copy: an item that it does not cover is private and has a default weight.
+ * The saved attributes of the copies: back-off, weight, hint, label and flags. A save writes only
+ * those that changed. Losing them costs no copy: an item that they do not cover is private and has
+ * a default weight.
+ *
+ * <p>A batch has the stay's ID and state, the counted copies by record, and for each segment its
+ * size and its items by offset. An item within that size that no batch lists is garbage.
  */
 final class CacheState {
-  /** What one cache copy adds to the file, unless it is over 2,000 bytes after the last. */
-  static final int ENTRY_BYTES = 5;
+  /** What one cache copy adds to a batch, unless it is over 2,000 bytes after the last. */
+  static final int ENTRY_BYTES = 6;
 
-  /** The attributes of an item that was garbage when the file was written. */
-  static final int DEAD = 0;
+  /** The attributes of an item that was garbage at the last save. */
+  static final long DEAD = 0;
 
-  /** The attributes of an item that is newer than the file. */
-  static final int UNKNOWN = -1;
+  /** The attributes of an item that is newer than the last save. */
+  static final long UNKNOWN = -1;
 
-  private static final String NAME = SharedStorage.CACHE_PREFIX + "state";
-  private static final byte VERSION = 1;
   private static final int LONG_GAP = 0xff;
 
   /** Shorter than every item but a checksum, so a rounded offset still identifies its item. */
@@ -33,67 +37,81 @@ final class CacheState {
   private static final int PRIVATE_BIT = 0x80;
   private static final int INDEX_SHIFT = CopyIndex.SLOT_BITS;
 
-  /** By segment sequence above offset; for a counted copy by {@link #getCountedKey}. */
-  private final LongIntHashMap attributesByKey = new LongIntHashMap();
+  /** In place of the index and slot in the key of a removed item. */
+  private static final int NO_SLOT = -1;
 
-  private final LongIntHashMap coveredBytesBySequence = new LongIntHashMap();
+  private static final int COUNTED_ENTRY_BYTES = Long.BYTES + ENTRY_BYTES - 1;
+
+  /** Changes may add half a snapshot and this much to the file, before a snapshot replaces it. */
+  private static final int MIN_CHANGE_BYTES = 2048;
+
+  /** The entries of one segment in each batch, and how much of the segment they cover. */
+  private static final class SavedSegment {
+    final List<StateLog.Batch> runs = new ArrayList<>();
+    int coveredBytes;
+  }
+
+  private final LongLongHashMap attributesByCountedKey = new LongLongHashMap();
+  private final TreeMap<Long, SavedSegment> segmentsBySequence = new TreeMap<>();
   private long stayId = Long.MIN_VALUE;
-  private long endSequence;
+  private byte[] stayState = {};
 
-  private CacheState() {}
-
-  /** Returns the saved state, which is empty if the file is missing or damaged. */
-  static CacheState load(SharedStorage storage) {
-    byte[] content = new byte[(int) storage.getKnownSize(NAME)];
-    CacheState state = new CacheState();
+  /** Reads the saved state, which is empty if the file is missing or damaged. */
+  CacheState(StateLog file) {
     try {
-      if (content.length > Integer.BYTES) {
-        storage.read(NAME, 0, content, 0, content.length);
-        state.decode(ByteBuffer.wrap(content));
-      }
-      return state;
-    } catch (IOException | BufferUnderflowException e) {
-      return new CacheState();
+      file.readBatches().forEach(this::decodeBatch);
+    } catch (BufferUnderflowException malformed) {
+      stayId = Long.MIN_VALUE;
+      segmentsBySequence.clear();
     }
   }
 
-  /** Replaces the file. {@code indexes} alternate between the local and the private label. */
-  static void save(SharedStorage storage, CacheLog log, List<CopyIndex> indexes, long stayId) {
-    LongArrayList cached = new LongArrayList(indexes.stream().mapToInt(CopyIndex::getSize).sum());
+  /** Saves the changes. {@code indexes} alternate between the local and the private label. */
+  static void save(
+      StateLog file, CacheLog log, List<CopyIndex> indexes, long stayId, byte[] stayState) {
+    int copyCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
+    int changeCount = indexes.stream().mapToInt(i -> i.getUnsavedSlots().cardinality()).sum();
+    boolean snapshot =
+        !file.canAppend(ENTRY_BYTES * (copyCount * 3L / 2 - changeCount) + MIN_CHANGE_BYTES);
+    LongArrayList cached = new LongArrayList();
     LongArrayList counted = new LongArrayList();
     for (int i = 0; i < indexes.size(); i++) {
       CopyIndex index = indexes.get(i);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        long key = (long) index.getLocation(slot) << Integer.SIZE | (long) i << INDEX_SHIFT | slot;
-        (index.hasFlag(slot, CopyIndex.COUNTED) ? counted : cached).add(key);
+      BitSet slots = index.getUnsavedSlots();
+      slots.set(0, snapshot ? index.getSize() : 0);
+      for (int slot = slots.nextSetBit(0);
+          slot >= 0 && slot < index.getSize();
+          slot = slots.nextSetBit(slot + 1)) {
+        (index.hasFlag(slot, CopyIndex.COUNTED) ? counted : cached)
+            .add(toKey(index.getLocation(slot), i << INDEX_SHIFT | slot));
       }
+      slots.clear();
+    }
+    for (CacheLog.Segment segment : log.getSegments()) {
+      for (int i = 0; i < segment.removedLocations.size() && !snapshot; i++) {
+        cached.add(toKey(segment.removedLocations.get(i), NO_SLOT));
+      }
+      segment.removedLocations.release();
+      segment.savedSize = snapshot ? 0 : segment.savedSize;
     }
     Arrays.sort(cached.buffer, 0, cached.size());
     ByteBuffer output =
-        ByteBuffer.allocate(
-            32 + 16 * log.getSegments().size() + 9 * cached.size() + 12 * counted.size());
-    output.put(VERSION).putLong(stayId).putInt(counted.size());
+        StateLog.allocateBatch(
+            16 * (1 + log.getSegments().size())
+                + stayState.length
+                + (ENTRY_BYTES + Integer.BYTES) * cached.size()
+                + COUNTED_ENTRY_BYTES * counted.size());
+    output.putLong(stayId).put((byte) stayState.length).put(stayState).putInt(counted.size());
     for (int i = 0; i < counted.size(); i++) {
       long key = counted.get(i);
       long address = getIndex(indexes, key).getAddress(getSlot(key));
-      output.putLong(getCountedKey(getLocation(key), address));
-      output.putInt(encodeAttributes(indexes, key));
+      encodeAttributes(indexes, key, output.putLong(getCountedKey(getLocation(key), address)));
     }
-    for (CacheLog.Segment segment : log.getSegments()) {
-      encodeSegment(segment, cached, indexes, output);
-    }
-    output.putInt(computeChecksum(output.array(), output.position()));
-    if (storage.getKnownSize(NAME) > 0) {
-      log.deleteFile(NAME);
-    }
-    try {
-      if (cached.size() + counted.size() > 0) {
-        storage.append(NAME, output.array(), 0, output.position());
-      }
-      // Otherwise a power loss could bring back every cache file deleted since the last sync.
-      storage.syncDirectory();
-    } catch (IOException e) {
-      log.deleteFile(NAME);
+    log.getSegments().forEach(segment -> encodeSegment(segment, cached, indexes, output));
+    if (snapshot) {
+      file.writeSnapshot(output);
+    } else {
+      file.appendChanges(output);
     }
   }
 
@@ -101,95 +119,131 @@ final class CacheState {
     return stayId;
   }
 
+  byte[] getStayState() {
+    return stayState;
+  }
+
   /** Returns the sequence from which a new segment cannot be taken for one that is covered. */
   long getEndSequence() {
-    return endSequence;
+    return segmentsBySequence.isEmpty() ? 0 : segmentsBySequence.lastKey() + 1;
   }
 
-  /** Returns the saved attributes of an item, {@link #DEAD} or {@link #UNKNOWN}. */
-  int getAttributes(CacheLog.Segment segment, int offset) {
-    return offset >= coveredBytesBySequence.get(segment.sequence)
-        ? UNKNOWN
-        : attributesByKey.getOrDefault(segment.sequence << 24 | offset / OFFSET_UNIT_BYTES, DEAD);
+  /** Returns the attributes of a segment's items, {@link #DEAD} or {@link #UNKNOWN}, by offset. */
+  IntToLongFunction getAttributes(CacheLog.Segment segment) {
+    SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
+    long[] attributesByUnit = new long[segment.size / OFFSET_UNIT_BYTES + 1];
+    for (StateLog.Batch run : saved.runs) {
+      int unit = 0;
+      for (int remaining = run.body().getInt(); remaining > 0; remaining--) {
+        unit += decodeGap(run.body());
+        long attributes = decodeAttributes(run);
+        // A power loss may have truncated the segment.
+        if (unit >= 0 && unit < attributesByUnit.length) {
+          attributesByUnit[unit] = attributes;
+        }
+      }
+    }
+    return offset ->
+        offset < saved.coveredBytes ? attributesByUnit[offset / OFFSET_UNIT_BYTES] : UNKNOWN;
   }
 
-  int getCountedAttributes(int recordId, long address) {
-    return attributesByKey.getOrDefault(getCountedKey(recordId, address), UNKNOWN);
+  long getCountedAttributes(int recordId, long address) {
+    return attributesByCountedKey.getOrDefault(getCountedKey(recordId, address), UNKNOWN);
   }
 
-  static Label getLabel(int attributes) {
+  static Label getLabel(long attributes) {
     return (attributes & PRIVATE_BIT) == 0 ? Label.LOCAL : Label.PRIVATE;
   }
 
-  static int getFlags(int attributes) {
-    return attributes & (PRIVATE_BIT - 1);
+  static int getFlags(long attributes) {
+    return (int) attributes & (PRIVATE_BIT - 1);
   }
 
-  static void applyWeightAndHint(int attributes, CopyIndex index, int slot) {
-    index.setWeight(slot, Weight.decode(attributes >>> Short.SIZE));
-    index.setHint(slot, attributes >>> Byte.SIZE & 0xff);
+  /** Applies the back-off, the weight and the hint. */
+  static void applyAttributes(long attributes, CopyIndex index, int slot) {
+    index.setBackoff(slot, (int) (attributes >>> Integer.SIZE));
+    index.setWeight(slot, Weight.decode((int) attributes >>> Short.SIZE));
+    index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
   }
 
   private static void encodeSegment(
       CacheLog.Segment segment, LongArrayList cached, List<CopyIndex> indexes, ByteBuffer output) {
     int start = findFirst(cached, CacheLog.toLocation(segment, 0));
     int end = findFirst(cached, CacheLog.toLocation(segment, segment.size));
+    if (start == end && segment.savedSize == segment.size) {
+      return;
+    }
+    segment.savedSize = segment.size;
     output.putLong(segment.sequence).putInt(segment.size).putInt(end - start);
     int previousUnit = 0;
     for (int i = start; i < end; i++) {
-      long key = cached.get(i);
-      int unit = CacheLog.getOffset(getLocation(key)) / OFFSET_UNIT_BYTES;
+      int unit = CacheLog.getOffset(getLocation(cached.get(i))) / OFFSET_UNIT_BYTES;
       int gap = unit - previousUnit;
       output.put((byte) Math.min(gap, LONG_GAP));
       if (gap >= LONG_GAP) {
         output.putInt(gap);
       }
-      output.putInt(encodeAttributes(indexes, key));
+      encodeAttributes(indexes, cached.get(i), output);
       previousUnit = unit;
     }
   }
 
-  private void decode(ByteBuffer input) {
-    int end = input.limit() - Integer.BYTES;
-    if (input.getInt(end) != computeChecksum(input.array(), end) || input.get() != VERSION) {
+  private static void encodeAttributes(List<CopyIndex> indexes, long key, ByteBuffer output) {
+    if ((int) key == NO_SLOT) {
+      output.put((byte) DEAD).putInt((int) DEAD);
       return;
     }
-    attributesByKey.ensureCapacity(end / ENTRY_BYTES);
+    CopyIndex index = getIndex(indexes, key);
+    int slot = getSlot(key);
+    int label = ((int) key >>> INDEX_SHIFT) % 2 == 0 ? 0 : PRIVATE_BIT;
+    output.put((byte) index.getBackoff(slot)).putShort((short) index.getWeightCode(slot));
+    output.put((byte) index.getHint(slot)).put((byte) (label | index.getFlags(slot)));
+  }
+
+  private void decodeBatch(StateLog.Batch batch) {
+    ByteBuffer input = batch.body();
     stayId = input.getLong();
+    stayState = new byte[batch.version() == 1 ? 0 : input.get() & 0xff];
+    input.get(stayState);
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      attributesByKey.put(input.getLong(), input.getInt());
+      attributesByCountedKey.put(input.getLong(), decodeAttributes(batch));
     }
-    while (input.position() < end) {
-      long sequence = input.getLong();
-      coveredBytesBySequence.put(sequence, input.getInt());
-      endSequence = Math.max(endSequence, sequence + 1);
-      int unit = 0;
+    while (input.hasRemaining()) {
+      SavedSegment saved =
+          segmentsBySequence.computeIfAbsent(input.getLong(), sequence -> new SavedSegment());
+      saved.coveredBytes = input.getInt();
+      // The entries are decoded one segment at a time, which keeps the heap small.
+      saved.runs.add(new StateLog.Batch(batch.version(), input.slice()));
       for (int remaining = input.getInt(); remaining > 0; remaining--) {
-        int gap = input.get() & 0xff;
-        unit += gap == LONG_GAP ? input.getInt() : gap;
-        attributesByKey.put(sequence << 24 | unit, input.getInt());
+        decodeGap(input);
+        decodeAttributes(batch);
       }
     }
   }
 
+  private static int decodeGap(ByteBuffer input) {
+    int gap = input.get() & 0xff;
+    return gap == LONG_GAP ? input.getInt() : gap;
+  }
+
+  /** Version 1 has no back-off. */
+  private static long decodeAttributes(StateLog.Batch batch) {
+    int backoff = batch.version() == 1 ? 0 : batch.body().get() & 0xff;
+    return toKey(backoff, batch.body().getInt());
+  }
+
   private static int findFirst(LongArrayList sorted, int location) {
-    int position = Arrays.binarySearch(sorted.buffer, 0, sorted.size(), (long) location << 32);
+    int position = Arrays.binarySearch(sorted.buffer, 0, sorted.size(), toKey(location, 0));
     return position < 0 ? ~position : position;
   }
 
-  /** A record ID is reused, so the key includes part of the address. It is negative. */
+  /** A record ID is reused, so the key includes part of the address. */
   private static long getCountedKey(int recordId, long address) {
-    return Long.MIN_VALUE | (long) recordId << Integer.SIZE | Integer.toUnsignedLong((int) address);
+    return Long.MIN_VALUE | toKey(recordId, (int) address);
   }
 
-  private static int encodeAttributes(List<CopyIndex> indexes, long key) {
-    CopyIndex index = getIndex(indexes, key);
-    int slot = getSlot(key);
-    int label = ((int) key >>> INDEX_SHIFT) % 2 == 0 ? 0 : PRIVATE_BIT;
-    return index.getWeightCode(slot) << Short.SIZE
-        | index.getHint(slot) << Byte.SIZE
-        | label
-        | index.getFlags(slot);
+  private static long toKey(int location, int lowBits) {
+    return (long) location << Integer.SIZE | Integer.toUnsignedLong(lowBits);
   }
 
   private static CopyIndex getIndex(List<CopyIndex> indexes, long key) {
@@ -202,11 +256,5 @@ final class CacheState {
 
   private static int getLocation(long key) {
     return (int) (key >>> Integer.SIZE);
-  }
-
-  private static int computeChecksum(byte[] bytes, int length) {
-    CRC32 checksum = new CRC32();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

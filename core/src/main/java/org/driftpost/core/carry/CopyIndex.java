@@ -2,6 +2,7 @@ package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Copies by address, as dense parallel arrays, so that planning an encounter is a sequential scan.
@@ -49,6 +50,9 @@ public final class CopyIndex {
 
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
+
+  /** The slots that have changed since the state was saved. Bits from the size on mean nothing. */
+  private final BitSet unsavedSlots = new BitSet();
 
   private long[] addresses = new long[0];
 
@@ -106,6 +110,7 @@ public final class CopyIndex {
   }
 
   public void setWeight(int slot, float weight) {
+    unsavedSlots.set(slot);
     weights[slot] = (char) Weight.encode(weight);
   }
 
@@ -125,6 +130,7 @@ public final class CopyIndex {
   }
 
   public void setBackoff(int slot, int backoff) {
+    unsavedSlots.set(slot);
     expiriesAndHints[slot] =
         (expiriesAndHints[slot] & ((1 << BACKOFF_SHIFT) - 1))
             | Math.min(MAX_BACKOFF, backoff) << BACKOFF_SHIFT;
@@ -136,6 +142,7 @@ public final class CopyIndex {
   }
 
   public void setHint(int slot, int hint) {
+    unsavedSlots.set(slot);
     expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
   }
 
@@ -150,6 +157,7 @@ public final class CopyIndex {
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
   public void setFlag(int slot, int flag, boolean value) {
+    unsavedSlots.set(slot);
     int bits = flag << LENGTH_BITS;
     flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
   }
@@ -217,6 +225,10 @@ public final class CopyIndex {
     return find(address) != ABSENT;
   }
 
+  BitSet getUnsavedSlots() {
+    return unsavedSlots;
+  }
+
   int getFlags(int slot) {
     return flagsAndLengths[slot] >>> LENGTH_BITS;
   }
@@ -226,6 +238,7 @@ public final class CopyIndex {
   }
 
   void setLocation(int slot, int location) {
+    unsavedSlots.set(slot);
     locations[slot] = location;
   }
 
@@ -236,6 +249,7 @@ public final class CopyIndex {
       resize(size + size / 4 + MIN_SPARE_COUNT);
     }
     int slot = size++;
+    unsavedSlots.set(slot);
     addresses[slot] = address;
     locations[slot] = location;
     weights[slot] = (char) Weight.encode(0);
@@ -267,6 +281,7 @@ public final class CopyIndex {
     removeFromTable(findTableIndex(slot));
     int last = --size;
     if (slot != last) {
+      unsavedSlots.set(slot, unsavedSlots.get(last));
       table[findTableIndex(last)] += slot - last;
       addresses[slot] = addresses[last];
       locations[slot] = locations[last];

@@ -1,5 +1,6 @@
 package org.driftpost.core.carry;
 
+import java.util.function.IntToLongFunction;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.Counters;
@@ -12,11 +13,11 @@ import org.driftpost.core.time.NodeClock;
 
 /** Builds a {@link CopyStore} from the durable records, the cache files and the saved state. */
 public final class CopyLoader {
-  /** The weight of a cache copy whose state was lost: enough to be offered on a fast link. */
-  private static final float DEFAULT_WEIGHT = 0.004f;
-
-  /** The weight of each counted copy whose state was lost. */
-  private static final float DEFAULT_WEIGHT_PER_COUNT = 0.125f;
+  /**
+   * The weight of a copy whose state was lost, and of each of its counts. It errs on the high side,
+   * because a refused offer lowers a weight, whereas a copy that is never offered keeps its own.
+   */
+  private static final float DEFAULT_WEIGHT = 0.25f;
 
   private final CopyStore store;
   private final CacheState state;
@@ -43,7 +44,7 @@ public final class CopyLoader {
     CopyStore store =
         new CopyStore(
             sources.storage, sources.records, sources.clock, sources.zones, platform, counters);
-    CopyLoader loader = new CopyLoader(store, CacheState.load(sources.storage), stayId, blindRelay);
+    CopyLoader loader = new CopyLoader(store, new CacheState(store.stateLog), stayId, blindRelay);
     sources.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
     // Before the merge, whose removals a listener must see as changes to these counts.
     loader.reportCounts();
@@ -53,6 +54,9 @@ public final class CopyLoader {
     store.log.findSegments(loader.state.getEndSequence());
     store.log.getSegments().forEach(loader::loadSegment);
     store.indexes.forEach(CopyIndex::trimToSize);
+    if (loader.sameStay) {
+      store.loadedStayState = loader.state.getStayState();
+    }
     return store;
   }
 
@@ -61,9 +65,11 @@ public final class CopyLoader {
       throw new MalformedDataException("the length does not match the size class");
     }
     long address = Envelope.getAddress(buffer, offset);
-    int attributes = state.getCountedAttributes(id, address);
+    long attributes = state.getCountedAttributes(id, address);
     boolean authored = store.counted.isAuthored(id);
-    CopyIndex index = store.getCopies(authored ? Label.PRIVATE : getLabel(attributes));
+    // A stay starts with a save, so a newer record was received in that stay.
+    Label label = sameStay && attributes == CacheState.UNKNOWN ? Label.LOCAL : getLabel(attributes);
+    CopyIndex index = store.getCopies(authored ? Label.PRIVATE : label);
     if (index.contains(address)) {
       index = makeSpaceForSecondRecord(index, address, authored);
       if (index.contains(address)) {
@@ -74,12 +80,13 @@ public final class CopyLoader {
     flags |= authored && store.counted.isUnsent(id) ? CopyIndex.UNSENT : 0;
     int slot = store.indexEnvelope(index, buffer, offset, id, flags);
     if (attributes == CacheState.UNKNOWN) {
-      index.setWeight(slot, DEFAULT_WEIGHT + DEFAULT_WEIGHT_PER_COUNT * store.counted.getCount(id));
+      index.setWeight(slot, DEFAULT_WEIGHT * store.counted.getCount(id));
     } else {
-      CacheState.applyWeightAndHint(attributes, index, slot);
+      CacheState.applyAttributes(attributes, index, slot);
       int atRelay = CacheState.getFlags(attributes) & CopyIndex.AT_RELAY;
       index.setFlag(slot, atRelay, sameStay || authored);
-      index.setFlag(slot, CacheState.getFlags(attributes) & CopyIndex.CONTROL, true);
+      index.setFlag(
+          slot, CacheState.getFlags(attributes) & (CopyIndex.CONTROL | CopyIndex.URGENT), true);
     }
   }
 
@@ -103,15 +110,17 @@ public final class CopyLoader {
 
   private void loadSegment(CacheLog.Segment segment) {
     byte[] content = store.log.readVerified(segment);
+    IntToLongFunction attributesByOffset = state.getAttributes(segment);
     for (int offset = 0; offset < content.length; offset += CacheItem.getLength(content[offset])) {
-      int attributes = state.getAttributes(segment, offset);
+      long attributes = attributesByOffset.applyAsLong(offset);
       if (content[offset] != CacheItem.CHECKSUM && attributes != CacheState.DEAD) {
-        loadItem(content, offset, CacheLog.toLocation(segment, offset), attributes);
+        loadItem(segment, content, offset, attributes);
       }
     }
   }
 
-  private void loadItem(byte[] content, int offset, int location, int attributes) {
+  private void loadItem(CacheLog.Segment segment, byte[] content, int offset, long attributes) {
+    int location = CacheLog.toLocation(segment, offset);
     boolean known = attributes != CacheState.UNKNOWN;
     int flags = known ? CacheState.getFlags(attributes) & ~CopyIndex.COUNTED : 0;
     CopyIndex index;
@@ -134,14 +143,14 @@ public final class CopyLoader {
       }
     }
     if (slot != CopyIndex.ABSENT) {
-      store.log.changeLiveBytes(location, index.getLength(slot));
+      segment.liveBytes += index.getLength(slot);
       if (known) {
-        CacheState.applyWeightAndHint(attributes, index, slot);
+        CacheState.applyAttributes(attributes, index, slot);
       }
     }
   }
 
-  private Label getLabel(int attributes) {
+  private Label getLabel(long attributes) {
     return sameStay && attributes != CacheState.UNKNOWN
         ? CacheState.getLabel(attributes)
         : Label.PRIVATE;

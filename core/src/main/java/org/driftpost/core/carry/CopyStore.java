@@ -28,10 +28,13 @@ public final class CopyStore {
 
   final CountedRecords counted;
   final CacheLog log;
+  final StateLog stateLog;
   final NodeListener listener;
 
   /** Local copies, private copies, local vaccines, private vaccines. */
   final List<CopyIndex> indexes;
+
+  byte[] loadedStayState = {};
 
   private final SharedStorage storage;
   private final RecordStore records;
@@ -61,6 +64,7 @@ public final class CopyStore {
         Arrays.asList(
             new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
     log = new CacheLog(storage, records.getCapacityBytes(), indexes);
+    stateLog = new StateLog(storage);
   }
 
   /** Returns the envelopes of {@code label}. */
@@ -345,10 +349,18 @@ public final class CopyStore {
     log.collectGarbage();
   }
 
-  /** Saves the weights and labels. The local label holds only while {@code stayId} is current. */
-  public void saveState(long stayId) {
+  /**
+   * Saves what has changed. The local label and {@code stayState} hold only while {@code stayId} is
+   * current.
+   */
+  public void saveState(long stayId, byte[] stayState) {
     log.flush();
-    CacheState.save(storage, log, indexes, stayId);
+    CacheState.save(stateLog, log, indexes, stayId, stayState);
+  }
+
+  /** Returns the {@code stayState} that was last saved in the stay of loading, or no bytes. */
+  public byte[] getLoadedStayState() {
+    return loadedStayState;
   }
 
   int indexEnvelope(CopyIndex index, byte[] buffer, int offset, int location, int flags) {
@@ -378,7 +390,7 @@ public final class CopyStore {
     if (index.hasFlag(slot, CopyIndex.COUNTED)) {
       records.remove(index.getLocation(slot));
     } else {
-      log.changeLiveBytes(index.getLocation(slot), -index.getLength(slot));
+      log.release(index.getLocation(slot), index.getLength(slot));
     }
   }
 

@@ -80,7 +80,7 @@ public final class SharedStorage extends ForwardingStorage {
   public void append(String name, byte[] source, int offset, int length) throws IOException {
     if (!name.startsWith(CACHE_PREFIX)) {
       reclaimSpace(length);
-    } else if (getUsedBytes() + length > capacityBytes) {
+    } else if (!hasSpace(length)) {
       throw new IOException(length + " cache bytes exceed the capacity of " + capacityBytes);
     }
     // A failed call may have appended a prefix, so the size errs on the large side.
@@ -109,6 +109,21 @@ public final class SharedStorage extends ForwardingStorage {
     cacheNames.remove(name);
   }
 
+  /** Deletes a cache file if it exists. The next start finds one that remains, and tries again. */
+  void tryDelete(String name) {
+    try {
+      if (cacheNames.contains(name)) {
+        delete(name);
+      }
+    } catch (IOException undeletable) {
+      // Its size still counts toward the capacity.
+    }
+  }
+
+  boolean hasSpace(int length) {
+    return getUsedBytes() + length <= capacityBytes;
+  }
+
   /** Deletes every cache file, so that no power loss brings one back. */
   void eraseCacheFiles() throws IOException {
     for (String name : listCacheFiles()) {
@@ -118,7 +133,7 @@ public final class SharedStorage extends ForwardingStorage {
   }
 
   private void reclaimSpace(int neededBytes) throws IOException {
-    while (getUsedBytes() + neededBytes > capacityBytes && !cacheNames.isEmpty()) {
+    while (!hasSpace(neededBytes) && !cacheNames.isEmpty()) {
       delete(cacheNames.first());
     }
   }

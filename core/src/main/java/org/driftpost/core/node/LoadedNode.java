@@ -1,6 +1,7 @@
 package org.driftpost.core.node;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.driftpost.core.carry.CopyLoader;
 import org.driftpost.core.carry.CopyStore;
@@ -38,8 +39,11 @@ import org.driftpost.core.time.NodeClock;
  * and replaces it after a storage error or a network update.
  */
 public final class LoadedNode implements EncounterHost {
-  /** A crash loses the weights and labels of at most this period. */
-  private static final long STATE_SAVE_MILLIS = 6 * 3_600_000;
+  /** Besides the save after each encounter. It is shorter than the host's maintenance period. */
+  private static final long STATE_SAVE_MILLIS = 4 * 60_000;
+
+  private static final int STAY_STATE_BYTES =
+      Long.BYTES + 1 + UsageMeter.LEVEL_BYTES + MovementTracker.STAY_BYTES;
 
   public final Role role;
   public final NetworkFile network;
@@ -68,7 +72,6 @@ public final class LoadedNode implements EncounterHost {
   /** False from when the zone became uncertain until the next fix. */
   private boolean staying = true;
 
-  private boolean stateChanged;
   private long stateSavedMillis;
   private long lastEncounterSeconds;
 
@@ -102,6 +105,7 @@ public final class LoadedNode implements EncounterHost {
             Policies.isBlindRelay(network, role));
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
     usage.setLimits(preferences.limits());
+    restoreStay(ByteBuffer.wrap(copies.getLoadedStayState()));
     policy =
         Policies.createRoutingPolicy(
             network, role, records, clock, copies, movement, usage, platform);
@@ -178,11 +182,12 @@ public final class LoadedNode implements EncounterHost {
             ? NodeRecords.readRelayPosition(records)
             : preferences.stationaryPosition();
     fixed = fixed == null && role == Role.RELAY ? home : fixed;
+    if (home != null && role == Role.PHONE) {
+      movement.initializeHome(home);
+    }
     if (fixed != null) {
       movement.recordFix(fixed);
       movement.setStationary(true);
-    } else if (home != null) {
-      movement.initializeHome(home);
     }
   }
 
@@ -224,10 +229,10 @@ public final class LoadedNode implements EncounterHost {
 
   /** Records a fix. One in another zone, or after the zone was uncertain, starts a new stay. */
   public void setPosition(Position position) {
+    updateStay();
     int previousZone = movement.getCurrentZone();
     boolean leaving =
-        previousZone != MovementTracker.NO_ZONE
-            && previousZone != network.getZoneMap().findZone(position);
+        previousZone != MovementTracker.NO_ZONE && previousZone != movement.findZone(position);
     if (leaving || !staying) {
       encounters.closeAll();
     }
@@ -241,13 +246,11 @@ public final class LoadedNode implements EncounterHost {
       copies.removeAll(RemovalReason.WITHDRAWN);
     }
     movement.recordFix(position);
-    if (leaving || !staying) {
-      endStay();
-    }
-    staying = true;
     if (erasing) {
       endpoint.resealPending();
-      commit();
+    }
+    if (leaving || !staying) {
+      startStay();
     }
   }
 
@@ -264,15 +267,16 @@ public final class LoadedNode implements EncounterHost {
 
   /** Returns whether the phone lacks the fix without which it passes nothing on. */
   public boolean needsPosition() {
-    return policy.hasLinkClasses() && !movement.isZoneCertain();
+    return ownCopies.needsPosition();
   }
 
-  /** Ends the stay if it has lapsed. Without a fix, what each encounter brings becomes private. */
-  public void prepareEncounter() {
-    if (needsPosition() && (staying || encounters.getOpenCount() == 0)) {
+  /**
+   * Ends the stay if the phone could have left its zone, or a stay without a zone if it has one.
+   */
+  public void updateStay() {
+    if (staying == needsPosition()) {
       encounters.closeAll();
-      endStay();
-      staying = false;
+      startStay();
     }
   }
 
@@ -281,13 +285,16 @@ public final class LoadedNode implements EncounterHost {
         this, rounds, receivedCopies, platform, counters, link, networkKey, initiator);
   }
 
-  private void endStay() {
+  private void startStay() {
+    staying = !needsPosition();
     if (!Policies.isBlindRelay(network, role)) {
       copies.endStay();
       policy.handleStayEnded();
       relayLinks.handleStayEnded();
-      stateChanged = true;
     }
+    // At once, or a kill would continue the previous stay.
+    commit();
+    saveState();
   }
 
   /** Ends the encounters, commits, and saves the weights and labels. */
@@ -297,16 +304,28 @@ public final class LoadedNode implements EncounterHost {
       commit();
       ownCopies.runDueTasks();
       commit();
-      if (stateChanged || ownCopies.getChangeCount() > 0) {
-        saveState();
-      }
+      saveState();
     }
   }
 
   private void saveState() {
-    copies.saveState(staying ? movement.getStayId() : Long.MAX_VALUE);
-    stateChanged = false;
+    ByteBuffer stay = ByteBuffer.allocate(STAY_STATE_BYTES);
+    stay.putLong(clock.getNowSeconds()).put((byte) (staying ? 1 : 0));
+    usage.encodeLevels(stay);
+    movement.encodeStay(stay);
+    copies.saveState(movement.getStayId(), stay.array());
     stateSavedMillis = platform.clock().getMonotonicMillis();
+  }
+
+  private void restoreStay(ByteBuffer stay) {
+    if (stay.remaining() == STAY_STATE_BYTES) {
+      long ageMillis = 1000 * Math.abs(clock.getNowSeconds() - stay.getLong());
+      staying = stay.get() == 1;
+      usage.restoreLevels(stay, ageMillis);
+      if (movement.getLatestPosition() == null) {
+        movement.restoreStay(stay, ageMillis);
+      }
+    }
   }
 
   /** Returns the wall time of the latest encounter since the node was opened, or 0. */
@@ -329,6 +348,9 @@ public final class LoadedNode implements EncounterHost {
     endpoint.runDueTasks();
     committer.commitIfDue();
     ownCopies.runDueTasks();
+    if (platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
+      saveState();
+    }
   }
 
   @Override
@@ -370,7 +392,6 @@ public final class LoadedNode implements EncounterHost {
   public void handlePeer(int coarseTime) {
     peerClocks.recordPeerTime(coarseTime, clock.getNowSeconds());
     lastEncounterSeconds = clock.getWallSeconds();
-    stateChanged = true;
   }
 
   @Override
@@ -386,8 +407,6 @@ public final class LoadedNode implements EncounterHost {
     commit();
     ownCopies.runDueTasks();
     copies.flush();
-    if (platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
-      saveState();
-    }
+    saveState();
   }
 }

@@ -114,6 +114,11 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public boolean needsPosition() {
+    return policy.hasLinkClasses() && !movement.isZoneCertain();
+  }
+
+  @Override
   public int getHomeZone() {
     return movement.getHomeZone();
   }

@@ -1,6 +1,8 @@
 package org.driftpost.core.policy;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.store.RecordBody;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -14,21 +16,30 @@ final class PeerHistory {
   /** The times are stored once they have moved by this share of the isolation period. */
   private static final int SAVE_DIVISOR = 8;
 
+  /** The night, in which a phone may meet nobody, lasts from 21:00 to 06:00 local time. */
+  private static final int NIGHT_SECONDS = 9 * 3600;
+
+  /** From {@link Setting#NIGHT_HOUR_UTC}, which is 02:00 local time, to the end of the night. */
+  private static final int MORNING_OFFSET_HOURS = 4;
+
+  private static final int DAY_SECONDS = 86_400;
   private static final byte VERSION = 2;
   private static final int VERSION_1_BYTES = 20;
 
   private final RecordStore records;
   private final NodeClock clock;
   private final long isolationSeconds;
+  private final int morningSeconds;
   private int recordId = -1;
   private long workerSeconds;
   private long residentSeconds;
   private long savedSeconds;
 
-  PeerHistory(RecordStore records, NodeClock clock, int privacyDelaySeconds) {
+  PeerHistory(RecordStore records, NodeClock clock, NetworkFile network) {
     this.records = records;
     this.clock = clock;
-    isolationSeconds = (long) ISOLATION_DELAY_COUNT * privacyDelaySeconds;
+    isolationSeconds = (long) ISOLATION_DELAY_COUNT * network.getInt(Setting.PRIVACY_DELAY_SECONDS);
+    morningSeconds = (network.getInt(Setting.NIGHT_HOUR_UTC) + MORNING_OFFSET_HOURS) * 3600;
     records.forEach(RecordType.PEER_HISTORY, this::load);
     if (savedSeconds == 0) {
       recordLink(LinkClass.RESIDENT);
@@ -56,7 +67,16 @@ final class PeerHistory {
   }
 
   boolean isWithoutResidents() {
-    return Math.abs(clock.getNowSeconds() - residentSeconds) >= isolationSeconds;
+    return Math.abs(toDaytimeSeconds(clock.getNowSeconds()) - toDaytimeSeconds(residentSeconds))
+        >= isolationSeconds;
+  }
+
+  /** Converts Unix time to a clock that stops at night. */
+  private long toDaytimeSeconds(long seconds) {
+    long sinceMorning = seconds - morningSeconds;
+    int daytimeSeconds = DAY_SECONDS - NIGHT_SECONDS;
+    return sinceMorning / DAY_SECONDS * daytimeSeconds
+        + Math.min(sinceMorning % DAY_SECONDS, daytimeSeconds);
   }
 
   /** A record of version 1 has neither time, so the isolation period starts anew. */

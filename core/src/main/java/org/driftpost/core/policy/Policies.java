@@ -32,8 +32,7 @@ public final class Policies {
     if (network.getDesign() == Design.BASELINE) {
       return new SprayPolicy(copies, eviction, network.getInt(Setting.INITIAL_COPIES));
     }
-    PeerHistory history =
-        new PeerHistory(records, clock, network.getInt(Setting.PRIVACY_DELAY_SECONDS));
+    PeerHistory history = new PeerHistory(records, clock, network);
     return new ZonedPolicy(network, role, copies, movement, eviction, usage, history, platform);
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.core.policy;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.UsageLimits;
@@ -10,6 +11,8 @@ import org.driftpost.core.platform.Clock;
  * empties them, or a peer could mark the phone by filling one.
  */
 public final class UsageMeter {
+  public static final int LEVEL_BYTES = 3 * Float.BYTES;
+
   private static final double DAY_MILLIS = 86_400_000;
 
   /** The bytes that reach flash for each cached byte: the item, compaction and saved state. */
@@ -66,15 +69,31 @@ public final class UsageMeter {
 
   /** Returns how often to halve the use of {@code link}. */
   int getThrottle(LinkProperties link) {
+    drainLevels();
+    double excess = (link.kind() == LinkKind.WIFI ? wifiLevel : radioLevel) - THROTTLE_START;
+    return !limited || link.isGateway() || excess < 0
+        ? 0
+        : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
+  }
+
+  public void encodeLevels(ByteBuffer output) {
+    drainLevels();
+    output.putFloat((float) radioLevel).putFloat((float) wifiLevel).putFloat((float) flashLevel);
+  }
+
+  public void restoreLevels(ByteBuffer input, long ageMillis) {
+    radioLevel = input.getFloat();
+    wifiLevel = input.getFloat();
+    flashLevel = input.getFloat();
+    drainedMillis -= ageMillis;
+  }
+
+  private void drainLevels() {
     double elapsedDays = (clock.getMonotonicMillis() - drainedMillis) / DAY_MILLIS;
     drainedMillis = clock.getMonotonicMillis();
     radioLevel = Math.max(0, radioLevel - elapsedDays);
     wifiLevel = Math.max(0, wifiLevel - elapsedDays);
     flashLevel = Math.max(0, flashLevel - elapsedDays);
-    double excess = (link.kind() == LinkKind.WIFI ? wifiLevel : radioLevel) - THROTTLE_START;
-    return !limited || link.isGateway() || excess < 0
-        ? 0
-        : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
   }
 
   void reset() {

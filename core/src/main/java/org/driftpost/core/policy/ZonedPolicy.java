@@ -40,7 +40,6 @@ final class ZonedPolicy implements RoutingPolicy {
   private final WeightAging aging;
   private final boolean blindRelay;
   private int sweepNumber;
-  private boolean zoneWasCertain = true;
   private long gatewayEndMillis = Long.MIN_VALUE;
 
   ZonedPolicy(
@@ -198,11 +197,7 @@ final class ZonedPolicy implements RoutingPolicy {
     eviction.demotePrivateDownTo(getCountedLimitBytes());
     aging.renewInNewZone(createValuation());
     cacheBudget.handleStayEnded();
-    // Without a fix each encounter ends a stay, and only the first may lift the owner's limits.
-    if (movement.isZoneCertain() || zoneWasCertain) {
-      usage.reset();
-    }
-    zoneWasCertain = movement.isZoneCertain();
+    usage.reset();
   }
 
   private long getCountedLimitBytes() {

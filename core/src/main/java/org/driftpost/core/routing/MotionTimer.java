@@ -25,6 +25,10 @@ final class MotionTimer {
     motionStartMillis = clock.getMonotonicMillis();
   }
 
+  boolean isMoving() {
+    return moving;
+  }
+
   void setMoving(boolean newMoving) {
     if (newMoving != moving) {
       reset(getMovedMillis());

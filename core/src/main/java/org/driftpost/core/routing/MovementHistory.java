@@ -111,8 +111,9 @@ final class MovementHistory {
     lastNightZone = zone;
   }
 
-  private void setHomeZone(int zone) {
+  void setHomeZone(int zone) {
     homeZone = zone;
+    lastNightZone = zone;
     secondZone = NO_ZONE;
   }
 
@@ -188,7 +189,7 @@ final class MovementHistory {
     for (int visitCount = buffer.get() & 0xff; visitCount > 0; visitCount--) {
       int zone = resolveZone(buffer.getShort() & 0xffff, routes);
       long startSeconds = history.lastFixSeconds - buffer.getInt();
-      if (zone != NO_ZONE && zone != history.getCurrentZone() && history.homeZone != NO_ZONE) {
+      if (zone != NO_ZONE && zone != history.getCurrentZone()) {
         history.visits.add(new Visit(zone, startSeconds));
       }
     }

@@ -1,5 +1,6 @@
 package org.driftpost.core.routing;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -18,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MovementTracker {
   public static final int NO_ZONE = -1;
+  public static final int STAY_BYTES = 2 + 2 * Long.BYTES + 2 * Integer.BYTES;
 
   /** About the time in which a traveller reaches another zone. */
   private static final long STAY_FIX_MILLIS = 30 * 60_000;
-
-  /** Less than the time in which a traveller reaches another relay. */
-  private static final long SITE_FIX_MILLIS = 5 * 60_000;
 
   /** A stay this long away from home makes that zone the phone's second receiving zone. */
   private static final int LONG_STAY_SECONDS = 7 * MovementHistory.HOUR_SECONDS;
@@ -42,7 +41,9 @@ public final class MovementTracker {
   private MovementHistory history = new MovementHistory();
   private int recordId = -1;
   private @Nullable Position position;
+  private @Nullable Position site;
   private MotionTimer motion;
+  private boolean nearSite;
   private long nearSiteMillis;
   private boolean stationary;
 
@@ -65,14 +66,18 @@ public final class MovementTracker {
         });
   }
 
+  /** Returns the zone that {@link #recordFix} would make current. */
+  public int findZone(Position fix) {
+    return network.getZoneMap().findZone(findSite(fix));
+  }
+
   /** Records a fix. The first zone is also the first home zone. */
   public void recordFix(Position fix) {
     position = fix;
+    site = findSite(fix);
+    nearSite = fix.getDistanceMetres(site) <= NEAR_SITE_METRES;
     motion.reset(0);
-    recordZone(network.getZoneMap().findZone(fix));
-    if (fix.getDistanceMetres(network.getZoneMap().findSitePosition(fix)) <= NEAR_SITE_METRES) {
-      nearSiteMillis = hostClock.getMonotonicMillis();
-    }
+    recordPresence(network.getZoneMap().findZone(site));
   }
 
   /**
@@ -83,22 +88,52 @@ public final class MovementTracker {
     return (float) StrictMath.exp((nearSiteMillis - hostClock.getMonotonicMillis()) / DAY_MILLIS);
   }
 
-  /** Takes the zone of {@code home} as the home zone, if the node has never had a fix. */
+  /** Takes the zone of {@code home} as the home zone if there is none, and as the first zone. */
   public void initializeHome(Position home) {
+    int zone = network.getZoneMap().findZone(home);
+    if (getHomeZone() == NO_ZONE) {
+      history.setHomeZone(zone);
+      storeHistory();
+    }
     if (getCurrentZone() == NO_ZONE) {
-      recordZone(network.getZoneMap().findZone(home));
+      recordZone(zone);
     }
   }
 
-  /** Continues with the latest fix of a tracker that a reload has replaced. */
+  /** Stages that the next {@link #initializeHome} sets the home zone. */
+  public void clearHome() {
+    if (role == Role.PHONE && !hasOneZone()) {
+      history.setHomeZone(NO_ZONE);
+      storeHistory();
+    }
+  }
+
+  /** Continues with the sensor readings of a tracker that a reload has replaced. */
   public void copyFix(MovementTracker previous) {
-    // A failed commit may have lost the move to that fix's zone.
-    if (previous.position != null
-        && position == null
-        && previous.getCurrentZone() == getCurrentZone()) {
-      position = previous.position;
+    if (position == null) {
+      // A failed commit may have lost the move to that fix's zone.
+      boolean sameZone = previous.getCurrentZone() == getCurrentZone();
+      position = sameZone ? previous.position : null;
+      site = sameZone ? previous.site : null;
     }
     motion = previous.motion;
+  }
+
+  /** Writes what the stay needs after a kill. It has the site, and never the fix. */
+  public void encodeStay(ByteBuffer output) {
+    output.put((byte) (nearSite ? 1 : 0)).putLong(hostClock.getMonotonicMillis() - nearSiteMillis);
+    output.putLong(motion.getMovedMillis()).put((byte) (site == null ? 0 : 1));
+    if (site != null) {
+      output.putInt(site.xMetres()).putInt(site.yMetres());
+    }
+  }
+
+  /** No sensor has observed the last {@code ageMillis}, so they count as motion. */
+  public void restoreStay(ByteBuffer input, long ageMillis) {
+    nearSite = input.get() == 1;
+    nearSiteMillis = hostClock.getMonotonicMillis() - input.getLong() - ageMillis;
+    motion.reset(input.getLong() + ageMillis);
+    site = input.get() == 1 ? new Position(input.getInt(), input.getInt()) : null;
   }
 
   /** Records what the motion sensor reports. */
@@ -108,9 +143,7 @@ public final class MovementTracker {
 
   /** Returns the site of the stay's last own fix, or null if the zone is not certain. */
   public @Nullable Position getSite() {
-    return isZoneCertain() && position != null
-        ? network.getZoneMap().findSitePosition(position)
-        : null;
+    return isZoneCertain() ? site : null;
   }
 
   /** While set, the latest fix stays valid. A relay is always stationary. */
@@ -118,10 +151,13 @@ public final class MovementTracker {
     stationary = value || role == Role.RELAY;
   }
 
-  /** Lets a stationary phone notice the nights that move its home. */
+  /** Lets a phone at rest, which gets no fixes, notice the nights that move its home. */
   public void runDueTasks() {
-    if (stationary && position != null && role == Role.PHONE) {
-      recordFix(position);
+    if (stationary) {
+      motion.reset(0);
+    }
+    if ((stationary || !motion.isMoving()) && getSite() != null && role == Role.PHONE) {
+      recordPresence(getCurrentZone());
     }
   }
 
@@ -141,19 +177,16 @@ public final class MovementTracker {
     return zone == NO_ZONE ? null : new Trip(zone, history.getTripUntilSeconds());
   }
 
-  /** Returns the zone of the latest fix: always 0 with one zone, else none until the first. */
+  /** Returns the zone of the stay: always 0 with one zone, else none until the first. */
   public int getCurrentZone() {
     return hasOneZone() ? 0 : history.getCurrentZone();
   }
 
   /** Returns whether the node can still be taken to be in its current zone. */
   public boolean isZoneCertain() {
-    return hasOneZone() || hasFixWithin(STAY_FIX_MILLIS) || (stationary && position == null);
-  }
-
-  /** Returns the latest fix if the node cannot have reached another relay since, or else null. */
-  public @Nullable Position getFreshPosition() {
-    return hasFixWithin(SITE_FIX_MILLIS) ? position : null;
+    return hasOneZone()
+        || stationary
+        || (site != null && motion.getMovedMillis() < STAY_FIX_MILLIS);
   }
 
   /** Returns the latest fix since the node was opened, or null. */
@@ -196,8 +229,17 @@ public final class MovementTracker {
     return routes.getZoneCount() <= 1;
   }
 
-  private boolean hasFixWithin(long maxAgeMillis) {
-    return position != null && (stationary || motion.getMovedMillis() < maxAgeMillis);
+  /** A relay's position is exact, and needs no hysteresis. */
+  private Position findSite(Position fix) {
+    int zone = role == Role.RELAY ? NO_ZONE : getCurrentZone();
+    return SiteLocator.findSite(network.getZoneMap(), fix, zone, site);
+  }
+
+  private void recordPresence(int zone) {
+    recordZone(zone);
+    if (nearSite) {
+      nearSiteMillis = hostClock.getMonotonicMillis();
+    }
   }
 
   private void recordZone(int zone) {

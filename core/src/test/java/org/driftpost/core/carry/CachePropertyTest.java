@@ -28,9 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class CachePropertyTest {
   private static final int CAPACITY_BYTES = 100_000;
-  private static final int STEP_COUNT = 3000;
+  private static final int STEP_COUNT = 3400;
 
-  private record Copy(Label label, int weightCode, int hint) {}
+  private record Copy(Label label, int weightCode, int hint, int backoff) {}
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final MemoryStorage disk = new MemoryStorage();
@@ -49,12 +49,14 @@ class CachePropertyTest {
     loadStore();
     for (int step = 0; step < STEP_COUNT; step++) {
       int draw = random.nextInt(1000);
-      if (draw < 900) {
+      if (draw < 100) {
+        changeCopy();
+      } else if (draw < 900) {
         addCopy();
       } else if (draw < 960) {
         store.flush();
       } else if (draw < 975) {
-        store.saveState(stayId);
+        store.saveState(stayId, new byte[0]);
         if (random.nextInt(2) == 0) {
           loadStore();
         }
@@ -87,19 +89,33 @@ class CachePropertyTest {
     long address = Envelope.getAddress(envelope, 0);
     envelopes.put(address, envelope);
     addressesOfThisStay.add(address);
-    CopyIndex index = store.getCopies(Label.LOCAL);
     int slot = store.addCached(Label.LOCAL, envelope, 0);
     assertThat(slot).as("the slot of a copy within the budget").isNotNegative();
+    setAttributes(Label.LOCAL, slot);
+  }
+
+  private void changeCopy() {
+    Label label = Label.VALUES.get(random.nextInt(2));
+    if (store.getCopies(label).getSize() > 0) {
+      setAttributes(label, random.nextInt(store.getCopies(label).getSize()));
+    }
+  }
+
+  private void setAttributes(Label label, int slot) {
+    CopyIndex index = store.getCopies(label);
     index.setWeight(slot, (float) random.nextDouble());
     index.setHint(slot, random.nextInt(256));
-    expected.put(address, new Copy(Label.LOCAL, index.getWeightCode(slot), index.getHint(slot)));
+    index.setBackoff(slot, random.nextInt(8));
+    expected.put(
+        index.getAddress(slot),
+        new Copy(label, index.getWeightCode(slot), index.getHint(slot), index.getBackoff(slot)));
   }
 
   private void endStay() {
     store.endStay();
     stayId++;
     addressesOfThisStay.clear();
-    expected.replaceAll((address, copy) -> new Copy(Label.PRIVATE, copy.weightCode, copy.hint));
+    expected.replaceAll((address, copy) -> new Copy(Label.PRIVATE, copy.weightCode, copy.hint, 0));
   }
 
   private void injectFault() throws IOException {
@@ -120,7 +136,7 @@ class CachePropertyTest {
       case 3 -> {
         disk.setLimitBytes(disk.getTotalBytes() + random.nextInt(200));
         store.flush();
-        store.saveState(stayId);
+        store.saveState(stayId, new byte[0]);
         readCopies();
         disk.setLimitBytes(Long.MAX_VALUE);
       }
@@ -170,7 +186,10 @@ class CachePropertyTest {
         long address = index.getAddress(slot);
         int length = store.read(index, slot, buffer, 0);
         assertThat(Arrays.copyOf(buffer, length)).isEqualTo(envelopes.get(address));
-        copies.put(address, new Copy(label, index.getWeightCode(slot), index.getHint(slot)));
+        copies.put(
+            address,
+            new Copy(
+                label, index.getWeightCode(slot), index.getHint(slot), index.getBackoff(slot)));
       }
     }
     return copies;

@@ -18,7 +18,7 @@ import org.driftpost.core.testing.TestNetwork;
  * as the saved state, and the others as segments. Each node must then serve a peer.
  */
 final class CacheFuzzTarget implements FuzzTarget {
-  private static final String STATE_NAME = SharedStorage.CACHE_PREFIX + "state";
+  private static final String STATE_NAME = SharedStorage.CACHE_PREFIX + "state1000000000";
   private static final byte CHECKSUM_KIND = 0x7f;
   private static final int MAX_FILE_COUNT = 8;
 
@@ -60,11 +60,20 @@ final class CacheFuzzTarget implements FuzzTarget {
   }
 
   private static byte[] createSeed(TestDevice device) throws IOException {
+    // The first save after a start is a snapshot, which is one batch.
+    device.restart();
     device.node.close();
     return FuzzTarget.joinChunks(
         List.of(
-            readFile(device, STATE_NAME, Integer.BYTES),
+            readFile(device, findStateFile(device), Integer.BYTES),
             readFile(device, getSegmentName(0), 1 + Integer.BYTES)));
+  }
+
+  private static String findStateFile(TestDevice device) {
+    return device.storage.listFiles().stream()
+        .filter(name -> name.startsWith(SharedStorage.CACHE_PREFIX + "state"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static byte[] readFile(TestDevice device, String name, int checksumBytes)

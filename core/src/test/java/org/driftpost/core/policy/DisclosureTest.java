@@ -127,14 +127,15 @@ class DisclosureTest {
   }
 
   @Test
-  void ownEnvelopeGoesToAWorkerLinkOnlyAfter12HoursWithoutAResident() {
+  void ownEnvelopeGoesToAWorkerLinkOnlyAfter12DaytimeHoursWithoutAResident() {
     network.connect(phone, "phone", network.addPhone(1), "contact");
     createPeer(LinkClass.RESIDENT).visit(phone);
     phone.send("contact", "hello");
     createPeer(LinkClass.RESIDENT).sendCopies(List.of(envelope), 1).visit(phone);
     applyLabel(Label.PRIVATE);
 
-    network.clock.advanceSeconds(11 * HOUR_SECONDS);
+    // From midnight, and the night ends at 06:00.
+    network.clock.advanceSeconds((6 + 11) * HOUR_SECONDS);
     assertThat(createPeer(LinkClass.WORKER).visit(phone).offeredEnvelopes).isEmpty();
     network.clock.advanceSeconds(HOUR_SECONDS);
 

@@ -11,6 +11,8 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two gateways at the ends of a row of eight zones, between which nobody travels. */
 class GatewayRoutingTest {
@@ -44,6 +46,25 @@ class GatewayRoutingTest {
     }
     assertThat(sender.node.getMessenger().findSentMessage(id).state())
         .isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageOutlastsAKillOfAGatewayWhoseLinkIsDown(boolean duringTheDeposit) {
+    network.connect(sender, "sender", recipient, "recipient");
+    linkGateways(REMOTE);
+    sender.send("recipient", "hello");
+    TestLink deposit = new TestLink(sender, nearGateway, TestLink.WIFI).runFor(10, true);
+    if (!duringTheDeposit) {
+      deposit.close();
+    }
+
+    nearGateway.restartAfterProcessKill();
+    network.clock.advanceSeconds(24 * 3600);
+    linkGateways(REMOTE);
+    network.meet(farGateway, recipient);
+
+    assertThat(recipient.receiveTexts()).containsExactly("hello");
   }
 
   @Test

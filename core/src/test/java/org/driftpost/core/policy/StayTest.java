@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.driftpost.core.NodeStatus;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -19,6 +21,9 @@ import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What starts and ends a stay, links between zones, and private travel. */
 class StayTest {
@@ -62,6 +67,115 @@ class StayTest {
     assertThat(phone.getCounts()).hasSize(11);
     phone.setFix(0);
     assertThat(countLocalCopies()).isZero();
+  }
+
+  @Test
+  void nightIndoorsWithShortWalksAndAKillEndsNothing() {
+    phone.setFix(0);
+    for (int step = 0; step < 13 * 12; step++) {
+      if (step == 100) {
+        phone.restartAfterProcessKill();
+      }
+      phone.node.setMoving(step % 3 == 0);
+      network.clock.advanceSeconds(60);
+      phone.node.setMoving(false);
+      network.clock.advanceSeconds(4 * 60);
+      phone.node.runDueTasks();
+    }
+
+    assertThat(phone.node.getStatus().positionNeeded()).isFalse();
+    assertThat(countLocalCopies()).isEqualTo(10);
+  }
+
+  @Test
+  void walksWithoutAFixAddUpAcrossRestsAndKills() {
+    phone.setFix(0);
+    for (int walk = 0; walk < 3; walk++) {
+      assertThat(phone.node.getStatus().positionNeeded()).isFalse();
+      phone.node.setMoving(true);
+      network.clock.advanceSeconds(10 * 60);
+      phone.node.setMoving(false);
+      network.clock.advanceSeconds(3600);
+      phone.node.runDueTasks();
+      phone.restartAfterProcessKill();
+    }
+
+    assertThat(phone.node.getStatus().positionNeeded()).isTrue();
+  }
+
+  @Test
+  void phoneThatWasSwitchedOffForAnHourCouldHaveMoved() {
+    phone.setFix(0);
+    phone.node.setMoving(false);
+    phone.node.close();
+    network.clock.advanceSeconds(3600);
+
+    phone.restartAfterProcessKill();
+    phone.node.setMoving(false);
+
+    assertThat(phone.node.getStatus().positionNeeded()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lapsedStayEndsWhetherOrNotAPeerComes(boolean withPeer) {
+    phone.setFix(0);
+    network.clock.advanceSeconds(3600);
+    if (withPeer) {
+      network.createPeer(0, 0).visit(phone);
+    }
+
+    phone.setFix(0);
+
+    assertThat(countLocalCopies()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "0, 30"})
+  void noiseAtABorderEndsNoStay(int stepMetres, int errorMetres) {
+    phone.node.setPrivateTravel(true);
+    Random noise = new Random(1);
+    for (int i = 0; i < 1000; i++) {
+      int offsetMetres =
+          (i % 2 == 0 ? stepMetres : -stepMetres) + (int) (errorMetres * noise.nextGaussian());
+      phone.node.setPosition(new Position(5000 + offsetMetres, 3000));
+    }
+    assertThat(countLocalCopies()).isEqualTo(10);
+
+    phone.node.setPosition(new Position(5200, 3000));
+    phone.node.setPosition(new Position(4900, 3000));
+    assertThat(phone.node.getStatus().currentZone()).isEqualTo(network.getZone(1));
+  }
+
+  @Test
+  void messageOfAPhoneThatNeverHadAFixLeavesAfter12DaytimeHours() {
+    TestDevice newPhone = network.addPhoneWithoutFix(0);
+    TestDevice recipient = network.addPhone(0);
+    network.connect(newPhone, "sender", recipient, "recipient");
+    long id = newPhone.send("recipient", "hello");
+    network.clock.advanceSeconds(17 * 3600);
+    network.meet(newPhone, phone);
+    assertThat(newPhone.node.getMessenger().findSentMessage(id).queuedReason())
+        .isEqualTo(SentMessage.QueuedReason.NO_POSITION);
+
+    network.clock.advanceSeconds(3600);
+    newPhone.restartAfterProcessKill();
+    network.meet(newPhone, phone);
+    network.meet(phone, recipient);
+
+    assertThat(recipient.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void enrollingInANewVillageMovesTheHome() {
+    phone.node.enroll(network.issueVillageCode(FAR_SITE));
+    phone.restartAfterProcessKill();
+
+    NodeStatus status = phone.node.getStatus();
+
+    assertThat(status.homeZone()).isEqualTo(network.getZone(FAR_SITE));
+    assertThat(status.enrollment().zone()).isEqualTo(status.homeZone());
+    assertThat(status.currentZone()).isEqualTo(network.getZone(0));
   }
 
   @Test
@@ -138,9 +252,8 @@ class StayTest {
   void moveThatAFailedCommitLosesLeavesThePhoneWithoutAFix() {
     phone.setFix(0);
     network.clock.advanceSeconds(60);
-    phone.setFix(1);
     phone.storage.failNextSync();
-    assertThatThrownBy(phone.node::runDueTasks).isInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> phone.setFix(1)).isInstanceOf(StorageException.class);
 
     NodeStatus status = phone.node.getStatus();
 

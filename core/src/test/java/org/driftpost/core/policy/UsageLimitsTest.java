@@ -1,6 +1,7 @@
 package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -19,7 +20,7 @@ class UsageLimitsTest {
   private static final int DAY_COUNT = 2;
   private static final int ENCOUNTERS_PER_DAY = 48;
 
-  private record Usage(double airtimeSeconds, long writtenBytes) {}
+  private record Usage(double airtimeSeconds, long writtenBytes, int storedCount) {}
 
   @ParameterizedTest
   @CsvSource({"RADIO, 2700, 254, 120", "BLE, 22000, 1200, 60", "WIFI, 250000, 1200, 10"})
@@ -65,7 +66,22 @@ class UsageLimitsTest {
     assertThat(limited.writtenBytes()).isLessThan(limitBytes);
   }
 
+  @Test
+  void killsDoNotResetTheLimits() {
+    UsageLimits limits = new UsageLimits(10, 10, 1_000_000);
+
+    Usage expected = measureDailyUsage(TestLink.WIFI, limits, false);
+    Usage actual = measureDailyUsage(TestLink.WIFI, limits, true);
+
+    assertThat(actual.storedCount()).isCloseTo(expected.storedCount(), withinPercentage(10));
+  }
+
   private static Usage measureDailyUsage(LinkProperties link, UsageLimits limits) {
+    return measureDailyUsage(link, limits, false);
+  }
+
+  private static Usage measureDailyUsage(
+      LinkProperties link, UsageLimits limits, boolean withKills) {
     TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     phone.node.setUsageLimits(limits);
@@ -78,12 +94,17 @@ class UsageLimitsTest {
           .visit(peer);
       new TestLink(phone, peer, link).runFor(30, true).close();
       network.clock.advanceSeconds(24 * 3600 / ENCOUNTERS_PER_DAY);
+      if (withKills) {
+        phone.node.runDueTasks();
+        phone.restartAfterProcessKill();
+      }
     }
     Counters counters = phone.node.getCounters();
     double frameBytes =
         counters.get(Counter.FRAME_BYTES_SENT) + counters.get(Counter.FRAME_BYTES_RECEIVED);
     return new Usage(
         frameBytes / link.bytesPerSecond() / DAY_COUNT,
-        phone.storage.getWrittenBytes() / DAY_COUNT);
+        phone.storage.getWrittenBytes() / DAY_COUNT,
+        phone.getCounts().size());
   }
 }

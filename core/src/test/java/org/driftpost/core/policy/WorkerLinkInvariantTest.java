@@ -147,6 +147,8 @@ class WorkerLinkInvariantTest {
     }
 
     private void leaveHome(Journey journey) {
+      // A start draws the instance key.
+      phone.random.setSeed(4);
       // The restart saves the labels, and the crash leaves them as they were then.
       if (journey == Journey.WITH_A_RESTART_BEFORE_LEAVING
           || journey == Journey.WITH_A_CRASH_ON_ARRIVAL) {

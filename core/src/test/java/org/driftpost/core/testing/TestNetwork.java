@@ -6,6 +6,7 @@ import java.util.List;
 import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.keys.TestEnrollment;
@@ -58,6 +59,17 @@ public final class TestNetwork {
 
   public TestDevice addPhone(int site) {
     return addDevice(Role.PHONE, site, 8_000_000, NodeListener.NONE);
+  }
+
+  public TestDevice addPhoneWithoutFix(int enrolledSite) {
+    TestDevice device =
+        new TestDevice(file, Role.PHONE, 8_000_000, clock, random.nextLong(), NodeListener.NONE);
+    device.node.enroll(issueVillageCode(enrolledSite));
+    return device;
+  }
+
+  public EnrollmentCode issueVillageCode(int site) {
+    return authority.issueVillageCode(getPosition(site));
   }
 
   public TestDevice addRelay(int site) {

@@ -4,8 +4,8 @@ package org.driftpost.host.loop;
 public final class PhoneProfile {
   public static final long STORAGE_BYTES = 128_000_000;
 
-  /** Expiry and key erasure have a resolution of an hour. */
-  public static final long MAINTENANCE_PERIOD_MILLIS = 30 * 60_000;
+  /** A kill loses the routing state since the last maintenance or encounter. */
+  public static final long MAINTENANCE_PERIOD_MILLIS = 5 * 60_000;
 
   private PhoneProfile() {}
 }

@@ -47,6 +47,8 @@ public record SentMessage(
   public enum QueuedReason {
     /** An encounter with a device that takes it. */
     NO_PEER,
+    /** A position fix. Without one it leaves only directly, or after half a day. */
+    NO_POSITION,
     /** The answer to the contact's invitation. */
     NOT_CONNECTED,
     /** The owner's decision on the contact's {@link Contact.Problem}. */

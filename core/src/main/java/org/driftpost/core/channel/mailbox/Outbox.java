@@ -354,7 +354,9 @@ public final class Outbox {
     }
     return store.records.hasDiskSpaceWithoutCompaction()
             && (session.sendChain != null || entry.channel.group != null)
-        ? SentMessage.QueuedReason.NO_PEER
+        ? carrier.needsPosition()
+            ? SentMessage.QueuedReason.NO_POSITION
+            : SentMessage.QueuedReason.NO_PEER
         : SentMessage.QueuedReason.STORE_FULL;
   }
 

@@ -17,6 +17,11 @@ public interface Carrier {
    */
   void addOwnVaccine(byte[] vaccine, long expirySeconds);
 
+  /** Returns whether the node lacks the position fix without which peers take no envelope. */
+  default boolean needsPosition() {
+    return false;
+  }
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 
