@@ -59,6 +59,11 @@ public final class SendCommand extends NodeCommand {
       description = "Makes a repeat of this command print the first ID and send nothing new.")
   private @Nullable String idempotencyKey;
 
+  @Option(
+      names = "--urgent",
+      description = "Also flood the message. At most 3 in 24 hours, each to one contact.")
+  private boolean urgent;
+
   @Override
   protected void checkUsage() {
     if (operands.size() != (isBatch() ? 1 : 2)) {
@@ -99,10 +104,13 @@ public final class SendCommand extends NodeCommand {
   }
 
   private ObjectNode createRequest(String name, String key) {
-    return Json.createObject()
-        .put("to", name)
-        .put("text", operands.get(operands.size() - 1))
-        .put("ttl_seconds", timeToLive.toSeconds())
-        .put("idempotency_key", key);
+    ObjectNode request =
+        Json.createObject()
+            .put("to", name)
+            .put("text", operands.get(operands.size() - 1))
+            .put("ttl_seconds", timeToLive.toSeconds())
+            .put("idempotency_key", key);
+    // A daemon of an earlier release refuses the field.
+    return urgent ? request.put("urgent", true) : request;
   }
 }

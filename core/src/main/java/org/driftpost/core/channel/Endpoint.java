@@ -1,5 +1,6 @@
 package org.driftpost.core.channel;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
@@ -54,6 +55,8 @@ import org.driftpost.core.time.NodeClock;
 
 /** The end-to-end layer, as the node and its encounters see it. Not thread-safe. */
 public final class Endpoint {
+  private static final int MAX_RECEIVING_ZONES = 4;
+
   final Channels channels;
   final PacketBuilder packets;
   private final ChannelStore store;
@@ -147,7 +150,7 @@ public final class Endpoint {
             resender);
     maintenance =
         new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
-    MessageComposer composer = new MessageComposer(store, clock, random, outbox, transmitter);
+    MessageComposer composer = new MessageComposer(store, clock, identity, outbox, transmitter);
     ContactManager contacts =
         new ContactManager(
             store,
@@ -190,6 +193,11 @@ public final class Endpoint {
     if (maintenance.isReady()) {
       addresses.collectExpected(announcer, expected);
     }
+  }
+
+  /** Appends the zones that contacts may still address to this node, the likeliest first. */
+  public void collectReceivingZones(IntArrayList receivingZones) {
+    addresses.collectZones(MAX_RECEIVING_ZONES, receivingZones);
   }
 
   /** Appends the expected addresses of announcement lists, which must never be requested. */

@@ -82,7 +82,8 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
-  public void addOwnEnvelope(byte[] envelope, boolean control) {
+  public void addOwnEnvelope(byte[] envelope, Priority priority) {
+    boolean control = priority == Priority.CONTROL;
     int count = policy.getInitialCount(control);
     count += policy.adjustsInitialCount() ? ledger.sampleAdjustment(count / 2) : 0;
     int slot = copies.addAuthored(envelope, count);

@@ -72,7 +72,7 @@ final class FuzzedEndpoint implements Carrier {
   }
 
   @Override
-  public void addOwnEnvelope(byte[] envelope, boolean control) {
+  public void addOwnEnvelope(byte[] envelope, Priority priority) {
     assertThat(envelope).hasSize(Envelope.getLength(envelope[0]));
     sentEnvelopes.add(envelope);
   }

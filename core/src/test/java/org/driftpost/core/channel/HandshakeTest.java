@@ -10,6 +10,8 @@ import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeTest extends EndpointPairFixture {
   @Test
@@ -163,5 +165,18 @@ class HandshakeTest extends EndpointPairFixture {
       assertThat(bob.deliveredIds).as("seed %d", seed).hasSizeLessThan(2);
       assertChannelWorks();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u200b", "\u200e", "\u00a0", "\u00ad", "\ufeff", "\ufe0f", "\u2028"})
+  void invitationWithInvisibleCharactersConnects(String character) {
+    String uri = bob.getMessenger().createInvitation("alice");
+
+    alice
+        .getMessenger()
+        .acceptInvitation(
+            "bob", character + uri.substring(0, 40) + character + uri.substring(40) + character);
+
+    assertChannelWorks();
   }
 }

@@ -18,6 +18,7 @@ import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A contact's messages are shown in the order of writing, with their gaps. */
@@ -97,17 +98,6 @@ class OrderTest extends EndpointPairFixture {
   }
 
   @Test
-  void recordWithoutStreamTimesKeepsItsOrderKeys() {
-    ReceiveOrder order = new ReceiveOrder();
-    order.decode(ByteBuffer.wrap(new byte[] {2, 0, 1, 5, 9, 2, 3, 0}));
-    order.addUnannouncedStream(7, 1000);
-
-    assertThat(order.getOrderKey(9, 3)).isEqualTo(2L << Integer.SIZE | 3);
-    assertThat(order.hasArrived(9, 3)).isTrue();
-    assertThat(order.getOrderKey(7, 1)).isGreaterThan(order.getOrderKey(9, 3));
-  }
-
-  @Test
   void gapIsShownUntilItsMessagesArriveLateAndUnread() {
     List<byte[]> envelopes = sendNumbers(1, 4);
     bob.fetch(List.of(envelopes.get(0), envelopes.get(3)));
@@ -159,6 +149,30 @@ class OrderTest extends EndpointPairFixture {
 
     assertThat(describeConversation(bob, "alice")).containsExactly("1", "2");
     assertThat(describeConversation(alice, "bob")).containsExactly("2", "1");
+    assertThat(alice.getMessenger().findSentMessage(newId).state())
+        .isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 100", "false, 1", "false, 100"})
+  void resendAfterADeletionIsShownOnlyIfTheOriginalNeverArrived(
+      boolean originalArrived, int hourCount) {
+    long id = alice.getMessenger().send("bob", "1".getBytes(UTF_8), HOUR_SECONDS, null);
+    List<byte[]> original = alice.takeEnvelopes();
+    bob.fetch(originalArrived ? original : List.of());
+    bob.fetch(sendNumbers(2, 2));
+    bob.getMessenger().deleteConversation(bob.getContact("alice").id());
+    assertThat(describeConversation(bob, "alice")).isEmpty();
+    clock.advanceSeconds((long) hourCount * HOUR_SECONDS);
+    bob.takeEnvelopes();
+    bob.restart();
+
+    long newId = alice.getMessenger().resendMessage(id);
+    bob.fetch(alice.takeEnvelopes());
+
+    assertThat(describeConversation(bob, "alice"))
+        .isEqualTo(originalArrived ? List.of() : List.of("1"));
+    exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(alice.getMessenger().findSentMessage(newId).state())
         .isEqualTo(SentMessage.State.DELIVERED);
   }

@@ -42,6 +42,7 @@ final class TestEndpoint implements Carrier, NodeListener {
   /** Every address that this endpoint used, across restores. */
   final List<Long> usedAddresses = new ArrayList<>();
 
+  final List<Priority> priorities = new ArrayList<>();
   final List<byte[]> vaccines = new ArrayList<>();
   final List<Long> deliveredIds = new ArrayList<>();
   MemoryStorage storage = new MemoryStorage();
@@ -231,8 +232,9 @@ final class TestEndpoint implements Carrier, NodeListener {
   }
 
   @Override
-  public void addOwnEnvelope(byte[] envelope, boolean control) {
+  public void addOwnEnvelope(byte[] envelope, Priority priority) {
     envelopes.add(envelope);
+    priorities.add(priority);
     usedAddresses.add(Envelope.getAddress(envelope, 0));
   }
 

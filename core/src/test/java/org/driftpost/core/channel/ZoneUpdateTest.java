@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.NetworkBuilder;
@@ -112,5 +113,25 @@ class ZoneUpdateTest extends EndpointPairFixture {
     assertThat(bob.deliveredIds).hasSize(1);
     assertThat(alice.usedAddresses).hasSize(1);
     assertThat(bob.usedAddresses).isEmpty();
+  }
+
+  @Test
+  void formerZoneIsExpectedUntilItsEnvelopesHaveExpired() {
+    alice.send("bob", "to the former zone");
+    byte[] envelope = alice.takeEnvelopes().get(0);
+    bob.homeZone = 2;
+    bob.runDueTasks();
+    bob.restart();
+
+    assertThat(listReceivingZones(bob)).containsExactlyInAnyOrder(0, 2);
+    assertThat(bob.endpoint.acceptEnvelope(envelope, 0)).isTrue();
+    exchangeEnvelopes(5 * 24);
+    assertThat(listReceivingZones(bob)).containsExactly(2);
+  }
+
+  private static int[] listReceivingZones(TestEndpoint endpoint) {
+    IntArrayList zones = new IntArrayList();
+    endpoint.endpoint.collectReceivingZones(zones);
+    return zones.toArray();
   }
 }

@@ -48,15 +48,18 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     }
     Contact contact = parameters.getContact(messenger, "to", "contact_id");
     byte[] bytes = MessageText.encodeForSending(text);
+    boolean urgent = parameters.getFlag("urgent");
     if (key == null) {
-      return describeSend(messenger.send(contact.name(), bytes, ttlSeconds, null), contact.name());
+      return describeSend(
+          messenger.send(contact.name(), bytes, ttlSeconds, null, urgent), contact.name());
     }
     // Stores of release 0.1.0 scope keys by the contact's name.
     SentMessage stored = messenger.findSentMessage(String.join("\0", contact.name(), key, text));
     long id =
         stored != null && stored.contactId() == contact.id()
             ? stored.id()
-            : messenger.send(contact.name(), bytes, ttlSeconds, scopeKey(contact, key, text));
+            : messenger.send(
+                contact.name(), bytes, ttlSeconds, scopeKey(contact, key, text), urgent);
     if (Draft.decode(messenger.getDraft(contact.id())).idempotencyKey().equals(key)) {
       messenger.setDraft(contact.id(), new byte[0]);
     }

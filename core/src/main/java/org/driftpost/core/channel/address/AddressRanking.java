@@ -124,9 +124,9 @@ final class AddressRanking {
       if (!channel.isOpen()) {
         continue;
       }
-      for (int zone : zones.getReceivingZones(channel).toArray()) {
-        for (ReceiveChain chain : channel.session.receiveChains) {
-          for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+      for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+        for (int zone : zones.getReceivingZones(channel, epoch).toArray()) {
+          for (ReceiveChain chain : channel.session.receiveChains) {
             ranking.addCursors(chain.getWindow(epoch, zone));
           }
         }

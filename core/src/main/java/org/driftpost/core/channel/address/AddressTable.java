@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.address;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Role;
@@ -48,6 +50,7 @@ public final class AddressTable {
   private AddressList listed = new AddressList(0);
 
   private AddressList direct = new AddressList(0);
+  private final IntArrayList rankedZones = new IntArrayList(0);
   private long rankingPeriod = -1;
   private int rankingKeyVersion;
   private int rankingZones;
@@ -85,6 +88,21 @@ public final class AddressTable {
     frequentOffset =
         addRotating(fixedEnd, frequentEnd, frequentOffset, spareCount - rareCount, addresses);
     rareOffset = addRotating(frequentEnd, ranked.size, rareOffset, rareCount, addresses);
+  }
+
+  /** Appends the first {@code maxCount} distinct zones of the ranked addresses. */
+  public void collectZones(int maxCount, IntArrayList result) {
+    checkRanking();
+    rankIfOutdated();
+    if (rankedZones.isEmpty()) {
+      for (int rank = 0; rank < ranked.size; rank++) {
+        int zone = AddressSpace.getZone(ranked.windows[rank].space);
+        if (!rankedZones.contains(zone)) {
+          rankedZones.add(zone);
+        }
+      }
+    }
+    result.add(rankedZones.buffer, 0, Math.min(maxCount, rankedZones.size()));
   }
 
   public void collectListed(LongArrayList addresses) {
@@ -210,6 +228,7 @@ public final class AddressTable {
 
   private void rankAddresses() {
     outdated = false;
+    rankedZones.clear();
     rankingPeriod = getPeriod();
     rankingKeyVersion = channels.getKeyVersion();
     rankingZones = zones.getOwnZones();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public interface Messenger {
   int MAX_MESSAGE_BYTES = 230;
   int MAX_DRAFT_BYTES = 4608;
+  int MAX_URGENT_PER_DAY = 3;
 
   /** The default retention: 30 days beyond the longest TTL. */
   int DEFAULT_RETENTION_DAYS = 33;
@@ -104,7 +105,16 @@ public interface Messenger {
    * Stores a message and returns its ID. A repeated {@code idempotencyKey} returns the first ID
    * while that message is in the outbox.
    */
-  long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey);
+  default long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
+    return send(name, text, ttlSeconds, idempotencyKey, false);
+  }
+
+  /**
+   * An {@code urgent} message is flooded as well, also when it is sent again. Refuses one to a
+   * group, and more than {@link #MAX_URGENT_PER_DAY} in 24 hours.
+   */
+  long send(
+      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent);
 
   /**
    * Sends an unconfirmed, refused or cancelled message again, and returns the new message's ID; a

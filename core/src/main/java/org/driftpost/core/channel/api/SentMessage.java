@@ -23,6 +23,7 @@ public record SentMessage(
     long contactId,
     @Nullable QueuedReason queuedReason,
     boolean resent,
+    boolean urgent,
     int recipientCount,
     int deliveredCount) {
   /** What the sender knows about a message. */

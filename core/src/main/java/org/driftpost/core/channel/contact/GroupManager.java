@@ -226,7 +226,7 @@ public final class GroupManager {
       OutboxEntry entry, List<Channel> recipients, byte[] text, int ttlSeconds) {
     Channel team = entry.channel;
     outbox.requireSpace(1 + recipients.size(), (1 + recipients.size()) * text.length);
-    team.sendOrder.assignNext(entry, random);
+    team.sendOrder.assignNext(entry);
     entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
     do {
       entry.messageId = random.nextLong();

@@ -77,7 +77,7 @@ public final class ListSender {
     store.requireSpace(getStagedBytes(channel));
     entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
     do {
-      channel.sendOrder.assignNext(entry, random);
+      channel.sendOrder.assignNext(entry);
       entry.messageId =
           Fields.hash64(GroupNotices.encodeContent(channel.getGroup(), createPacket(entry, text)));
     } while (!outbox.isIdAvailable(entry.messageId));

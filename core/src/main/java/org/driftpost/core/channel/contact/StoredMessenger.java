@@ -214,7 +214,8 @@ public final class StoredMessenger implements Messenger {
   }
 
   @Override
-  public long send(String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
+  public long send(
+      String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
     OutboxEntry existing = outbox.findByKey(idempotencyKey);
     if (existing != null) {
       return existing.messageId;
@@ -223,9 +224,14 @@ public final class StoredMessenger implements Messenger {
     return commitResult(
         () -> {
           Channel channel = channels.get(name);
+          if (urgent && channel.group != null) {
+            throw new RefusedException(
+                "urgent_to_group",
+                "'" + channel.name + "' is a group; an urgent message goes to one contact");
+          }
           return channel.group != null
               ? groups.send(channel, text, ttlSeconds, idempotencyKey)
-              : composer.send(channel, text, ttlSeconds, idempotencyKey);
+              : composer.send(channel, text, ttlSeconds, idempotencyKey, urgent);
         });
   }
 
@@ -281,7 +287,7 @@ public final class StoredMessenger implements Messenger {
         .forEach(this::deleteSent);
     inbox.deleteMessages(entry -> entry.getConversation().equals(channel));
     drafts.saveDraft(channel, new byte[0]);
-    channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
+    channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     if (!channel.removed && store.reserveSpace(0)) {
       channels.save(channel);
     }

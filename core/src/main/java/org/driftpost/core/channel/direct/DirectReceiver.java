@@ -180,7 +180,7 @@ public final class DirectReceiver {
     if (index < 0
         || index >= SendChain.MAX_INDEX_COUNT
         || epoch > current.getEpoch()
-        || !zones.getReceivingZones(current.chain.channel).contains(zone)) {
+        || !zones.getReceivingZones(current.chain.channel, epoch).contains(zone)) {
       return null;
     }
     ReceiveWindow window = current.chain.getWindow(epoch, zone);

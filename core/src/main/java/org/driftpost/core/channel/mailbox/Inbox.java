@@ -85,16 +85,8 @@ public final class Inbox {
     return delivered.get(messageId ^ channel.id);
   }
 
-  /** Returns whether a stored message has this position and text, as after a manual resend. */
-  public boolean hasOriginal(Channel channel, long orderKey, byte[] text) {
-    for (InboxEntry entry :
-        entries.select(
-            candidate -> candidate.orderKey == orderKey && candidate.channel.equals(channel))) {
-      if (entry.isListed() && Arrays.equals(entry.readText(store), text)) {
-        return true;
-      }
-    }
-    return false;
+  public boolean hasText(InboxEntry entry, byte[] text) {
+    return Arrays.equals(entry.readText(store), text);
   }
 
   /**
@@ -216,7 +208,7 @@ public final class Inbox {
                 candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
       store.commitIfStagingIsFull();
       delete(entry);
-      entry.getConversation().receiveOrder.forgetMissingBefore(entry.orderKey);
+      entry.getConversation().receiveOrder.hideMissingBefore(entry.orderKey);
       identity.requestErasure();
     }
   }

@@ -335,6 +335,7 @@ public final class Outbox {
         entry.channel.id,
         state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
         entry.hasAnyFlag(OutboxEntry.RESENT),
+        entry.isUrgent(),
         entry.progress == null ? 1 : entry.progress.recipientCount(),
         entry.progress != null
             ? entry.progress.delivered().cardinality()

@@ -328,9 +328,6 @@ public final class HandshakeHandler implements PacketHandler {
       channels.requestResendScan(session.channel);
     }
     session.restores.addPeerStatus(status, clock.getNowSeconds());
-    // A restore time in the future would rank the stream after those of later restores.
-    session.channel.receiveOrder.addStream(
-        status.stream(), Math.min(status.restoreSeconds(), clock.getNowSeconds()));
     session.channel.receiveOrder.markWritten(status.stream(), status.lastSequence());
   }
 

@@ -11,6 +11,7 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.DeviceStatus;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Zones;
@@ -87,7 +88,7 @@ public final class Handshaker {
       // No handshake replaces this chain, so its envelopes wait for the next epoch's addresses.
       session.recoverySendChain.exhaustCountedSpaces();
     }
-    session.channel.sendOrder.startStream(random);
+    session.channel.sendOrder.startStream(Generations.drawNext(0, clock.getNowSeconds(), random));
   }
 
   /** Abandons the send chain, whose addresses may have been used, and starts a new handshake. */

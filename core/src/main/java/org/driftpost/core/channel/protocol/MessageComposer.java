@@ -5,13 +5,13 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +21,21 @@ import org.jspecify.annotations.Nullable;
 public final class MessageComposer {
   private final ChannelStore store;
   private final NodeClock clock;
-  private final RandomSource random;
+
+  private final Identity identity;
   private final Outbox outbox;
   private final Transmitter transmitter;
 
   public MessageComposer(
       ChannelStore store,
       NodeClock clock,
-      RandomSource random,
+      Identity identity,
       Outbox outbox,
       Transmitter transmitter) {
     this.store = store;
     this.clock = clock;
-    this.random = random;
+
+    this.identity = identity;
     this.outbox = outbox;
     this.transmitter = transmitter;
   }
@@ -54,12 +56,21 @@ public final class MessageComposer {
     }
   }
 
-  public long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
+  public long send(
+      Channel channel,
+      byte[] text,
+      int ttlSeconds,
+      @Nullable String idempotencyKey,
+      boolean urgent) {
     checkWritable(channel);
     outbox.requireSpace(1, text.length);
+    if (urgent) {
+      identity.takeUrgentAllowance(clock.getNowSeconds());
+    }
     OutboxEntry entry = new OutboxEntry(channel);
+    entry.setUrgent(urgent);
     entry.idempotencyHash = idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey);
-    channel.sendOrder.assignNext(entry, random);
+    channel.sendOrder.assignNext(entry);
     return transmitter.submit(entry, text, ttlSeconds);
   }
 
@@ -78,7 +89,6 @@ public final class MessageComposer {
     }
   }
 
-  /** The new message takes the original's position, by which the recipient detects a duplicate. */
   public long resend(OutboxEntry original) {
     String key = "driftpost resend " + original.messageId;
     OutboxEntry repeated = outbox.findByKey(key);
@@ -99,11 +109,12 @@ public final class MessageComposer {
     outbox.requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
     entry.idempotencyHash = Outbox.hashKey(key);
-    entry.stream = original.stream;
-    entry.sequence = original.sequence;
+    entry.setUrgent(original.isUrgent());
     if (state == SentMessage.State.CANCELLED
-        || channel.sendOrder.getWireSequence(entry.stream, entry.sequence) == 0) {
-      channel.sendOrder.assignNext(entry, random);
+        || channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
+      channel.sendOrder.assignNext(entry);
+    } else {
+      entry.repeatMessage(original);
     }
     long messageId =
         transmitter.submit(

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.List;
 import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.state.Channel;
@@ -45,7 +46,7 @@ public final class MessageHandler implements PacketHandler {
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
-    rankStream(channel, packet);
+
     InboxEntry entry = inbox.find(channel, packet.messageId);
     if (entry == null) {
       if (!isInTime(packet)) {
@@ -65,16 +66,6 @@ public final class MessageHandler implements PacketHandler {
     return Outcome.APPLIED;
   }
 
-  private void rankStream(Channel channel, Packet packet) {
-    long seconds = Math.min(packet.createdSeconds, clock.getNowSeconds());
-    if (channel.group == null) {
-      channel.receiveOrder.addUnannouncedStream(packet.stream, seconds);
-    } else {
-      // A list has no handshakes.
-      channel.receiveOrder.addStream(packet.stream, seconds);
-    }
-  }
-
   private @Nullable InboxEntry storeMessage(Channel channel, Packet packet) {
     Channel team =
         packet.teamTag == 0 || packet.kind != Packet.Kind.MESSAGE
@@ -88,9 +79,7 @@ public final class MessageHandler implements PacketHandler {
                 ? packet.createdSeconds
                 : order.getOrderKey(packet.stream, packet.sequence);
     boolean visible =
-        packet.kind == Packet.Kind.MESSAGE
-            && !(order.hasArrived(packet.stream, packet.sequence)
-                && inbox.hasOriginal(channel, orderKey, packet.body));
+        packet.kind == Packet.Kind.MESSAGE && !repeatsShownMessage(channel, packet, orderKey);
     InboxEntry entry = inbox.add(channel, team, packet, orderKey, visible);
     if (entry != null) {
       if (visible) {
@@ -119,6 +108,19 @@ public final class MessageHandler implements PacketHandler {
       }
     }
     return null;
+  }
+
+  /** The position decides if the original was deleted, and otherwise the text. */
+  private boolean repeatsShownMessage(Channel channel, Packet packet, long orderKey) {
+    ReceiveOrder order = channel.receiveOrder;
+    if (!order.hasArrived(packet.stream, packet.sequence)) {
+      return false;
+    }
+    List<InboxEntry> originals =
+        inbox.selectMessages(entry -> entry.orderKey == orderKey && entry.channel.equals(channel));
+    return originals.isEmpty()
+        ? packet.isRepeat && order.isComplete(orderKey)
+        : originals.stream().anyMatch(entry -> inbox.hasText(entry, packet.body));
   }
 
   private boolean isInTime(Packet packet) {

@@ -59,6 +59,7 @@ public final class PacketBuilder {
     packet.createdSeconds = entry.getCreatedSeconds();
     packet.expirySeconds = entry.getExpirySeconds();
     packet.stream = entry.stream;
+    packet.isRepeat = entry.isRepeat();
     packet.sequence = entry.channel.sendOrder.getWireSequence(entry.stream, entry.sequence);
     // Before a handshake completes, the two sides may have different root keys.
     packet.hasExplicitId =

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
@@ -133,7 +134,8 @@ public final class Transmitter {
           listener.onEnvelopeCreated(
               entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
         }
-        carrier.addOwnEnvelope(sealed.envelope(), false);
+        carrier.addOwnEnvelope(
+            sealed.envelope(), entry.isUrgent() ? Priority.URGENT : Priority.ORDINARY);
         if (packet.keyShare != null) {
           channels.save(channel);
         } else {
@@ -149,17 +151,17 @@ public final class Transmitter {
    * Sends a packet without a message, and returns whether it could. The caller saves the channel.
    */
   boolean sendReceipt(Channel channel) {
-    return sendEmptyPackets(channel, zones.getDestinations(channel), true, true);
+    return sendEmptyPackets(channel, zones.getDestinations(channel), true, Priority.CONTROL);
   }
 
   /** As {@link #sendReceipt}, at a message's priority: every later message depends on it. */
   boolean sendNewHome(Channel channel) {
-    return sendEmptyPackets(channel, zones.getDestinations(channel), true, false);
+    return sendEmptyPackets(channel, zones.getDestinations(channel), true, Priority.ORDINARY);
   }
 
   /** Sends only this node's zones, because the contact is in at most one of {@code candidates}. */
   void sendSearch(Channel channel, int[] candidates) {
-    sendEmptyPackets(channel, candidates, false, true);
+    sendEmptyPackets(channel, candidates, false, Priority.CONTROL);
   }
 
   /** Wraps a Noise message at a fresh address. The caller saves the channel. */
@@ -185,7 +187,7 @@ public final class Transmitter {
             epochKey,
             address,
             zone),
-        false);
+        Priority.ORDINARY);
     return address;
   }
 
@@ -201,20 +203,21 @@ public final class Transmitter {
     }
     for (int zone : destinations) {
       Packet packet = packets.createHandshake(channel, body);
-      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, false).envelope(), false);
+      carrier.addOwnEnvelope(
+          seal(channel, chain, packet, zone, false).envelope(), Priority.ORDINARY);
     }
     return true;
   }
 
   private boolean sendEmptyPackets(
-      Channel channel, int[] destinations, boolean withOptions, boolean control) {
+      Channel channel, int[] destinations, boolean withOptions, Priority priority) {
     SendChain chain = channel.session.sendChain;
     if (chain == null || !canSend(chain, destinations)) {
       return false;
     }
     for (int zone : destinations) {
       Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
-      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), control);
+      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), priority);
       counters.add(Counter.RECEIPTS_SENT, 1);
     }
     return true;

@@ -69,7 +69,7 @@ public final class ZoneUpdater {
             channel, zones.findNearby(Zones.getHome(state.peer), SEARCH_ZONE_COUNT));
       }
     }
-    state.announced = ownZones;
+    state.announceZones(ownZones, Epochs.getEpoch(clock.getNowSeconds()));
     return true;
   }
 
@@ -109,8 +109,9 @@ public final class ZoneUpdater {
       channels.requestResendScan(channel);
     }
     if (knowsOwnZones(packet)) {
-      state.announced = zones.getOwnZones();
-      state.updateDueSeconds = Epochs.NEVER;
+      int epoch = Epochs.getEpoch(packet.sealedSeconds);
+      state.announceZones(zones.getOwnZones(), epoch);
+      state.confirmZones(epoch);
     }
   }
 

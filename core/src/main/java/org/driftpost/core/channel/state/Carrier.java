@@ -2,11 +2,20 @@ package org.driftpost.core.channel.state;
 
 /** What the channels need from the rest of the node. Calls stage changes and do not commit. */
 public interface Carrier {
-  /** Evicts strangers' envelopes until {@code recordBytes} fit; returns false if they cannot. */
+  /** How an envelope of this node is routed. */
+  enum Priority {
+    /** Its loss costs little. */
+    CONTROL,
+    ORDINARY,
+    /** As an ordinary one, and flooded as well. */
+    URGENT
+  }
+
+  /** Evicts other nodes' envelopes until {@code recordBytes} fit; returns false if they cannot. */
   boolean reserveSpace(int recordBytes);
 
-  /** Starts to carry an envelope of this node; {@code control} if its loss costs little. */
-  void addOwnEnvelope(byte[] envelope, boolean control);
+  /** Starts to carry an envelope of this node. */
+  void addOwnEnvelope(byte[] envelope, Priority priority);
 
   /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
   void removeOwnEnvelope(long address);

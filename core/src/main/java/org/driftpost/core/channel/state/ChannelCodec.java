@@ -1,11 +1,12 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.channel.wire.Fields;
 
 /** The body of a {@code CHANNEL} record. Version 2 extends version 1 at its end. */
 final class ChannelCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** An upper bound for the fields of fixed or small size. */
   private static final int MAX_SCALAR_BYTES = 2048;
@@ -87,7 +88,7 @@ final class ChannelCodec {
       session.migrateVersion1();
       channel.needsMigration = true;
     } else {
-      decodeExtension(channel, input, flags);
+      decodeExtension(channel, input, flags, version);
     }
     return channel;
   }
@@ -116,6 +117,7 @@ final class ChannelCodec {
     channel.session.encodeExtension(output);
     channel.sendOrder.encode(output);
     channel.receiveOrder.encode(output);
+    channel.zones.encodeFormerZones(output);
     if (!channel.introducerName.isEmpty()) {
       output.putLong(channel.introducerId);
     }
@@ -128,10 +130,15 @@ final class ChannelCodec {
     output.putInt((int) channel.unansweredSinceSeconds);
   }
 
-  private static void decodeExtension(Channel channel, ByteBuffer input, int flags) {
+  private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
     channel.session.decodeExtension(input);
     channel.sendOrder.decode(input);
-    channel.receiveOrder.decode(input);
+    if (version == 2) {
+      decodeVersion2Order(channel.receiveOrder, input);
+    } else {
+      channel.receiveOrder.decode(input);
+      channel.zones.decodeFormerZones(input);
+    }
     if (!channel.introducerName.isEmpty()) {
       channel.introducerId = input.getLong();
     }
@@ -148,5 +155,21 @@ final class ChannelCodec {
         + channel.pendingRefusals.length * Integer.BYTES
         + channel.receiveOrder.getMaxEncodedBytes()
         + channel.session.getMaxChainBytes();
+  }
+
+  private static void decodeVersion2Order(ReceiveOrder order, ByteBuffer input) {
+    int header = Fields.getUnsignedByte(input);
+    long[] streams = new long[3 * (header & 0x7f)];
+    for (int index = 0; index < streams.length; index++) {
+      streams[index] = Fields.getVarint(input);
+      if (index % 3 == 2 && header >= 0x80) {
+        // The stream's time.
+        Fields.getVarint(input);
+      }
+    }
+    long[] missing = new long[2 * Fields.getUnsignedByte(input)];
+    Arrays.setAll(
+        missing, index -> (long) Fields.getVarint(input) << Integer.SIZE | Fields.getVarint(input));
+    order.loadVersion2(streams, missing);
   }
 }

@@ -243,7 +243,7 @@ public final class Channels {
     active.remove(channel);
     byNameKey.remove(ContactNames.getKey(channel.name));
     channel.forgetDevice();
-    channel.receiveOrder.forgetMissingBefore(Long.MAX_VALUE);
+    channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     channel.replacedKeyHashes = Fields.NO_LONGS;
     channel.removed = true;
     removed.add(channel);

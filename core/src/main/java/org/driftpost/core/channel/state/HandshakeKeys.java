@@ -87,7 +87,7 @@ public final class HandshakeKeys {
 
   /** Returns the ID that a message has unless its packet states another. */
   public static long deriveMessageId(
-      Session session, boolean outgoing, int stream, int sequence, long createdSeconds) {
+      Session session, boolean outgoing, long stream, int sequence, long createdSeconds) {
     byte[] position =
         ByteBuffer.allocate(1 + 2 + 4 + 4)
             .put((byte) (outgoing == session.firstInitiator ? 1 : 0))

@@ -1,17 +1,21 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** The node's static key and the channel layer's node-wide values, in one record. */
 public final class Identity {
-  private static final int VERSION = 2;
-  private static final int ENCODED_BYTES = 1 + Fields.KEY_BYTES + 4 + 8 + 2;
+  private static final int VERSION = 3;
+  private static final int ENCODED_BYTES =
+      1 + Fields.KEY_BYTES + 4 + 8 + 2 + 4 * Messenger.MAX_URGENT_PER_DAY;
   private static final int RESTORE_PENDING = 1;
   private static final int ERASURE_PENDING = 2;
 
@@ -33,6 +37,9 @@ public final class Identity {
   private long lastListNumber;
 
   private int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
+
+  /** When the latest urgent messages were written, unsigned; 0 for none. */
+  private int[] urgentSeconds = new int[Messenger.MAX_URGENT_PER_DAY];
 
   /** The keys before this epoch are erased. */
   public int erasedEpoch;
@@ -135,6 +142,28 @@ public final class Identity {
     saveBody();
   }
 
+  /** Stages that an urgent message is written, or refuses it. */
+  public void takeUrgentAllowance(long nowSeconds) {
+    long waitSeconds = Long.MAX_VALUE;
+    for (int index = 0; index < urgentSeconds.length; index++) {
+      long ageSeconds = nowSeconds - Integer.toUnsignedLong(urgentSeconds[index]);
+      // A time from a clock that was far ahead must not block urgent messages until that date.
+      if (Math.abs(ageSeconds) >= Epochs.EPOCH_SECONDS) {
+        urgentSeconds[index] = (int) nowSeconds;
+        saveBody();
+        return;
+      }
+      waitSeconds = Math.min(waitSeconds, Epochs.EPOCH_SECONDS - ageSeconds);
+    }
+    throw new RefusedException(
+        "urgent_limit",
+        "the limit is "
+            + urgentSeconds.length
+            + " urgent messages in 24 h, and the next is allowed in "
+            + ((waitSeconds - 1) / Epochs.HOUR_SECONDS + 1)
+            + " h; send this one as an ordinary message");
+  }
+
   private void saveBody() {
     recordId = store.put(recordId, RecordType.IDENTITY, encodeBody(), encodeState());
   }
@@ -150,6 +179,7 @@ public final class Identity {
         .putInt((int) restoreSeconds)
         .putLong(lastListNumber)
         .putShort((short) retentionDays)
+        .put(Pack.intToBigEndian(urgentSeconds))
         .array();
   }
 
@@ -169,6 +199,9 @@ public final class Identity {
     if (version > 1) {
       lastListNumber = input.getLong();
       retentionDays = Fields.getUnsignedShort(input);
+    }
+    if (version > 2) {
+      urgentSeconds = Fields.getInts(input, urgentSeconds.length);
     }
     long state = store.records.getState(id);
     deduplicationFloorSeconds = state >>> 32;

@@ -33,7 +33,9 @@ public final class OutboxEntry extends MessageEntry {
   /** The bytes of a record with one envelope, apart from the name and the text. */
   public static final int TYPICAL_OVERHEAD_BYTES = 80;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int OPTION_URGENT = 1;
+  private static final int OPTION_REPEAT = 2;
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
 
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
@@ -49,12 +51,14 @@ public final class OutboxEntry extends MessageEntry {
   public long idempotencyHash;
 
   /** The position in the order of writing; see {@link SendOrder}. */
-  public int stream;
+  public long stream;
 
   public int sequence;
 
   /** Null once the message is finished, or long expired. */
   public @Nullable Transmission transmission = new Transmission();
+
+  private int options;
 
   public OutboxEntry(Channel channel) {
     super(channel);
@@ -64,6 +68,26 @@ public final class OutboxEntry extends MessageEntry {
     OutboxEntry entry = new OutboxEntry(channel);
     entry.state = NOTICE;
     return entry;
+  }
+
+  public boolean isUrgent() {
+    return (options & OPTION_URGENT) != 0;
+  }
+
+  public void setUrgent(boolean urgent) {
+    options = urgent ? options | OPTION_URGENT : options & ~OPTION_URGENT;
+  }
+
+  /** Returns whether the message has the position of an earlier one that it repeats. */
+  public boolean isRepeat() {
+    return (options & OPTION_REPEAT) != 0;
+  }
+
+  /** Takes the position of {@code original}, by which the recipient detects a duplicate. */
+  public void repeatMessage(OutboxEntry original) {
+    stream = original.stream;
+    sequence = original.sequence;
+    options |= OPTION_REPEAT;
   }
 
   public boolean isTeamCopy() {
@@ -118,19 +142,21 @@ public final class OutboxEntry extends MessageEntry {
                 + 2
                 + ContactNames.MAX_BYTES
                 + text.length
-                + 4 * Fields.MAX_VARINT_BYTES
+                + 6 * Fields.MAX_VARINT_BYTES
                 + delivered.length
                 + envelopes.getMaxEncodedBytes());
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
     output.putInt((int) getExpirySeconds()).putInt((int) getCreatedSeconds());
     Fields.putString(output, channel.name);
     Fields.putVariable(output, text);
-    Fields.putVarints(output, stream, sequence, progress == null ? 0 : progress.recipientCount());
+    Fields.putLongVarint(output, stream);
+    Fields.putVarints(output, sequence, progress == null ? 0 : progress.recipientCount());
     if (progress != null) {
       Fields.putVarint(output, delivered.length);
       output.put(delivered);
     }
     envelopes.encode(output);
+    Fields.putVarint(output, options);
     return Fields.toArray(output);
   }
 
@@ -153,7 +179,7 @@ public final class OutboxEntry extends MessageEntry {
     entry.setLifetime(createdSeconds, expirySeconds);
     Fields.skipVariable(input);
     if (version > 1) {
-      entry.stream = Fields.getVarint(input);
+      entry.stream = Fields.getLongVarint(input);
       entry.sequence = Fields.getVarint(input);
       int recipientCount = Fields.getVarint(input);
       if (recipientCount > 0) {
@@ -163,6 +189,7 @@ public final class OutboxEntry extends MessageEntry {
       }
       entry.getTransmission().decode(input);
     }
+    entry.options = version > 2 ? Fields.getVarint(input) : 0;
     entry.getTransmission().loaded = true;
     return entry;
   }

@@ -1,71 +1,55 @@
 package org.driftpost.core.channel.state;
 
-import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Generations;
 
 /**
  * Orders one contact's messages, and tracks those that are missing. An order key is the rank of the
- * sender's stream, in the order in which the sender started them, above the sequence number.
- * Messages of release 0.1.0 have rank 0, above their creation time.
+ * sender's stream above the sequence number. Messages of release 0.1.0 have rank 0, above their
+ * creation time.
  */
 public final class ReceiveOrder {
   /** Beyond these limits, the oldest stream or range is forgotten. */
   private static final int MAX_STREAM_COUNT = 8;
 
   private static final int MAX_RANGE_COUNT = 48;
-  private static final long[] NO_RANGES = new long[0];
-  private static final int STREAM_FIELDS = 4;
+  private static final int STREAM_FIELDS = 3;
 
   /** Stored order keys never change, so unused ranks are left for streams that are learned late. */
   private static final int RANK_STEP = 1 << MAX_STREAM_COUNT;
 
-  /** Set in the encoded stream count if each stream has its time. */
-  private static final int HAS_TIMES = 0x80;
-
   /**
-   * For each stream of the current device: its tag, its rank, its highest sequence number, and a
-   * time at which it was current. Ranks ascend.
+   * For each stream of the current device, by rank: itself, its rank, its highest sequence number.
    */
-  private int[] streams = {0, 1, 0, 0};
+  private long[] streams = {0, 1, 0};
 
   /** The first and last order key of each run of missing messages, ascending. */
-  private long[] missing = NO_RANGES;
+  private long[] missing = Fields.NO_LONGS;
+
+  /** The gaps before this key are not shown, because the messages around them are gone. */
+  private long firstShownKey;
+
+  /** Gaps before this key may have been forgotten. */
+  private long firstCompleteKey;
 
   /** Ranks the streams of a new device after all earlier ones. */
   void startDevice() {
-    streams = new int[] {0, streams[streams.length - STREAM_FIELDS + 1] + 1, 0, 0};
-  }
-
-  /** Ranks {@code stream}, if it is unknown, by a time at which the sender was using it. */
-  public void addStream(int stream, long seconds) {
-    findOrAddStream(stream, seconds, streams.length);
-  }
-
-  /**
-   * The same for a stream that no handshake announced. A handshake announces the current stream
-   * before any message in it can be opened, so {@code stream} is an earlier one whatever {@code
-   * seconds} says, unless the latest stream overflowed.
-   */
-  public void addUnannouncedStream(int stream, long seconds) {
-    int latestOffset = streams.length - STREAM_FIELDS;
-    boolean mayHaveOverflowed = streams[latestOffset + 2] > Packet.MAX_SEQUENCE / 2;
-    findOrAddStream(stream, seconds, mayHaveOverflowed ? streams.length : latestOffset);
+    streams = new long[] {0, streams[streams.length - STREAM_FIELDS + 1] + 1, 0};
   }
 
   /** Returns the key of a message. The caller saves the channel. */
-  public long getOrderKey(int stream, int sequence) {
+  public long getOrderKey(long stream, int sequence) {
     int offset = findOrAddStream(stream);
-    return (long) streams[offset + 1] << Integer.SIZE | sequence;
+    return streams[offset + 1] << Integer.SIZE | sequence;
   }
 
   /** Records that the contact has written the messages up to {@code sequence}. */
-  public void markWritten(int stream, int sequence) {
+  public void markWritten(long stream, int sequence) {
     int offset = findOrAddStream(stream);
-    int highest = streams[offset + 2];
+    int highest = (int) streams[offset + 2];
     if (sequence > highest) {
       streams[offset + 2] = sequence;
       long first = getOrderKey(stream, highest + 1);
@@ -82,98 +66,109 @@ public final class ReceiveOrder {
     }
   }
 
-  public void markArrived(int stream, int sequence) {
+  public void markArrived(long stream, int sequence) {
     markWritten(stream, sequence);
     long key = getOrderKey(stream, sequence);
-    for (int index = 0; index < missing.length; index += 2) {
-      if (missing[index] <= key && key <= missing[index + 1]) {
-        replaceRanges(index, index + 2, missing[index], key - 1, key + 1, missing[index + 1]);
-        break;
-      }
+    int index = findRange(key);
+    if (index >= 0) {
+      replaceRanges(index, index + 2, missing[index], key - 1, key + 1, missing[index + 1]);
     }
   }
 
   /** Returns false if the message is known not to have arrived. */
-  public boolean hasArrived(int stream, int sequence) {
-    long key = getOrderKey(stream, sequence);
+  public boolean hasArrived(long stream, int sequence) {
     int offset = findOrAddStream(stream);
-    return sequence <= streams[offset + 2] && countMissing(key - 1, key + 1) == 0;
+    return sequence <= streams[offset + 2] && findRange(getOrderKey(stream, sequence)) < 0;
   }
 
-  /** Returns how many messages between two order keys, both exclusive, are missing. */
+  /** Returns whether {@link #hasArrived} is exact for the message with {@code key}. */
+  public boolean isComplete(long key) {
+    return key >= firstCompleteKey;
+  }
+
+  /** Returns how many messages between two order keys, both exclusive, are shown as missing. */
   public long countMissing(long afterKey, long beforeKey) {
+    long firstKey = Math.max(afterKey + 1, firstShownKey);
     long count = 0;
     for (int index = 0; index < missing.length; index += 2) {
       count +=
           Math.max(
               0,
-              Math.min(missing[index + 1], beforeKey - 1)
-                  - Math.max(missing[index], afterKey + 1)
-                  + 1);
+              Math.min(missing[index + 1], beforeKey - 1) - Math.max(missing[index], firstKey) + 1);
     }
     return count;
   }
 
   /** Returns the length of the run of missing messages that ends just before {@code key}. */
   long countMissingBefore(long key) {
-    for (int index = 0; index < missing.length; index += 2) {
-      if (missing[index + 1] == key - 1) {
-        return key - missing[index];
-      }
-    }
-    return 0;
+    int index = findRange(key - 1);
+    return index < 0 ? 0 : countMissing(missing[index] - 1, key);
   }
 
-  /** Forgets the gaps before {@code key}, when the messages around them are gone. */
-  public void forgetMissingBefore(long key) {
-    int end = 0;
-    while (end < missing.length && missing[end + 1] < key) {
-      end += 2;
+  /** Stops showing the present gaps before {@code key}. */
+  public void hideMissingBefore(long key) {
+    for (int index = 0; index < missing.length && missing[index + 1] < key; index += 2) {
+      firstShownKey = Math.max(firstShownKey, missing[index + 1] + 1);
     }
-    replaceRanges(0, end);
   }
 
   public int getMaxEncodedBytes() {
-    return 2 + Fields.MAX_VARINT_BYTES * (streams.length + 2 * missing.length);
+    return 2 + 2 * Fields.MAX_VARINT_BYTES * (streams.length + missing.length + 2);
   }
 
   public void encode(ByteBuffer output) {
-    output.put((byte) (HAS_TIMES | streams.length / STREAM_FIELDS));
-    Fields.putVarints(output, streams);
-    output.put((byte) (missing.length / 2));
-    for (long key : missing) {
-      Fields.putVarints(output, (int) (key >>> Integer.SIZE), (int) key);
+    for (long[] values : new long[][] {streams, missing}) {
+      output.put((byte) values.length);
+      Arrays.stream(values).forEach(value -> Fields.putLongVarint(output, value));
     }
+    Fields.putLongVarint(output, firstShownKey);
+    Fields.putLongVarint(output, firstCompleteKey);
   }
 
   public void decode(ByteBuffer input) {
-    int header = Fields.getUnsignedByte(input);
-    int storedFieldCount = (header & HAS_TIMES) != 0 ? STREAM_FIELDS : STREAM_FIELDS - 1;
-    streams = new int[STREAM_FIELDS * (header & ~HAS_TIMES)];
-    Arrays.setAll(
-        streams, index -> index % STREAM_FIELDS < storedFieldCount ? Fields.getVarint(input) : 0);
-    int keyCount = 2 * Fields.getUnsignedByte(input);
-    missing = keyCount == 0 ? NO_RANGES : new long[keyCount];
-    Arrays.setAll(
-        missing, index -> (long) Fields.getVarint(input) << Integer.SIZE | Fields.getVarint(input));
+    streams = decodeValues(input);
+    missing = decodeValues(input);
+    firstShownKey = Fields.getLongVarint(input);
+    firstCompleteKey = Fields.getLongVarint(input);
   }
 
-  private int findOrAddStream(int stream) {
-    return findOrAddStream(
-        stream, Integer.toUnsignedLong(streams[streams.length - 1]), streams.length);
+  /** Loads the state of release 0.2.0, which forgot gaps when it deleted messages. */
+  public void loadVersion2(long[] storedStreams, long[] storedMissing) {
+    streams = storedStreams;
+    missing = storedMissing;
+    firstCompleteKey =
+        (streams[streams.length - 2] << Integer.SIZE | streams[streams.length - 1]) + 1;
   }
 
-  /**
-   * Inserts an unknown stream by {@code seconds}: at {@code maxOffset} at most, but never first.
-   */
-  private int findOrAddStream(int stream, long seconds, int maxOffset) {
+  private static long[] decodeValues(ByteBuffer input) {
+    int count = Fields.getUnsignedByte(input);
+    long[] values = count == 0 ? Fields.NO_LONGS : new long[count];
+    Arrays.setAll(values, index -> Fields.getLongVarint(input));
+    return values;
+  }
+
+  /** Returns the index in {@link #missing} of the range that holds {@code key}, or -1. */
+  private int findRange(long key) {
+    for (int index = 0; index < missing.length; index += 2) {
+      if (missing[index] <= key && key <= missing[index + 1]) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Inserts an unknown stream by its generation, but never first. */
+  private int findOrAddStream(long stream) {
     for (int offset = 0; offset < streams.length; offset += STREAM_FIELDS) {
       if (streams[offset] == stream) {
         return offset;
       }
     }
-    int offset = Math.max(STREAM_FIELDS, maxOffset);
-    while (offset > STREAM_FIELDS && Integer.toUnsignedLong(streams[offset - 1]) > seconds) {
+    // The streams of release 0.2.0 have no time, and keep the order in which they were learned.
+    int offset = streams.length;
+    while (offset > STREAM_FIELDS
+        && Generations.getSeconds(streams[offset - STREAM_FIELDS])
+            > Generations.getSeconds(stream)) {
       offset -= STREAM_FIELDS;
     }
     // Adjacent ranks have no unused rank between them.
@@ -181,15 +176,15 @@ public final class ReceiveOrder {
         && streams[offset + 1] - streams[offset - STREAM_FIELDS + 1] < 2) {
       offset += STREAM_FIELDS;
     }
-    int previousRank = streams[offset - STREAM_FIELDS + 1];
-    int rank =
+    long previousRank = streams[offset - STREAM_FIELDS + 1];
+    long rank =
         offset == streams.length
             ? previousRank + RANK_STEP
             : (previousRank + streams[offset + 1]) >>> 1;
     int start = streams.length < STREAM_FIELDS * MAX_STREAM_COUNT ? 0 : STREAM_FIELDS;
-    IntArrayList fields = new IntArrayList();
+    LongArrayList fields = new LongArrayList();
     fields.add(streams, start, offset - start);
-    fields.add(stream, rank, 0, (int) seconds);
+    fields.add(stream, rank, 0);
     fields.add(streams, offset, streams.length - offset);
     streams = fields.toArray();
     return offset - start;
@@ -207,10 +202,13 @@ public final class ReceiveOrder {
       }
     }
     keys.add(missing, end, missing.length - end);
+    int forgottenCount = Math.max(0, keys.size() - 2 * MAX_RANGE_COUNT);
+    if (forgottenCount > 0) {
+      firstCompleteKey = Math.max(firstCompleteKey, keys.get(forgottenCount - 1) + 1);
+    }
     missing =
         keys.isEmpty()
-            ? NO_RANGES
-            : Arrays.copyOfRange(
-                keys.buffer, Math.max(0, keys.size() - 2 * MAX_RANGE_COUNT), keys.size());
+            ? Fields.NO_LONGS
+            : Arrays.copyOfRange(keys.buffer, forgottenCount, keys.size());
   }
 }

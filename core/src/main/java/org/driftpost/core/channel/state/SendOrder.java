@@ -3,37 +3,38 @@ package org.driftpost.core.channel.state;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.platform.RandomSource;
 
 /**
  * Numbers the messages to one contact. A restore may have rolled the counter back, so it starts a
  * new stream of numbers.
  */
 public final class SendOrder {
-  private static final int MAX_STREAM = 0xffff;
+
   private static final int MAX_ADVANCE = 10_000;
 
-  public int stream;
+  public long stream;
   public int lastSequence;
 
   /** The {@link #lastSequence} in the channel record; the state word holds the difference. */
   int savedSequence;
 
   /** The contact's current device counts the messages of this stream from after the base. */
-  private int baseStream;
+  private long baseStream;
 
   private int baseSequence;
 
-  public void startStream(RandomSource random) {
-    stream = (stream + random.nextInt(MAX_STREAM - 1)) % MAX_STREAM + 1;
+  /** Starts a stream that sorts after the current one, and is at least {@code generation}. */
+  public void startStream(long generation) {
+    stream = generation > stream ? generation : Generations.exceed(stream, generation);
     lastSequence = 0;
   }
 
   /** Gives {@code entry} the next number. The caller saves the channel. */
-  public void assignNext(OutboxEntry entry, RandomSource random) {
+  public void assignNext(OutboxEntry entry) {
     if (lastSequence == Packet.MAX_SEQUENCE) {
-      startStream(random);
+      startStream(stream);
     }
     entry.stream = stream;
     entry.sequence = ++lastSequence;
@@ -56,19 +57,21 @@ public final class SendOrder {
   }
 
   /** Returns the number that the contact's current device is told; 0 for none. */
-  public int getWireSequence(int messageStream, int sequence) {
+  public int getWireSequence(long messageStream, int sequence) {
     return messageStream == baseStream ? Math.max(0, sequence - baseSequence) : sequence;
   }
 
   void encode(ByteBuffer output) {
-    Fields.putVarints(output, stream, lastSequence, baseStream, baseSequence);
+    for (long value : new long[] {stream, lastSequence, baseStream, baseSequence}) {
+      Fields.putLongVarint(output, value);
+    }
   }
 
   void decode(ByteBuffer input) {
-    stream = Fields.getVarint(input);
+    stream = Fields.getLongVarint(input);
     lastSequence = Fields.getVarint(input);
     savedSequence = lastSequence;
-    baseStream = Fields.getVarint(input);
+    baseStream = Fields.getLongVarint(input);
     baseSequence = Fields.getVarint(input);
   }
 }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.AddressingPolicy;
@@ -37,20 +38,26 @@ public final class ZoneResolver {
     return policy.routesByZone() ? zone : 0;
   }
 
-  /** Returns the zones of the address spaces to test: this node's, and the one it last named. */
-  public IntArrayList getReceivingZones(Channel channel) {
-    int ownZones = getOwnZones();
+  /** Returns the zones that the contact may address in {@code epoch}, this node's own first. */
+  public IntArrayList getReceivingZones(Channel channel, int epoch) {
     IntArrayList zones = new IntArrayList(3);
-    for (int zone :
-        new int[] {
-          Zones.getHome(ownZones), Zones.getTrip(ownZones), Zones.getHome(channel.zones.announced)
-        }) {
-      int spaceZone = getSpaceZone(zone);
-      if (spaceZone != Zones.NONE && !zones.contains(spaceZone)) {
-        zones.add(spaceZone);
+    for (int packed : new int[] {getOwnZones(), channel.zones.announced}) {
+      addSpaceZone(Zones.getHome(packed), zones);
+      addSpaceZone(Zones.getTrip(packed), zones);
+    }
+    for (int space : channel.zones.getFormerSpaces()) {
+      if (epoch <= AddressSpace.getEpoch(space)) {
+        addSpaceZone(AddressSpace.getZone(space), zones);
       }
     }
     return zones;
+  }
+
+  private void addSpaceZone(int zone, IntArrayList zones) {
+    int spaceZone = getSpaceZone(zone);
+    if (spaceZone != Zones.NONE && !zones.contains(spaceZone)) {
+      zones.add(spaceZone);
+    }
   }
 
   /** Returns the contact's trip zone, if there is one, and its home zone. */

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
  * @param instance see {@link RestoreState}
  * @param lastSequence the number of the latest message that it wrote in {@code stream}
  */
-public record DeviceStatus(int instance, long restoreSeconds, int stream, int lastSequence) {
-  static final int ENCODED_BYTES = 4 + 4 + 2 + 4;
+public record DeviceStatus(int instance, long restoreSeconds, long stream, int lastSequence) {
+  static final int ENCODED_BYTES = 4 + 4 + 8 + 4;
 
   /** Release 0.1.0 sent no status, and its pending handshakes are repeated as they were. */
   public static DeviceStatus decode(ByteBuffer input) {
@@ -19,7 +19,7 @@ public record DeviceStatus(int instance, long restoreSeconds, int stream, int la
     return new DeviceStatus(
         input.getInt(),
         Fields.getSeconds(input),
-        Fields.getUnsignedShort(input),
+        input.getLong(),
         input.getInt() & Packet.MAX_SEQUENCE);
   }
 
@@ -27,7 +27,7 @@ public record DeviceStatus(int instance, long restoreSeconds, int stream, int la
     return ByteBuffer.allocate(ENCODED_BYTES)
         .putInt(instance)
         .putInt((int) restoreSeconds)
-        .putShort((short) stream)
+        .putLong(stream)
         .putInt(lastSequence)
         .array();
   }

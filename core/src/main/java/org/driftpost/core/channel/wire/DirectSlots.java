@@ -34,7 +34,29 @@ public final class DirectSlots {
             OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES
           });
 
-  private static final int MIN_FAST_BYTES_PER_SECOND = 20_000;
+  /** Receipts and the offer of a handshake's new chains. */
+  private static final int REKEY_SLOT_BYTES = RECEIPT_SLOT_BYTES + OFFER_SLOT_BYTES;
+
+  /** The second message of a handshake or a recovery, or a short message. */
+  private static final int REPLY_SLOT_BYTES = 140;
+
+  /** The fewest turns that also complete a handshake, and deliver on its chains. */
+  private static final DirectSlots MEDIUM =
+      new DirectSlots(
+          new int[] {
+            OFFER_SLOT_BYTES,
+            RECEIPT_SLOT_BYTES,
+            MIN_DATA_SLOT_BYTES,
+            REKEY_SLOT_BYTES,
+            RECEIPT_SLOT_BYTES,
+            REPLY_SLOT_BYTES,
+            REKEY_SLOT_BYTES,
+            MIN_DATA_SLOT_BYTES,
+            RECEIPT_SLOT_BYTES
+          });
+
+  private static final int MIN_MEDIUM_BYTES_PER_SECOND = 20_000;
+  private static final int MIN_FAST_BYTES_PER_SECOND = 100_000;
 
   /** Enough turns for a recovery handshake, the messages that waited for it, and their receipts. */
   private static final int FAST_SLOT_COUNT = 13;
@@ -50,7 +72,7 @@ public final class DirectSlots {
 
   public static DirectSlots createPadded(long bytesPerSecond) {
     if (bytesPerSecond < MIN_FAST_BYTES_PER_SECOND) {
-      return SLOW;
+      return bytesPerSecond < MIN_MEDIUM_BYTES_PER_SECOND ? SLOW : MEDIUM;
     }
     int[] sizes = new int[FAST_SLOT_COUNT];
     Arrays.fill(

@@ -93,9 +93,13 @@ public final class Fields {
     return Math.max(1, (Integer.SIZE - Integer.numberOfLeadingZeros(value) + 6) / 7);
   }
 
-  /** Writes unsigned LEB128. */
   public static void putVarint(ByteBuffer output, int value) {
-    int rest = value;
+    putLongVarint(output, Integer.toUnsignedLong(value));
+  }
+
+  /** Writes unsigned LEB128. */
+  public static void putLongVarint(ByteBuffer output, long value) {
+    long rest = value;
     for (; rest >>> 7 != 0; rest >>>= 7) {
       output.put((byte) (rest | 0x80));
     }
@@ -103,10 +107,14 @@ public final class Fields {
   }
 
   public static int getVarint(ByteBuffer input) {
-    int value = 0;
-    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+    return (int) getLongVarint(input);
+  }
+
+  public static long getLongVarint(ByteBuffer input) {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = input.get();
-      value |= (next & 0x7f) << shift;
+      value |= (next & 0x7fL) << shift;
       if (next >= 0) {
         break;
       }

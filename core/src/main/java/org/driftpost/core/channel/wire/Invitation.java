@@ -76,9 +76,9 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
     return SCHEME + Base64.getUrlEncoder().withoutPadding().encodeToString(output.array());
   }
 
-  /** Parses a URI, ignoring the white space that line wrapping adds. */
+  /** Parses a URI, ignoring the white space and invisible characters that other apps add. */
   public static Invitation parse(String uri) {
-    String compact = uri.replaceAll("\\s", "");
+    String compact = uri.replaceAll("[\\s\\p{Z}\\p{Cf}\\p{Cc}\\p{Mn}]", "");
     if (!compact.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw createRefusal("an invitation must start with '" + SCHEME + "'");
     }

@@ -39,7 +39,7 @@ public final class Packet {
   public static final int MAX_SEQUENCE = (1 << 21) - 1;
 
   /** The longest text with every option that it cannot do without, unless it is signed. */
-  static final int MAX_BYTES = 2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + 8;
+  static final int MAX_BYTES = 2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + 8 + 5 + 1;
 
   public static final int[] NO_IDS = new int[0];
 
@@ -57,6 +57,8 @@ public final class Packet {
   private static final int TAG_RECIPIENT_INSTANCE = 9;
   private static final int TAG_TEAM = 10;
   private static final int TAG_SIGNATURE = 11;
+  private static final int TAG_STREAM_TIME = 20;
+  private static final int TAG_REPEAT = 21;
 
   // The low 6 bits of these tags count the IDs that follow.
   private static final int TAG_ACKNOWLEDGMENTS = 0x80;
@@ -81,8 +83,11 @@ public final class Packet {
 
   public long messageId;
 
-  /** Identifies the sender's run of sequence numbers, which a restore ends. */
-  public int stream;
+  /** The sender's generation when it wrote the message; see {@link Generations}. */
+  public long stream;
+
+  /** Whether the owner has sent the message at this position before. */
+  public boolean isRepeat;
 
   /** The message's position in the order of writing, from 1; 0 if it has none. */
   public int sequence;
@@ -147,6 +152,8 @@ public final class Packet {
       bytes += sealedSeconds != createdSeconds ? 1 + 4 : 0;
       bytes += hasExplicitId ? 1 + 8 : 0;
       bytes += stream != 0 ? 1 + 2 : 0;
+      bytes += Generations.getSeconds(stream) != 0 ? 1 + 4 : 0;
+      bytes += isRepeat ? 1 : 0;
       bytes += recipientInstance != 0 ? 1 + 4 : 0;
       bytes += teamTag != 0 ? 1 + 4 + Fields.getVarintBytes(teamSequence) : 0;
       bytes += signature != null ? 1 + signature.length : 0;
@@ -229,6 +236,12 @@ public final class Packet {
     if (stream != 0) {
       output.put((byte) TAG_STREAM).putShort((short) stream);
     }
+    if (Generations.getSeconds(stream) != 0) {
+      output.put((byte) TAG_STREAM_TIME).putInt((int) Generations.getSeconds(stream));
+    }
+    if (isRepeat) {
+      output.put((byte) TAG_REPEAT);
+    }
     if (recipientInstance != 0) {
       output.put((byte) TAG_RECIPIENT_INSTANCE).putInt(recipientInstance);
     }
@@ -271,7 +284,9 @@ public final class Packet {
         hasExplicitId = true;
         messageId = input.getLong();
       }
-      case TAG_STREAM -> stream = Fields.getUnsignedShort(input);
+      case TAG_STREAM -> stream |= Fields.getUnsignedShort(input);
+      case TAG_STREAM_TIME -> stream |= Fields.getSeconds(input) << Generations.RANDOM_BITS;
+      case TAG_REPEAT -> isRepeat = true;
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
       case TAG_TEAM -> {
         teamTag = input.getInt();
