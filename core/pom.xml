@@ -49,6 +49,26 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <!-- The host's tests use the fuzzing relay. Maven resolves the jar even when it skips them. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <profile>
       <id>checks</id>

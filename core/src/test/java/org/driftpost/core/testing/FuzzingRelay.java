@@ -24,6 +24,9 @@ import org.driftpost.core.model.Role;
  * damaged and misplaced records, and writes down all that it can observe.
  */
 public final class FuzzingRelay extends LinkAdapter implements Link.Handler {
+  /** Occurs in the transcript's line for each upload. */
+  public static final String UPLOAD_TEXT = String.format("record %02x", RecordKind.UPLOAD);
+
   /** The kind, version, role, round and coarse time; the codes that follow look random. */
   private static final int READABLE_HELLO_BYTES = 5;
 

@@ -165,13 +165,13 @@ class AdversaryReplayTest {
   }
 
   @Test
-  void relayWithoutKeysGetsUploadsAndRequestsButNoPhoneRecords() throws Exception {
+  void relayWithoutKeysGetsBlocksButNoPhoneRecords() throws Exception {
     List<Visit> visits = listActiveVisits(AdversaryKeys.RELAY, 0);
 
     assertThat(visits)
         .allMatch(visit -> visit.enrolled && visit.getTrait(Visit.Trait.CLAIMS_RESIDENCE) < 0)
         .anyMatch(visit -> visit.getTrait(Visit.Trait.BLOCK_COUNT) > 0)
-        .anyMatch(visit -> !visit.getEnvelopeIds(Visit.Evidence.REQUESTED).isEmpty());
+        .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0);
   }
 
   @Test
