@@ -77,7 +77,10 @@ public final class FuzzingRelay extends LinkAdapter implements Link.Handler {
     byte kind = buffer[offset];
     int readableBytes = kind == RecordKind.HELLO ? READABLE_HELLO_BYTES : 1;
     observe(
-        "record " + HexFormat.of().formatHex(buffer, offset, offset + readableBytes) + " of " + length);
+        "record "
+            + HexFormat.of().formatHex(buffer, offset, offset + readableBytes)
+            + " of "
+            + length);
     if (kind == RecordKind.HELLO && buffer[offset + 2] != (byte) round) {
       startRound();
     } else if (kind == RecordKind.UPLOAD) {
@@ -113,7 +116,8 @@ public final class FuzzingRelay extends LinkAdapter implements Link.Handler {
           .put(block)
           .array();
     } else if (choice < 95) {
-      return RecordKind.createRecord(RecordKind.REPORT, reports.get(random.nextInt(reports.size())));
+      return RecordKind.createRecord(
+          RecordKind.REPORT, reports.get(random.nextInt(reports.size())));
     }
     return RecordKind.createRecord(
         1 + random.nextInt(RecordKind.FIRST_EXTENSION + 2), random.nextBytes(random.nextInt(40)));

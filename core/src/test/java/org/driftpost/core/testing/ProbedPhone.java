@@ -57,12 +57,14 @@ public final class ProbedPhone {
     random = new Random(historySeed * 0x9e3779b97f4a7c15L);
     quiet = historySeed == 0;
     site = (access == Access.WITHOUT_ZONE_KEY ? 3 : 0) + random.nextInt(3);
-    device = network.addDevice(Role.PHONE, site, 1_000_000L << random.nextInt(4), NodeListener.NONE);
+    device =
+        network.addDevice(Role.PHONE, site, 1_000_000L << random.nextInt(4), NodeListener.NONE);
     for (int i = 0; i < 600; i++) {
       envelopes.add(network.createEnvelope(i % 8, network.getZone(i % SITE_COUNT)));
     }
     network.connect(device, "phone", network.addPhone(4), "friend");
-    List<byte[]> messages = network.sealMessages(historySeed % 2 == 1 ? device : network.addPhone(site), 3, 2);
+    List<byte[]> messages =
+        network.sealMessages(historySeed % 2 == 1 ? device : network.addPhone(site), 3, 2);
     reports.add(messages.get(0));
     createUploads(messages);
     for (int i = 0; i < EVENT_COUNT && !quiet; i++) {
@@ -96,7 +98,8 @@ public final class ProbedPhone {
         if (history == 0) {
           expected.add(transcript);
         }
-        int start = Math.max(0, Arrays.mismatch(transcript.toArray(), expected.get(script).toArray()));
+        int start =
+            Math.max(0, Arrays.mismatch(transcript.toArray(), expected.get(script).toArray()));
         assertThat(transcript.stream().skip(start).limit(3))
             .as("history %d, script %d, from line %d", history, script, start)
             .isEqualTo(expected.get(script).stream().skip(start).limit(3).toList());

@@ -46,7 +46,8 @@ class BleRelayInvariantTest {
           channel = radio.connect(report);
         } else if (channel != null) {
           moveFrames(channel, decoder, relay);
-          relay.observe("dialed " + (radio.pollAcceptedChannel() != null) + ", " + channel.getState());
+          relay.observe(
+              "dialed " + (radio.pollAcceptedChannel() != null) + ", " + channel.getState());
         }
       }
     }

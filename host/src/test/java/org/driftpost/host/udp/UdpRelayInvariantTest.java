@@ -42,7 +42,8 @@ class UdpRelayInvariantTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     FuzzingRelay relay = phone.createRelay(UdpTransport.LINK, scriptSeed);
     EventLoop loop =
-        new EventLoop(phone.device.node, clock, new DaemonLog(new PrintWriter(Writer.nullWriter())));
+        new EventLoop(
+            phone.device.node, clock, new DaemonLog(new PrintWriter(Writer.nullWriter())));
     try (var unusedSelector = loop.getSelector();
         UdpTransport transport = new UdpTransport(loop, address, 0);
         DatagramChannel channel = DatagramChannel.open().connect(transport.getLocalAddress())) {

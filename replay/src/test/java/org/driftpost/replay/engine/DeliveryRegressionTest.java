@@ -33,7 +33,7 @@ class DeliveryRegressionTest {
       Map.of(
           "/delivery/all/within_24h", 0.65,
           "/delivery/same_village/within_ttl", 1.0,
-          "/delivery/same_area/within_ttl", 0.93,
+          "/delivery/same_area/within_ttl", 0.97,
           "/delivery/other_area/within_ttl", 0.82);
   private static final double EXPECTED_RADIO_SECONDS = 213;
 
