@@ -26,6 +26,7 @@ import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.node.NodeRecords;
+import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -281,7 +282,8 @@ public final class Node implements AutoCloseable {
     byte[] networkKey = getNetworkKeys().get(0);
     loaded.updateStay();
     return loaded.encounters.canAdd()
-        ? loaded.encounters.add(loaded.createEncounter(properties, networkKey, true))
+        ? loaded.encounters.add(
+            loaded.createEncounter(properties, networkKey, true, platform.clock()))
         : null;
   }
 
@@ -290,19 +292,33 @@ public final class Node implements AutoCloseable {
    * a beacon or a handshake of this network, and the encounter limit allows one.
    */
   public @Nullable Encounter acceptEncounter(LinkProperties properties, byte[] frame, int length) {
+    return acceptEncounter(properties, frame, length, platform.clock());
+  }
+
+  /** For simulations: the link's timers follow {@code linkClock}, and the node keeps its own. */
+  public @Nullable Encounter acceptEncounter(
+      LinkProperties properties, byte[] frame, int length, Clock linkClock) {
     List<byte[]> networkKeys = getNetworkKeys();
     if (!loaded.encounters.canAdd()) {
       return null;
     }
     for (byte[] networkKey : networkKeys) {
       boolean beacon = Beacon.isBeacon(networkKey, frame, length);
-      LinkEncounter encounter = loaded.createEncounter(properties, networkKey, beacon);
+      LinkEncounter encounter = loaded.createEncounter(properties, networkKey, beacon, linkClock);
       if (beacon || encounter.tryHandleFrame(frame, length)) {
         loaded.updateStay();
         return loaded.encounters.add(encounter);
       }
     }
     return null;
+  }
+
+  /**
+   * For simulations: while set, a blind relay's links see one log, and their uploads wait. So at a
+   * constant time, the order in which its links run has no effect.
+   */
+  public void setRelayLogFrozen(boolean frozen) {
+    loaded.relayLinks.setLogFrozen(frozen);
   }
 
   public NodeStatus getStatus() {

@@ -202,7 +202,7 @@ class ReplayCommandTest {
         measure_from_s = 7200
         measure_to_s = %1$d
         links.radio = {bytes_per_s = 680, mtu_bytes = 255, packet_overhead_bytes = 16, loss = 0.1}
-        links.wifi = {bytes_per_s = 99000, mtu_bytes = 1200, packet_overhead_bytes = 60, loss = 0}
+        links.wifi = {bytes_per_s = 99000, mtu_bytes = 1200, packet_overhead_bytes = 60, loss = 0.02}
         """
             .formatted(DURATION_SECONDS));
     List<String> nodes = new ArrayList<>(List.of("node,role,storage_bytes,area,x_m,y_m"));
@@ -226,6 +226,10 @@ class ReplayCommandTest {
       encounters.add(
           "%d,%d,%d,%d,%s,%d,0"
               .formatted(time, time + 5 + random.nextInt(150), phone, peer, link, peer % 2 * 5000));
+      // These visits of a relay run at once.
+      for (int visitor = time % 3; time % 1600 == 0 && visitor < PHONE_COUNT; visitor += 2) {
+        encounters.add("%d,%d,%d,%d,%s,0,0".formatted(time, time + 50, visitor, PHONE_COUNT, link));
+      }
       if (time % 160 == 0) {
         messages.add(time + "," + phone + "," + (phone + 5) % PHONE_COUNT + "," + (1 + time % 229));
       }

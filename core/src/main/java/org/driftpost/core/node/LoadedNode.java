@@ -24,6 +24,7 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
@@ -280,9 +281,12 @@ public final class LoadedNode implements EncounterHost {
     }
   }
 
-  public LinkEncounter createEncounter(LinkProperties link, byte[] networkKey, boolean initiator) {
+  public LinkEncounter createEncounter(
+      LinkProperties link, byte[] networkKey, boolean initiator, Clock linkClock) {
+    Platform linkPlatform =
+        new Platform(platform.storage(), linkClock, platform.random(), platform.listener());
     return new LinkEncounter(
-        this, rounds, receivedCopies, platform, counters, link, networkKey, initiator);
+        this, rounds, receivedCopies, linkPlatform, counters, link, networkKey, initiator);
   }
 
   private void startStay() {

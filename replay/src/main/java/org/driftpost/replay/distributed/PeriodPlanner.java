@@ -110,9 +110,7 @@ final class PeriodPlanner implements AutoCloseable {
     for (int node = 0; node < newWorkerByNode.length; node++) {
       if (newWorkerByNode[node] != oldWorkerByNode[node]) {
         departures.get(oldWorkerByNode[node]).put(node, newWorkerByNode[node]);
-        arrivals
-            .get(newWorkerByNode[node])
-            .add(NodeSpec.createForSnapshot(node, scenario.getNode(node)));
+        arrivals.get(newWorkerByNode[node]).add(NodeSpec.createForSnapshot(node, scenario));
       }
     }
     for (int worker = 0; worker < connections.size(); worker++) {

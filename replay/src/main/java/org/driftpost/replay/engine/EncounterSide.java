@@ -3,7 +3,10 @@ package org.driftpost.replay.engine;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.replay.report.Usage;
+import org.driftpost.replay.scenario.LinkSettings;
 import org.jspecify.annotations.Nullable;
 
 /** One device's part in one encounter, from its position fix to reading what arrived. */
@@ -12,10 +15,15 @@ final class EncounterSide {
   private final Event.EncounterSlice slice;
   private final ReplayDevice device;
   private final boolean initiator;
+
+  /** A visit of a batch has its own clock and random stream. Null for any other encounter. */
+  private final @Nullable RandomSource visitRandom;
+
+  private int bootCount;
   private @Nullable Participant participant;
   private @Nullable LinkSide link;
 
-  private record NodeParticipant(Node node) implements Participant {
+  private record NodeParticipant(Node node, Clock linkClock) implements Participant {
     @Override
     public @Nullable Encounter startEncounter(LinkProperties properties) {
       return node.startEncounter(properties);
@@ -24,7 +32,7 @@ final class EncounterSide {
     @Override
     public @Nullable Encounter acceptEncounter(
         LinkProperties properties, byte[] frame, int length) {
-      return node.acceptEncounter(properties, frame, length);
+      return node.acceptEncounter(properties, frame, length, linkClock);
     }
   }
 
@@ -33,40 +41,52 @@ final class EncounterSide {
     this.slice = slice;
     this.device = device;
     initiator = slice.node() == device.getIndex();
-    if (initiator) {
-      device.getLog().addUsage(Usage.INITIATED_ENCOUNTERS, 1);
+    synchronized (device) {
+      if (initiator) {
+        device.getLog().addUsage(Usage.INITIATED_ENCOUNTERS, 1);
+      }
+      boolean batched = device.isLogFrozen();
+      visitRandom =
+          batched ? Seeds.createRandom(settings.seed(), Seeds.Purpose.VISIT, slice.id(), 0) : null;
+      device.setLinkRandom(visitRandom);
+      device.travelTo(slice);
+      VirtualClock clock = batched ? device.getClock().createCopy() : device.getClock();
+      clock.advanceTo(slice.timeSeconds() * 1000L);
+      device.callNode(node -> begin(node, clock, settings, hook));
     }
-    device.travelTo(slice);
-    device.callNode(node -> begin(node, settings, hook));
   }
 
-  private void begin(Node node, RunSettings settings, EncounterHook hook) {
+  private void begin(Node node, VirtualClock clock, RunSettings settings, EncounterHook hook) {
     int peer = initiator ? slice.peer() : slice.node();
     participant =
         hook.intercept(
-            new EncounterHook.Side(slice, device.getIndex(), peer, node, device.getClock()),
-            new NodeParticipant(node));
+            new EncounterHook.Side(slice, device.getIndex(), peer, node, clock),
+            new NodeParticipant(node, clock));
     device.getObserver().setParticipant(participant);
+    LinkSettings model = settings.scenario().getLink(slice.link());
+    bootCount = device.getBootCount();
     link =
         new LinkSide(
             participant,
             initiator,
-            settings.scenario().getLink(slice.link()),
+            model,
             slice.airtimeMillis(),
-            device.getClock(),
-            device.getBudget(slice.link()),
+            clock,
+            visitRandom == null ? device.getBudget(slice.link()) : new TransmitBudget(model),
             Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer));
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */
   @Nullable Turn takeTurn(Turn incoming) {
-    try {
-      if (link != null) {
-        return link.takeTurn(incoming);
+    synchronized (device) {
+      device.setLinkRandom(visitRandom);
+      try {
+        if (link != null && bootCount == device.getBootCount()) {
+          return link.takeTurn(incoming);
+        }
+      } catch (RuntimeException e) {
+        device.handleException(e);
       }
-    } catch (RuntimeException e) {
-      link = null;
-      device.handleException(e);
     }
     // The device has failed, so the link is gone.
     Turn abort = new Turn();
@@ -75,20 +95,23 @@ final class EncounterSide {
   }
 
   void end() {
-    LinkSide endedLink = link;
-    if (endedLink != null) {
-      device.getLog().addUsage(Usage.getAirtime(slice.link()), endedLink.getAirtimeMicros());
-      device.getLog().addUsage(Usage.FRAME_BYTES, endedLink.getFrameBytes());
+    synchronized (device) {
+      device.setLinkRandom(visitRandom);
+      LinkSide endedLink = bootCount == device.getBootCount() ? link : null;
+      if (endedLink != null) {
+        device.getLog().addUsage(Usage.getAirtime(slice.link()), endedLink.getAirtimeMicros());
+        device.getLog().addUsage(Usage.FRAME_BYTES, endedLink.getFrameBytes());
+      }
+      if (initiator ? slice.nodeCrashes() : slice.peerCrashes()) {
+        device.crash();
+      } else if (endedLink != null) {
+        device.callNode(node -> endedLink.close());
+      }
+      device.getObserver().setParticipant(null);
+      if (participant != null) {
+        participant.handleEnd();
+      }
+      device.receiveMessages();
     }
-    if (initiator ? slice.nodeCrashes() : slice.peerCrashes()) {
-      device.crash();
-    } else if (endedLink != null) {
-      device.callNode(node -> endedLink.close());
-    }
-    device.getObserver().setParticipant(null);
-    if (participant != null) {
-      participant.handleEnd();
-    }
-    device.receiveMessages();
   }
 }

@@ -70,9 +70,16 @@ public record NodeSpec(
   }
 
   /** Returns the specification of a node that starts from a snapshot, which has its channels. */
-  public static NodeSpec createForSnapshot(int index, NodeRow row) {
+  public static NodeSpec createForSnapshot(int index, Scenario scenario) {
     return new NodeSpec(
-        index, row, new int[0], new int[0], Map.of(), new int[0], new int[0], new int[0]);
+        index,
+        scenario.getNode(index),
+        scenario.getContacts(index),
+        new int[0],
+        Map.of(),
+        new int[0],
+        new int[0],
+        new int[0]);
   }
 
   /** Returns the position of nodes.csv, or the origin if the scenario has none. */

@@ -21,9 +21,10 @@ final class RemoteEncounters {
     this.host = host;
   }
 
-  void submit(Event.EncounterSlice slice, ReplayDevice device, int peerWorker)
+  /** {@code index} is the one that {@link VisitBatches#acquireIndex} returned. */
+  void submit(Event.EncounterSlice slice, ReplayDevice device, int index, int peerWorker)
       throws InterruptedException {
-    scheduler.submit(new SideTask(slice, device, peerWorker));
+    scheduler.submit(new SideTask(slice, device, index, peerWorker));
   }
 
   void deliverTurn(long encounterId, Turn turn) {
@@ -44,8 +45,8 @@ final class RemoteEncounters {
     private final int peerWorker;
     private @Nullable EncounterSide side;
 
-    SideTask(Event.EncounterSlice slice, ReplayDevice device, int peerWorker) {
-      super(true, device.getIndex());
+    SideTask(Event.EncounterSlice slice, ReplayDevice device, int index, int peerWorker) {
+      super(true, index);
       this.slice = slice;
       this.device = device;
       this.peerWorker = peerWorker;

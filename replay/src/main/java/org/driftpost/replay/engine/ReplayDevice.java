@@ -16,6 +16,8 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.Policies;
 import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
@@ -26,7 +28,10 @@ import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
-/** A real {@link Node} with its simulated disk, clock and owner. Not thread-safe. */
+/**
+ * A real {@link Node} with its simulated disk, clock and owner. Not thread-safe: the visits of a
+ * batch synchronize on it.
+ */
 final class ReplayDevice {
 
   private static final int REPORTED_STACK_FRAMES = 5;
@@ -42,6 +47,8 @@ final class ReplayDevice {
   private NodeLog log;
   private NodeObserver observer;
   private @Nullable Node node;
+  private @Nullable RandomSource linkRandom;
+  private boolean logFrozen;
   private int bootCount;
   private boolean destroyed;
 
@@ -71,6 +78,10 @@ final class ReplayDevice {
 
   Role getRole() {
     return spec.row().role();
+  }
+
+  int getBootCount() {
+    return bootCount;
   }
 
   NodeLog getLog() {
@@ -123,7 +134,7 @@ final class ReplayDevice {
     }
   }
 
-  /** Lets the time pass until {@code slice}, and enrolls a phone whose owner has moved. */
+  /** Reports the way to {@code slice}, and enrolls a phone whose owner has moved. */
   void travelTo(Event.EncounterSlice slice) {
     Position position =
         spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
@@ -135,7 +146,6 @@ final class ReplayDevice {
       }
       callNode(running -> sensors.reportPosition(running, clock, position, slice));
     }
-    clock.advanceTo(slice.timeSeconds() * 1000L);
   }
 
   private boolean runsApp() {
@@ -251,6 +261,34 @@ final class ReplayDevice {
     }
     disk.losePower();
     boot();
+  }
+
+  /** Returns whether encounters change nothing in this node but its log of blocks. */
+  boolean isPassiveRelay() {
+    return spec.contacts().length == 0 && Policies.isBlindRelay(issuer.getNetwork(), getRole());
+  }
+
+  /** Starts a batch of visits, during which the device's clock stands still. */
+  void freezeLog(int timeSeconds) {
+    clock.advanceTo(timeSeconds * 1000L);
+    callNode(Node::runDueTasks);
+    callNode(running -> running.setRelayLogFrozen(true));
+    logFrozen = true;
+  }
+
+  void unfreezeLog() {
+    logFrozen = false;
+    linkRandom = null;
+    callNode(running -> running.setRelayLogFrozen(false));
+  }
+
+  boolean isLogFrozen() {
+    return logFrozen;
+  }
+
+  /** Makes the node draw from {@code random} until the next call; null selects its own stream. */
+  void setLinkRandom(@Nullable RandomSource random) {
+    linkRandom = random;
   }
 
   void sampleStorage() {
@@ -380,10 +418,12 @@ final class ReplayDevice {
 
   /** Each boot has its own random stream, so a snapshot needs no generator state. */
   private Platform createPlatform() {
+    RandomSource random =
+        Seeds.createRandom(settings.seed(), Seeds.Purpose.NODE, getIndex(), bootCount++);
     return new Platform(
         new MeteredStorage(disk, log),
         clock,
-        Seeds.createRandom(settings.seed(), Seeds.Purpose.NODE, getIndex(), bootCount++),
+        () -> (linkRandom == null ? random : linkRandom).nextLong(),
         observer);
   }
 }

@@ -20,7 +20,8 @@ final class Seeds {
     INVITATION,
     PRIVATE_TRAVEL,
     INDOORS,
-    URGENT
+    URGENT,
+    VISIT
   }
 
   private Seeds() {}

@@ -20,6 +20,9 @@ public final class Shard implements AutoCloseable {
   /** The interval at which the storage of relays is sampled. */
   static final int SAMPLE_SECONDS = 3600;
 
+  /** A worker with one thread interrupts an encounter after this time, to serve other workers. */
+  private static final long TIME_SLICE_NANOS = 300_000;
+
   private final RunSettings settings;
   private final CodeIssuer issuer;
   private final ChunkPool pool;
@@ -28,6 +31,8 @@ public final class Shard implements AutoCloseable {
   private final Set<ReplayDevice> devices = new LinkedHashSet<>();
   private final @Nullable ReplayDevice[] devicesByNode;
   private final TaskScheduler scheduler;
+  private final VisitBatches visitBatches;
+  private final boolean preemptive;
   private final TaskRunner runner;
   private final @Nullable RemoteEncounters remoteEncounters;
   private final @Nullable SnapshotTasks snapshotTasks;
@@ -49,7 +54,9 @@ public final class Shard implements AutoCloseable {
     this.host = host;
     devicesByNode = new ReplayDevice[settings.nodeCount()];
     nodes.forEach(this::addDevice);
-    scheduler = new TaskScheduler(settings.nodeCount());
+    scheduler = new TaskScheduler(settings.nodeCount() + VisitBatches.SLOT_COUNT);
+    visitBatches = new VisitBatches(settings, scheduler);
+    preemptive = host != null && threadCount == 1;
     remoteEncounters = host == null ? null : new RemoteEncounters(settings, scheduler, host);
     snapshotTasks = host == null ? null : new SnapshotTasks(scheduler, host.getSnapshotHost());
     TaskRunner.Listener listener = host == null ? idle -> {} : host::flushTurns;
@@ -77,7 +84,16 @@ public final class Shard implements AutoCloseable {
     submitPeriodicTasks(event.timeSeconds(), Map.of());
     ReplayDevice device = getDevice(event.node());
     if (event instanceof Event.EncounterSlice slice) {
-      scheduler.submit(new LocalEncounter(slice, device, getDevice(slice.peer())));
+      ReplayDevice peer = getDevice(slice.peer());
+      visitBatches.endBatch(device);
+      int peerIndex = visitBatches.acquireIndex(slice, peer);
+      // A hook gets a node's encounters one after the other.
+      scheduler.submit(
+          new LocalEncounter(
+              slice,
+              List.of(device, peer),
+              slice.node(),
+              hook == EncounterHook.NONE ? peerIndex : slice.peer()));
     } else if (event instanceof Event.Send send) {
       submitLocal(device, () -> device.send(send));
     } else if (event instanceof Event.PowerLoss fault) {
@@ -88,8 +104,10 @@ public final class Shard implements AutoCloseable {
   /** Like {@link #submit}, for an encounter with one node on {@code peerWorker}. */
   public void submitRemote(Event.EncounterSlice slice, int peerWorker) throws InterruptedException {
     submitPeriodicTasks(slice.timeSeconds(), Map.of());
-    int node = devicesByNode[slice.node()] != null ? slice.node() : slice.peer();
-    Objects.requireNonNull(remoteEncounters).submit(slice, getDevice(node), peerWorker);
+    ReplayDevice device =
+        getDevice(devicesByNode[slice.node()] != null ? slice.node() : slice.peer());
+    Objects.requireNonNull(remoteEncounters)
+        .submit(slice, device, visitBatches.acquireIndex(slice, device), peerWorker);
   }
 
   /**
@@ -199,14 +217,8 @@ public final class Shard implements AutoCloseable {
   }
 
   private void submitLocal(ReplayDevice device, Runnable action) throws InterruptedException {
-    scheduler.submit(
-        new TaskScheduler.NodeTask(false, device.getIndex()) {
-          @Override
-          boolean run() {
-            action.run();
-            return true;
-          }
-        });
+    visitBatches.endBatch(device);
+    scheduler.submit(action, device.getIndex());
   }
 
   private void recordEvent(Event event, boolean remote) {
@@ -228,26 +240,34 @@ public final class Shard implements AutoCloseable {
 
   private final class LocalEncounter extends TaskScheduler.NodeTask {
     private final Event.EncounterSlice slice;
-    private final ReplayDevice initiator;
-    private final ReplayDevice responder;
+    private final List<ReplayDevice> ends;
+    private List<EncounterSide> sides = List.of();
+    private @Nullable Turn turn;
+    private int turnCount;
 
-    LocalEncounter(Event.EncounterSlice slice, ReplayDevice initiator, ReplayDevice responder) {
-      super(false, slice.node(), slice.peer());
+    LocalEncounter(Event.EncounterSlice slice, List<ReplayDevice> ends, int... indexes) {
+      super(false, indexes);
       this.slice = slice;
-      this.initiator = initiator;
-      this.responder = responder;
+      this.ends = ends;
     }
 
     @Override
     boolean run() {
-      EncounterSide first = new EncounterSide(slice, initiator, settings, hook);
-      EncounterSide second = new EncounterSide(slice, responder, settings, hook);
-      Turn turn = new Turn();
-      for (int index = 0; turn != null; index++) {
-        turn = (index % 2 == 0 ? first : second).takeTurn(turn);
+      long startNanos = System.nanoTime();
+      if (turnCount == 0) {
+        sides = ends.stream().map(end -> new EncounterSide(slice, end, settings, hook)).toList();
+        turn = new Turn();
       }
-      first.end();
-      second.end();
+      while (turn != null) {
+        turn = sides.get(turnCount++ % 2).takeTurn(turn);
+        if (preemptive && System.nanoTime() - startNanos > TIME_SLICE_NANOS) {
+          scheduler.resume(this);
+          return false;
+        }
+      }
+      sides.forEach(EncounterSide::end);
+      // The task may be in the old generation by now, and would get the sides promoted.
+      sides = List.of();
       recordEvent(slice, false);
       return true;
     }

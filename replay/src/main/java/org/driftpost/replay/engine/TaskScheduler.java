@@ -86,6 +86,17 @@ final class TaskScheduler {
     }
   }
 
+  void submit(Runnable action, int... nodes) throws InterruptedException {
+    submit(
+        new NodeTask(false, nodes) {
+          @Override
+          boolean run() {
+            action.run();
+            return true;
+          }
+        });
+  }
+
   void addHeldTasks() throws InterruptedException {
     if (!heldTasks.isEmpty()) {
       addTasks(heldTasks);

@@ -16,6 +16,12 @@ public final class VirtualClock implements Clock {
     this.skewMillis = skewMillis;
   }
 
+  VirtualClock createCopy() {
+    VirtualClock copy = new VirtualClock(skewMillis);
+    copy.elapsedMillis = elapsedMillis;
+    return copy;
+  }
+
   void advanceToWall(long wallMillis) {
     elapsedMillis += Math.max(0, wallMillis - getWallMillis());
   }

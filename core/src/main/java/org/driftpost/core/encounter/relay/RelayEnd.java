@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.relay.BlockLog.Entry;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -32,9 +34,17 @@ final class RelayEnd implements RelaySession {
   /** A page is useless until it is whole. */
   private static final double PAGE_SECONDS = 3;
 
+  /** What a link has changed for the relay's other links. */
+  record Changes(List<Entry> sentEntries, List<byte[]> uploads, long linkNumber) {
+    /** Returns the random nonce of the first upload, or 0. */
+    long getNonce() {
+      return uploads.isEmpty() ? 0 : Pack.bigEndianToLong(uploads.get(0), 0);
+    }
+  }
+
   private final BlockLog log;
   private final HealthReports reports;
-  private final Runnable changeListener;
+  private final Consumer<Changes> committer;
   private final LinkAllowance allowance;
   private final Clock clock;
   private final long linkNumber;
@@ -64,14 +74,14 @@ final class RelayEnd implements RelaySession {
   RelayEnd(
       BlockLog log,
       HealthReports reports,
-      Runnable changeListener,
+      Consumer<Changes> committer,
       NetworkFile network,
       LinkProperties link,
       Clock clock,
       long linkNumber) {
     this.log = log;
     this.reports = reports;
-    this.changeListener = changeListener;
+    this.committer = committer;
     this.clock = clock;
     this.linkNumber = linkNumber;
     allowance = new LinkAllowance(link, clock);
@@ -101,12 +111,9 @@ final class RelayEnd implements RelaySession {
 
   @Override
   public void commit() {
-    sentEntries.forEach(entry -> entry.streamCount++);
+    committer.accept(
+        new Changes(new ArrayList<>(sentEntries), new ArrayList<>(uploads), linkNumber));
     sentEntries.clear();
-    for (int position = 0; position < uploads.size(); position++) {
-      log.append(uploads.get(position), position, linkNumber);
-      changeListener.run();
-    }
     uploads.clear();
   }
 

@@ -2,6 +2,8 @@ package org.driftpost.core.encounter.relay;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.carry.CopyStore;
@@ -47,10 +49,12 @@ public final class RelayLinks {
   private final @Nullable BlockLog log;
 
   private final LongIntHashMap requestCounts = new LongIntHashMap();
+  private final List<RelayEnd.Changes> pendingChanges = new ArrayList<>();
   private long requestDay;
   private long reportEndMillis = Long.MIN_VALUE;
   private int reportCount;
   private long linkCount;
+  private boolean logFrozen;
 
   public RelayLinks(
       Role role,
@@ -106,11 +110,39 @@ public final class RelayLinks {
         : new RelayEnd(
             log,
             new HealthReports(copies, receiver),
-            receiver::handleChange,
+            this::commitChanges,
             network,
             link,
             platform.clock(),
             ++linkCount);
+  }
+
+  /**
+   * Changes wait while the log is frozen, and then apply in an order that their content decides.
+   */
+  public void setLogFrozen(boolean frozen) {
+    logFrozen = frozen;
+    applyPendingChanges();
+  }
+
+  private void commitChanges(RelayEnd.Changes changes) {
+    pendingChanges.add(changes);
+    applyPendingChanges();
+  }
+
+  private void applyPendingChanges() {
+    if (logFrozen || log == null) {
+      return;
+    }
+    pendingChanges.sort(Comparator.comparingLong(RelayEnd.Changes::getNonce));
+    for (RelayEnd.Changes changes : pendingChanges) {
+      changes.sentEntries().forEach(entry -> entry.streamCount++);
+      for (int position = 0; position < changes.uploads().size(); position++) {
+        log.append(changes.uploads().get(position), position, changes.linkNumber());
+        receiver.handleChange();
+      }
+    }
+    pendingChanges.clear();
   }
 
   /** Forgets what a relay could use to recognize the phone in its next stay. */

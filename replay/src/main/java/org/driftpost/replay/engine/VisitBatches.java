@@ -1,0 +1,76 @@
+package org.driftpost.replay.engine;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Lets a blind relay's visits of a few minutes run at once. They see the log as it was before the
+ * first, and their uploads are appended after the last, so their order has no effect.
+ *
+ * <p>A visit's task holds a slot, which is an index of the scheduler above those of the nodes, in
+ * place of the relay. The batches follow from the trace alone. Only for the submitting thread.
+ */
+final class VisitBatches {
+  /** Slots are reused in turn, which only orders a visit after one that is long past. */
+  static final int SLOT_COUNT = 1 << 16;
+
+  private static final int BATCH_SECONDS = 240;
+  private static final int MAX_VISIT_COUNT = 16;
+
+  private record Batch(int startSeconds, IntArrayList visitors, IntArrayList slots) {}
+
+  private final RunSettings settings;
+  private final TaskScheduler scheduler;
+  private final Map<ReplayDevice, Batch> batches = new HashMap<>();
+  private int slotIndex;
+
+  VisitBatches(RunSettings settings, TaskScheduler scheduler) {
+    this.settings = settings;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns the index that the task of {@code slice} holds for {@code device}: a slot, or its own.
+   */
+  int acquireIndex(Event.EncounterSlice slice, ReplayDevice device) throws InterruptedException {
+    boolean batchable =
+        device.isPassiveRelay()
+            && slice.peer() == device.getIndex()
+            && !slice.peerCrashes()
+            && settings.scenario().getLink(slice.link()).dutyCycle() == 1;
+    Batch batch = batches.get(device);
+    if (batch != null
+        && (!batchable
+            || slice.timeSeconds() - batch.startSeconds >= BATCH_SECONDS
+            || batch.visitors.size() == MAX_VISIT_COUNT
+            || batch.visitors.contains(slice.node()))) {
+      endBatch(device);
+      batch = null;
+    }
+    if (!batchable) {
+      return device.getIndex();
+    }
+    if (batch == null) {
+      batch = new Batch(slice.timeSeconds(), new IntArrayList(), new IntArrayList());
+      batches.put(device, batch);
+      scheduler.submit(() -> device.freezeLog(slice.timeSeconds()), device.getIndex());
+    }
+    int slot = settings.nodeCount() + (slotIndex++ & (SLOT_COUNT - 1));
+    batch.visitors.add(slice.node());
+    batch.slots.add(slot);
+    scheduler.submit(() -> {}, device.getIndex(), slot);
+    return slot;
+  }
+
+  /** Makes the next task of {@code device} wait for the visits of its open batch, if it has one. */
+  void endBatch(ReplayDevice device) throws InterruptedException {
+    Batch batch = batches.remove(device);
+    if (batch != null) {
+      for (int slot : batch.slots.toArray()) {
+        scheduler.submit(() -> {}, device.getIndex(), slot);
+      }
+      scheduler.submit(device::unfreezeLog, device.getIndex());
+    }
+  }
+}
