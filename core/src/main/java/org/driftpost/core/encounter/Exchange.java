@@ -201,6 +201,10 @@ final class Exchange implements Link.Handler {
 
   @Override
   public byte @Nullable [] pollRecord() {
+    return platform.listener().pollRecord(this::pollOwnRecord);
+  }
+
+  private byte @Nullable [] pollOwnRecord() {
     byte[] record = selectRecord();
     drained = record == null;
     if (record != null) {

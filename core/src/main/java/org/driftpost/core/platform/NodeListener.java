@@ -1,7 +1,9 @@
 package org.driftpost.core.platform;
 
+import java.util.function.Supplier;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives a node's events, on the calling thread. A listener must not call the node. Events
@@ -49,4 +51,9 @@ public interface NodeListener {
   /** The node sent or received a plaintext record on the link with {@code handshakeHash}. */
   default void onRecord(
       byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {}
+
+  /** Returns the next record to send. The fault simulator overrides it to make a node Byzantine. */
+  default byte @Nullable [] pollRecord(Supplier<byte @Nullable []> source) {
+    return source.get();
+  }
 }

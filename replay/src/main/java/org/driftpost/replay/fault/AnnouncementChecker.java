@@ -21,14 +21,14 @@ final class AnnouncementChecker implements Device.Observer {
 
   private static final int COMPARED_PAGE_COUNT = 8;
 
-  private final World world;
+  private final SimulationContext context;
   private final String deviceName;
 
   /** The sorted values of the latest records, for each kind. */
   private final Map<Statistic, Deque<int[]>> recentValues = new EnumMap<>(Statistic.class);
 
-  AnnouncementChecker(World world, String deviceName) {
-    this.world = world;
+  AnnouncementChecker(SimulationContext context, String deviceName) {
+    this.context = context;
     this.deviceName = deviceName;
   }
 
@@ -50,7 +50,7 @@ final class AnnouncementChecker implements Device.Observer {
     int[] values = sentValues.sorted().distinct().toArray();
     Deque<int[]> recentPages = recentValues.computeIfAbsent(kind, unused -> new ArrayDeque<>());
     for (int[] earlier : recentPages) {
-      world.count(kind);
+      context.count(kind);
       // For independent values, P(at least k shared) <= mean^k / k!.
       double mean = (double) values.length * earlier.length / (1L << valueBits);
       double probability = 1;

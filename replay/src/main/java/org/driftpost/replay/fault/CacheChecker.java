@@ -1,6 +1,8 @@
 package org.driftpost.replay.fault;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,8 +21,19 @@ import org.driftpost.core.model.RemovalReason;
  * what private travel erased stays erased.
  */
 final class CacheChecker implements Device.Observer {
-  /** What the devices of one run have sealed and delivered. */
+  record Sealed(long address, int zone, int epoch) {}
+
+  /** What the devices of one run have sealed, sent and delivered. */
   static final class History {
+    final List<Sealed> envelopes = new ArrayList<>();
+    final List<byte[]> sentRecords = new ArrayList<>();
+
+    /** The envelopes of Byzantine peers, whose vaccines nobody knows. */
+    final Set<Long> undeliverableAddresses = new HashSet<>();
+
+    /** Set during an encounter with a peer that has only such envelopes. */
+    boolean flooding;
+
     private final Map<Long, Long> messageIdsByAddress = new HashMap<>();
     private final Set<Long> deliveredMessageIds = new HashSet<>();
     private final Collection<Message> messages;
@@ -38,9 +51,9 @@ final class CacheChecker implements Device.Observer {
     }
   }
 
-  private final World world;
+  private final SimulationContext context;
   private final Device device;
-  private final Forger forger;
+  
   private final History history;
   private final Set<Long> erasedAddresses = new HashSet<>();
 
@@ -50,17 +63,19 @@ final class CacheChecker implements Device.Observer {
   /** Set while the node handles cache copies among which none can be its own message. */
   private boolean handlingForgedCopies;
 
-  CacheChecker(World world, Device device, Forger forger, History history) {
-    this.world = world;
+  CacheChecker(SimulationContext context, Device device,  History history) {
+    this.context = context;
     this.device = device;
-    this.forger = forger;
+    
     this.history = history;
   }
 
   @Override
   public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
-    world.log(() -> device.name + " seals message " + messageId + " as " + address);
+    context.log(() -> device.name + " seals message " + messageId + " as " + address);
     stagedMessageIds.put(address, messageId);
+int epoch = (int) (device.clock.getWallMillis() / SimulationContext.DAY_MILLIS);
+history.envelopes.add(new Sealed(address, destinationZone, epoch));
   }
 
   @Override
@@ -81,11 +96,11 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
-    handlingForgedCopies = false;
+    handlingForgedCopies = !sent && history.flooding && buffer[offset] == RecordKind.COPIES;
     if (sent) {
-      countRecord(buffer[offset]);
-    } else if (buffer[offset] == RecordKind.COPIES) {
-      handlingForgedCopies = areAllForged(ByteBuffer.wrap(buffer, offset + 1, length - 1));
+      history.sentRecords.add(Arrays.copyOfRange(buffer, offset, offset + length));
+      context.countIf(buffer[offset] == RecordKind.COPIES, Statistic.RECORDS_OF_CACHE_COPIES);
+context.countIf(buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOADED_BLOCKS);
     }
   }
 
@@ -109,8 +124,8 @@ final class CacheChecker implements Device.Observer {
   @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     if (reason == RemovalReason.VACCINATED) {
-      world.count(Statistic.VACCINATED_COPIES);
-      if (forger.isForged(address) || history.holdsUndeliveredMessage(address)) {
+      context.count(Statistic.VACCINATED_COPIES);
+      if (history.undeliverableAddresses.contains(address) || history.holdsUndeliveredMessage(address)) {
         throw new Violation("vaccine", device.name + " deletes undelivered envelope " + address);
       }
     }
@@ -118,7 +133,7 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void handlePrivateTravel(Set<Long> carriedAddresses) {
-    world.count(Statistic.PRIVATE_JOURNEYS);
+    context.count(Statistic.PRIVATE_JOURNEYS);
     erasedAddresses.addAll(carriedAddresses);
   }
 
@@ -135,23 +150,5 @@ final class CacheChecker implements Device.Observer {
             throw new Violation("P6", device.name + " keeps " + address + " after private travel");
           }
         });
-  }
-
-  private void countRecord(byte kind) {
-    switch (kind) {
-      case RecordKind.COPIES -> world.count(Statistic.RECORDS_OF_CACHE_COPIES);
-      case RecordKind.UPLOAD -> world.count(Statistic.RECORDS_OF_WRAPPED_ITEMS);
-      default -> {}
-    }
-  }
-
-  private boolean areAllForged(ByteBuffer body) {
-    try {
-      Batch batch = Batch.decodeCopies(body);
-      return Arrays.stream(batch.offsets())
-          .allMatch(start -> forger.isForged(Envelope.getAddress(batch.buffer(), start)));
-    } catch (MalformedDataException e) {
-      return false;
-    }
   }
 }

@@ -12,7 +12,7 @@ import org.driftpost.core.time.NodeClock;
 
 /** P3: a message is delivered and handed out at most once, intact, and before its expiry. */
 final class DeliveryChecker implements Device.Observer {
-  private final World world;
+  private final SimulationContext context;
   private final Device device;
   private final Map<String, Message> messagesByText;
 
@@ -25,19 +25,21 @@ final class DeliveryChecker implements Device.Observer {
   private final Map<Long, Long> committedDeliveries = new HashMap<>();
   private boolean inboxChanged;
 
-  DeliveryChecker(World world, Device device, Map<String, Message> messagesByText) {
-    this.world = world;
+  DeliveryChecker(SimulationContext context, Device device, Map<String, Message> messagesByText) {
+    this.context = context;
     this.device = device;
     this.messagesByText = messagesByText;
   }
 
   @Override
   public void onMessageDelivered(long messageId) {
-    world.log(() -> device.name + " delivers " + messageId);
+    context.log(() -> device.name + " delivers " + messageId);
     long wallMillis = device.clock.getWallMillis();
     // A damaged clock record leaves the node only its build date to compare with.
     long earliestMillis =
-        device.damaged ? NodeClock.EARLIEST_SECONDS * 1000 : World.START_MILLIS - World.HOUR_MILLIS;
+        device.damaged
+            ? NodeClock.EARLIEST_SECONDS * 1000
+            : SimulationContext.START_MILLIS - SimulationContext.HOUR_MILLIS;
     if (wallMillis < earliestMillis) {
       throw new Violation("P3", device.name + " delivers with a clock from before its creation");
     }
@@ -56,7 +58,7 @@ final class DeliveryChecker implements Device.Observer {
       if (message == null || !message.mayBeRepeated()) {
         throw new Violation("P3", device.name + " delivers message " + messageId + " twice");
       }
-      world.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
+      context.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
     }
     if (message != null) {
       message.held |= message.createdSeconds > wallMillis / 1000 + Message.MAX_LEAD_SECONDS;
@@ -107,7 +109,7 @@ final class DeliveryChecker implements Device.Observer {
           && message.delivered
           && !message.handedOut
           && !message.recipientLostData
-          && world.nowMillis / 1000 < message.getExpirySeconds()
+          && context.nowMillis / 1000 < message.getExpirySeconds()
           && !listed.contains(message)) {
         throw new Violation("P3", message + " was delivered, but is gone from the inbox");
       }
@@ -155,7 +157,7 @@ final class DeliveryChecker implements Device.Observer {
       }
       if (deliveredSeconds != null && !message.delivered) {
         message.delivered = true;
-        world.count(Statistic.DELIVERIES);
+        context.count(Statistic.DELIVERIES);
       }
     }
     inboxChanged = false;

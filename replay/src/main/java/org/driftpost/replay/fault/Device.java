@@ -10,6 +10,7 @@ import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
@@ -58,6 +59,9 @@ final class Device {
 
   FaultyStorage storage;
 
+  /** The code with which the owner enrolls the device, or null for none. */
+  @Nullable EnrollmentCode code;
+
   /** Whether the disk has had a damaged region. A disk has at most one. */
   boolean damaged;
 
@@ -73,7 +77,7 @@ final class Device {
   /** Counts the restarts. An encounter belongs to one generation. */
   int generation;
 
-  private final World world;
+  private final SimulationContext context;
   private final Topology topology;
   private final long capacityBytes;
   private @Nullable Node node;
@@ -81,32 +85,38 @@ final class Device {
   private int site;
   private boolean restorePending;
 
-  Device(World world, Topology topology, String name, Role role, long capacityBytes, int site) {
-    this.world = world;
+  Device(
+      SimulationContext context,
+      Topology topology,
+      String name,
+      Role role,
+      long capacityBytes,
+      int site) {
+    this.context = context;
     this.topology = topology;
     this.name = name;
     this.role = role;
     this.capacityBytes = capacityBytes;
     this.site = site;
     homeSite = site;
-    travelsPrivately = role == Role.PHONE && world.drawChance(0.2);
-    clock = new FaultyClock(world);
-    storage = new FaultyStorage(world, capacityBytes, world.random.nextBoolean());
+    code = role == Role.PHONE ? topology.findCode(site) : null;
+    travelsPrivately = role == Role.PHONE && context.drawChance(0.2);
+    clock = new FaultyClock(context);
+    storage = new FaultyStorage(context, capacityBytes, context.random.nextBoolean());
   }
 
-  void createNode() {
+  Device createNode() {
     generation++;
     node = Node.create(createPlatform(), role, capacityBytes, topology.network);
     enrollIfNeeded();
     node.setPosition(Topology.getPosition(site));
     node.setPrivateTravel(travelsPrivately);
+    return this;
   }
 
   /** Enrolls a new phone, or one whose enrollment record was damaged. */
   void enrollIfNeeded() {
-    EnrollmentCode code = topology.findCode(homeSite);
     if (code != null
-        && role == Role.PHONE
         && getNode().getStatus().enrollment().state() == EnrollmentStatus.State.MISSING) {
       getNode().enroll(code);
     }
@@ -139,9 +149,44 @@ final class Device {
     return false;
   }
 
+  /** Repeats {@code action} after each crash, as an owner does. Returns false if it is refused. */
+  boolean retryCall(Consumer<Node> action) {
+    try {
+      while (!callNode(action)) {
+        context.log(() -> name + " repeats the call");
+      }
+      return true;
+    } catch (RefusedException e) {
+      context.log(() -> name + " refuses: " + e.getMessage());
+      return false;
+    }
+  }
+
+  void scheduleDiskFault(boolean allowsErrors) {
+    if (allowsErrors && context.drawChance(0.2)) {
+      storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, context.drawSkewed(12));
+    } else if (context.drawChance(0.6)) {
+      storage.scheduleFault(FaultyStorage.Fault.CRASH, context.drawSkewed(20));
+    }
+  }
+
+  /** Cancels the scheduled fault. Half of the crashes that have not occurred yet occur now. */
+  void endDiskFault() {
+    if (storage.cancelFault() == FaultyStorage.Fault.CRASH && context.random.nextBoolean()) {
+      crash();
+    }
+  }
+
+  /** Gives both devices a fix at this one's site, or at the other's if that is a relay. */
+  void colocateWith(Device other) {
+    int commonSite = other.role == Role.RELAY ? other.site : site;
+    moveTo(commonSite);
+    other.moveTo(commonSite);
+  }
+
   /** Gives the node a new fix. */
   void moveTo(int newSite) {
-    world.log(() -> name + " is at site " + newSite);
+    context.log(() -> name + " is at site " + newSite);
     site = newSite;
     callNode(this::setPosition);
   }
@@ -153,7 +198,7 @@ final class Device {
 
   private void setPosition(Node current) {
     if (isChangingZone(current)) {
-      world.count(Statistic.ZONE_CHANGES);
+      context.count(Statistic.ZONE_CHANGES);
       if (travelsPrivately && !damaged) {
         Set<Long> addresses = new HashSet<>();
         current.forEachEnvelope((address, zone, count) -> addresses.add(address));
@@ -195,12 +240,12 @@ final class Device {
     restoreSeconds = Long.MAX_VALUE;
     lowerRestoreSeconds();
     // The node refuses messages from the second of the restore too.
-    world.nowMillis += 1000;
+    context.nowMillis += 1000;
   }
 
   /** Call it after a call that finishes a pending restore, or corrects its time, if it can. */
   void lowerRestoreSeconds() {
-    if (restoreSeconds > world.nowMillis / 1000 && getNode().getStatus().clockTrusted()) {
+    if (restoreSeconds > context.nowMillis / 1000 && getNode().getStatus().clockTrusted()) {
       // The node uses its confirmed time if that is later than the wall clock.
       NodeClock nodeClock =
           new NodeClock(clock, RecordStore.open(storage.copy(), NodeListener.NONE));
@@ -211,7 +256,7 @@ final class Device {
 
   /** Replaces the disk by an empty one, on which the node must not start by itself. */
   void replaceDisk() {
-    storage = new FaultyStorage(world, capacityBytes, storage.canRunOutOfSpace());
+    storage = new FaultyStorage(context, capacityBytes, storage.canRunOutOfSpace());
     try {
       Node.open(createPlatform());
       throw new Violation("store", name + " opened an empty disk");
@@ -225,7 +270,7 @@ final class Device {
 
   /** Returns a second device that runs on an image of this one's disk, and is not told so. */
   Device startClone() {
-    Device clone = new Device(world, topology, name + "-clone", role, capacityBytes, site);
+    Device clone = new Device(context, topology, name + "-clone", role, capacityBytes, site);
     clone.storage = storage.copy();
     clone.damaged = damaged;
     return clone;
@@ -236,15 +281,15 @@ final class Device {
   }
 
   private void stopProcess() {
-    boolean powerLoss = world.drawChance(POWER_LOSS_PROBABILITY);
-    world.log(() -> name + (powerLoss ? " loses power" : " is killed"));
-    world.count(powerLoss ? Statistic.POWER_LOSSES : Statistic.PROCESS_KILLS);
+    boolean powerLoss = context.drawChance(POWER_LOSS_PROBABILITY);
+    context.log(() -> name + (powerLoss ? " loses power" : " is killed"));
+    context.count(powerLoss ? Statistic.POWER_LOSSES : Statistic.PROCESS_KILLS);
     node = null;
     if (powerLoss) {
       storage.losePower();
       clock.reboot();
     }
-    if (world.drawChance(CACHE_LOSS_PROBABILITY)) {
+    if (context.drawChance(CACHE_LOSS_PROBABILITY)) {
       storage.loseCacheFiles();
     }
   }
@@ -256,10 +301,10 @@ final class Device {
     boolean errorScheduled = storage.hasInjectedError();
     while (true) {
       storage.cancelFault();
-      if (world.drawChance(RECOVERY_CRASH_PROBABILITY)) {
-        storage.scheduleFault(FaultyStorage.Fault.CRASH, world.drawSkewed(12));
-      } else if (world.drawChance(RECOVERY_ERROR_PROBABILITY)) {
-        storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, world.drawSkewed(8));
+      if (context.drawChance(RECOVERY_CRASH_PROBABILITY)) {
+        storage.scheduleFault(FaultyStorage.Fault.CRASH, context.drawSkewed(12));
+      } else if (context.drawChance(RECOVERY_ERROR_PROBABILITY)) {
+        storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, context.drawSkewed(8));
         errorScheduled = true;
       }
       storage.clearInjectedError();
@@ -275,7 +320,7 @@ final class Device {
         storage.clearInjectedError();
         return;
       } catch (Crash e) {
-        world.count(Statistic.CRASHES_DURING_RECOVERY);
+        context.count(Statistic.CRASHES_DURING_RECOVERY);
         stopProcess();
         reloadsItself = false;
       } catch (StorageException e) {
@@ -309,13 +354,13 @@ final class Device {
   }
 
   private void checkFailureWasInjected(StorageException failure) {
-    world.log(() -> name + ": " + failure.getMessage());
+    context.log(() -> name + ": " + failure.getMessage());
     if (!storage.hasInjectedError() && !damaged) {
       throw new Violation("store", name + " failed on a healthy disk: " + failure.getMessage());
     }
   }
 
   private Platform createPlatform() {
-    return new Platform(storage, clock, world.createRandomSource(), new ListenerList(observers));
+    return new Platform(storage, clock, context.createRandomSource(), new ListenerList(observers));
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskCountChecker implements Device.Observer {
 
-  private final World world;
+  private final SimulationContext context;
   private final Device device;
   private final HandoffChecker handoffs;
   private final List<Step> stagedSteps = new ArrayList<>();
@@ -43,8 +43,8 @@ final class DiskCountChecker implements Device.Observer {
   private boolean diskReplaced;
   private @Nullable Violation recoveryViolation;
 
-  DiskCountChecker(World world, Device device, HandoffChecker handoffs) {
-    this.world = world;
+  DiskCountChecker(SimulationContext context, Device device, HandoffChecker handoffs) {
+    this.context = context;
     this.device = device;
     this.handoffs = handoffs;
   }
@@ -62,10 +62,10 @@ final class DiskCountChecker implements Device.Observer {
   @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     boolean counted = Objects.equals(unexplainedAddress, address);
-    world.log(
+    context.log(
         () -> device.name + " removes " + address + ": " + reason + (counted ? ", counted" : ""));
     if (reason == RemovalReason.EVICTED) {
-      world.count(counted ? Statistic.EVICTIONS_OF_COUNTED_COPIES : Statistic.EVICTIONS);
+      context.count(counted ? Statistic.EVICTIONS_OF_COUNTED_COPIES : Statistic.EVICTIONS);
     }
     if (counted
         && (reason == RemovalReason.HANDED_OVER || reason == RemovalReason.ADJUSTED_TO_ZERO)) {
@@ -79,7 +79,7 @@ final class DiskCountChecker implements Device.Observer {
   @Override
   public void onHandoffStep(long id, long address, HandoffStep kind, int givenCount, int change) {
     Step step = new Step(id, address, kind, givenCount, change);
-    world.log(() -> device.name + " stages " + step);
+    context.log(() -> device.name + " stages " + step);
     unexplainedAddress = null;
     stagedSteps.add(step);
     if (handoffs.peerUnchecked || device.damaged) {

@@ -10,7 +10,6 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
-import org.driftpost.replay.fault.FaultyStorage.Fault;
 
 /** The first part of a run: random sends, encounters and waits, most of them under a fault. */
 final class FaultPhase {
@@ -19,54 +18,54 @@ final class FaultPhase {
   private static final List<Integer> TTLS_SECONDS =
       List.of(20, 600, 3 * 3600, Envelope.MAX_TTL_SECONDS, Envelope.MAX_TTL_SECONDS);
 
-  private final World world;
+  private final SimulationContext context;
   private final Population population;
   private final Map<Device, FaultyStorage> backups = new LinkedHashMap<>();
 
   // Each run enables only some kinds of fault, since one kind can mask the effects of another.
   private final boolean hasClockFaults;
   private final boolean hasDataLoss;
-  private final boolean hasLyingPeers;
+  private final boolean hasByzantinePeers;
   private final boolean hasDiskErrors;
   private final boolean hasCacheDamage;
   private final long maxWaitMillis;
 
-  FaultPhase(World world, Population population) {
-    this.world = world;
+  FaultPhase(SimulationContext context, Population population) {
+    this.context = context;
     this.population = population;
-    hasClockFaults = world.drawChance(0.35);
-    hasDataLoss = world.drawChance(0.3);
-    hasLyingPeers = world.drawChance(0.4);
-    hasDiskErrors = world.drawChance(0.5);
-    hasCacheDamage = world.drawChance(0.3);
-    maxWaitMillis = world.drawElement(List.of(60_000L, 4 * World.HOUR_MILLIS, World.DAY_MILLIS));
+    hasClockFaults = context.drawChance(0.35);
+    hasDataLoss = context.drawChance(0.3);
+    hasByzantinePeers = context.drawChance(0.4);
+    hasDiskErrors = context.drawChance(0.5);
+    hasCacheDamage = context.drawChance(0.3);
+    maxWaitMillis =
+        context.drawElement(
+            List.of(60_000L, 4 * SimulationContext.HOUR_MILLIS, SimulationContext.DAY_MILLIS));
   }
 
   void run() {
-    if (hasLyingPeers && world.drawChance(0.4)) {
-      fillStore(world.drawElement(population.devices));
+    if (hasByzantinePeers && context.drawChance(0.4)) {
+      fillStore(context.drawElement(population.devices));
     }
     for (int step = 0; step < STEP_COUNT; step++) {
-      Device device = world.drawElement(population.devices);
-      if (hasClockFaults && world.drawChance(0.15)) {
+      Device device = context.drawElement(population.devices);
+      if (hasClockFaults && context.drawChance(0.15)) {
         injectClockFault(device);
       }
-      if (hasDataLoss && world.drawChance(0.15)) {
+      if (hasDataLoss && context.drawChance(0.15)) {
         injectDataLoss(device);
       }
-      if (hasCacheDamage && world.drawChance(0.3) && device.storage.damageCacheFile()) {
-        world.log(() -> device.name + " has a damaged cache file");
-        world.count(Statistic.DAMAGED_CACHE_FILES);
+      if (hasCacheDamage && context.drawChance(0.3) && device.storage.damageCacheFile()) {
+        context.log(() -> device.name + " has a damaged cache file");
+        context.count(Statistic.DAMAGED_CACHE_FILES);
       }
       scheduleDiskFault(device);
       runAction(device);
       if (step % 2 == 0) {
         device.callNode(Node::handleIdle);
       }
-      if (device.storage.cancelFault() == Fault.CRASH && world.random.nextBoolean()) {
-        device.crash();
-      }
-      if (world.drawChance(0.5)) {
+      device.endDiskFault();
+      if (context.drawChance(0.5)) {
         device.storage.removeSpaceLimit();
       }
       population.checkChangedInboxes();
@@ -74,31 +73,27 @@ final class FaultPhase {
   }
 
   private void scheduleDiskFault(Device device) {
-    if (hasDiskErrors && world.drawChance(0.08)) {
-      world.log(() -> device.name + " has a full disk");
-      device.storage.limitFreeSpace(world.drawSkewed(4000));
+    if (hasDiskErrors && context.drawChance(0.08)) {
+      context.log(() -> device.name + " has a full disk");
+      device.storage.limitFreeSpace(context.drawSkewed(4000));
     }
-    if (hasDiskErrors && world.drawChance(0.2)) {
-      device.storage.scheduleFault(Fault.IO_ERROR, world.drawSkewed(12));
-    } else if (world.drawChance(0.6)) {
-      device.storage.scheduleFault(Fault.CRASH, world.drawSkewed(20));
-    }
+    device.scheduleDiskFault(hasDiskErrors);
   }
 
   private void runAction(Device device) {
-    int draw = world.random.nextInt(100);
+    int draw = context.random.nextInt(100);
     if (draw < 28 && device.role == Role.PHONE) {
-      for (int i = world.drawSkewed(4); i >= 0; i--) {
+      for (int i = context.drawSkewed(4); i >= 0; i--) {
         sendMessage(device);
       }
     } else if (draw < 38 && device.role == Role.PHONE) {
       population.receiveMessages(device);
     } else if (draw < 50) {
-      world.nowMillis += world.random.nextLong(maxWaitMillis);
+      context.nowMillis += context.random.nextLong(maxWaitMillis);
     } else if (draw < 58 && device.role == Role.PHONE && population.siteCount > 1) {
       travel(device);
-    } else if (draw >= 90 && hasLyingPeers) {
-      meetLyingPeer(device, false);
+    } else if (draw >= 90 && hasByzantinePeers) {
+      meetByzantinePeer(device, false);
     } else {
       meetDevices(device);
     }
@@ -106,35 +101,37 @@ final class FaultPhase {
 
   /** Visits another device's home, and states a trip, which makes peers give it copies. */
   private void travel(Device phone) {
-    Device host = population.drawOther(population.devices, phone);
-    Position destination = Topology.getPosition(world.drawElement(population.phones).homeSite);
+    Device host = context.drawOther(population.devices, phone);
+    Position destination = Topology.getPosition(context.drawElement(population.phones).homeSite);
     int zone = population.network.getZoneMap().findZone(destination);
-    world.log(() -> phone.name + " visits " + host.name + " on a trip to zone " + zone);
+    context.log(() -> phone.name + " visits " + host.name + " on a trip to zone " + zone);
     phone.moveTo(host.homeSite);
     phone.callNode(
         node ->
             node.setTrip(
-                zone, (world.nowMillis + world.random.nextLong(6 * World.HOUR_MILLIS)) / 1000));
+                zone,
+                (context.nowMillis + context.random.nextLong(6 * SimulationContext.HOUR_MILLIS))
+                    / 1000));
     meetDevices(phone);
   }
 
   private void sendMessage(Device sender) {
-    Device recipient = population.drawOther(population.phones, sender);
-    population.sendMessage(sender, recipient, world.drawElement(TTLS_SECONDS));
+    Device recipient = context.drawOther(population.phones, sender);
+    population.sendMessage(sender, recipient, context.drawElement(TTLS_SECONDS));
   }
 
   /** Opens up to three links, which may share a device, repeat a pair or form a cycle. */
   private void meetDevices(Device first) {
-    LinkGroup links = new LinkGroup(world, drawConditions());
+    LinkGroup links = new LinkGroup(context, LinkGroup.Conditions.draw(context));
     Device current = first;
-    for (int i = world.drawElement(List.of(1, 1, 1, 2, 3)); i > 0; i--) {
-      Device next = population.drawOther(population.devices, current);
+    for (int i = context.drawElement(List.of(1, 1, 1, 2, 3)); i > 0; i--) {
+      Device next = context.drawOther(population.devices, current);
       positionDevices(current, next);
-      boolean initiator = world.random.nextBoolean();
+      boolean initiator = context.random.nextBoolean();
       links.addLink(
           initiator ? current : next,
           initiator ? next : current,
-          world.drawElement(Population.LINKS));
+          context.drawElement(LinkGroup.LINKS));
       current = next;
     }
     links.run(this::interruptLinks);
@@ -142,99 +139,93 @@ final class FaultPhase {
 
   /** A move ends the links that a device has, so a group of links mostly stays at one site. */
   private void positionDevices(Device current, Device next) {
-    if (current.getSite() == next.getSite() && world.drawChance(0.3)) {
-      world.count(Statistic.LINKS_WITHOUT_A_NEW_FIX);
-    } else if (current.getSite() != next.getSite() && world.drawChance(0.15)) {
-      world.count(Statistic.TUNNELLED_LINKS);
+    if (current.getSite() == next.getSite() && context.drawChance(0.3)) {
+      context.count(Statistic.LINKS_WITHOUT_A_NEW_FIX);
+    } else if (current.getSite() != next.getSite() && context.drawChance(0.15)) {
+      context.count(Statistic.TUNNELLED_LINKS);
     } else {
-      Population.colocateDevices(current, next);
+      current.colocateWith(next);
     }
-  }
-
-  private LinkGroup.Conditions drawConditions() {
-    boolean noisy = world.drawChance(0.4);
-    return new LinkGroup.Conditions(
-        noisy ? world.random.nextDouble(0.25) : 0,
-        noisy ? world.random.nextDouble(0.15) : 0,
-        noisy ? world.random.nextDouble(0.5) : 0,
-        world.drawChance(0.5) ? 1 + world.random.nextInt(40) : 200);
   }
 
   private void interruptLinks() {
     population.checkChangedInboxes();
-    int draw = world.random.nextInt(1000);
+    int draw = context.random.nextInt(1000);
     if (draw < 5) {
-      world.count(Statistic.PAUSES);
-      world.nowMillis += world.drawSkewed((int) (3 * World.HOUR_MILLIS));
+      context.count(Statistic.PAUSES);
+      context.nowMillis += context.drawSkewed((int) (3 * SimulationContext.HOUR_MILLIS));
     } else if (draw < 10) {
-      sendMessage(world.drawElement(population.phones));
+      sendMessage(context.drawElement(population.phones));
     } else if (draw < 15) {
-      population.receiveMessages(world.drawElement(population.phones));
+      population.receiveMessages(context.drawElement(population.phones));
     } else if (draw < 19) {
-      world.drawElement(population.devices).crash();
+      context.drawElement(population.devices).crash();
     } else if (draw < 22) {
-      world.drawElement(population.phones).moveTo(world.random.nextInt(population.siteCount));
+      context.drawElement(population.phones).moveTo(context.random.nextInt(population.siteCount));
     } else if (draw < 25 && hasClockFaults) {
-      injectClockFault(world.drawElement(population.devices));
+      injectClockFault(context.drawElement(population.devices));
     }
   }
 
   /** Floods the device until it declines or evicts. */
   private void fillStore(Device device) {
     for (int i = 0; i < FLOOD_ENCOUNTER_COUNT; i++) {
-      meetLyingPeer(device, true);
+      meetByzantinePeer(device, true);
     }
   }
 
-  private void meetLyingPeer(Device device, boolean floods) {
-    world.log(() -> device.name + " meets a lying peer");
-    world.count(Statistic.LYING_PEERS);
-    if (floods || world.drawChance(0.7)) {
+  private void meetByzantinePeer(Device device, boolean floods) {
+    context.log(() -> device.name + " meets a Byzantine peer");
+    context.count(Statistic.BYZANTINE_PEERS);
+    if (floods || context.drawChance(0.7)) {
       device.moveTo(device.getSite());
     }
-    LinkProperties link = floods ? Population.LINKS.get(1) : world.drawElement(Population.LINKS);
+    LinkProperties link = floods ? LinkGroup.FAST_LINK : context.drawElement(LinkGroup.LINKS);
     LinkGroup links =
-        new LinkGroup(world, floods ? LinkGroup.Conditions.PERFECT : drawConditions());
-    links.addLink(
-        new LyingPeer(world, population, device, link, floods),
-        new DeviceLinkEnd(device, link, false));
+        new LinkGroup(
+            context, floods ? LinkGroup.Conditions.PERFECT : LinkGroup.Conditions.draw(context));
+    links.addLink(new ByzantinePeer(context, population, device, floods).device, device, link);
     population.handoffChecker.peerUnchecked = true;
+    population.history.flooding = floods;
     links.run(population::checkChangedInboxes);
     population.handoffChecker.peerUnchecked = false;
+    population.history.flooding = false;
   }
 
   private void injectClockFault(Device device) {
-    world.count(Statistic.CLOCK_FAULTS);
-    switch (world.random.nextInt(8)) {
-      case 0 -> device.clock.setError(365 * World.DAY_MILLIS, 0);
-      case 1 -> device.clock.setError(world.random.nextLong(2 * World.DAY_MILLIS), 0);
-      case 2 -> device.clock.setError(-world.random.nextLong(2 * World.DAY_MILLIS), 0);
-      case 3 -> device.clock.setError(-world.drawSkewed(600_000), 0);
-      case 4 -> device.clock.setError(0, world.random.nextDouble(-0.1, 0.1));
+    context.count(Statistic.CLOCK_FAULTS);
+    switch (context.random.nextInt(8)) {
+      case 0 -> device.clock.setError(365 * SimulationContext.DAY_MILLIS, 0);
+      case 1 -> device.clock.setError(context.random.nextLong(2 * SimulationContext.DAY_MILLIS), 0);
+      case 2 ->
+          device.clock.setError(-context.random.nextLong(2 * SimulationContext.DAY_MILLIS), 0);
+      case 3 -> device.clock.setError(-context.drawSkewed(600_000), 0);
+      case 4 -> device.clock.setError(0, context.random.nextDouble(-0.1, 0.1));
       case 5 -> {
-        device.clock.setError(-world.nowMillis, 0);
+        device.clock.setError(-context.nowMillis, 0);
         device.crash();
       }
       default -> device.clock.setError(0, 0);
     }
-    world.log(
-        () -> device.name + " has clock error " + (device.clock.getWallMillis() - world.nowMillis));
+    context.log(
+        () ->
+            device.name + " has clock error " + (device.clock.getWallMillis() - context.nowMillis));
   }
 
   private void injectDataLoss(Device device) {
     FaultyStorage backup = backups.get(device);
-    int draw = world.random.nextInt(10);
+    int draw = context.random.nextInt(10);
     if (draw < 5 && backup == null && !device.damaged) {
-      world.log(() -> device.name + " is backed up");
+      context.log(() -> device.name + " is backed up");
       backups.put(device, device.storage.copy());
       device.backupMessageCount = population.messagesByText.size();
     } else if (draw < 5 && backup != null) {
-      world.log(() -> device.name + " is restored");
-      world.count(Statistic.RESTORED_DISKS);
+      context.log(() -> device.name + " is restored");
+      context.count(Statistic.RESTORED_DISKS);
       device.restoreFrom(backup);
     } else if (draw < 7 && !device.damaged && device.storage.damageRegion()) {
-      world.log(() -> device.name + " has a damaged region");
-      world.count(Statistic.DAMAGED_REGIONS);
+      context.log(() -> device.name + " has a damaged region");
+      context.count(Statistic.DAMAGED_REGIONS);
       device.damaged = true;
       device.reportDataLoss(Device.DataLoss.DAMAGE);
     } else if (draw == 7) {
@@ -244,16 +235,16 @@ final class FaultPhase {
     }
   }
 
-  /** The clone meets only a lying peer, so that it announces without changing other devices. */
+  /** The clone meets only a Byzantine peer, so that it announces without changing other devices. */
   private void runClone(Device device) {
-    world.count(Statistic.CLONED_DISKS);
-    meetLyingPeer(device, false);
-    meetLyingPeer(population.startClone(device), false);
+    context.count(Statistic.CLONED_DISKS);
+    meetByzantinePeer(device, false);
+    meetByzantinePeer(population.startClone(device), false);
   }
 
   private void replaceDisk(Device device) {
-    world.log(() -> device.name + " gets an empty disk");
-    world.count(Statistic.EMPTY_DISKS);
+    context.log(() -> device.name + " gets an empty disk");
+    context.count(Statistic.EMPTY_DISKS);
     backups.remove(device);
     device.clock.setError(0, 0);
     device.replaceDisk();

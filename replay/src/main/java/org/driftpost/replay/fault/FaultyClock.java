@@ -7,10 +7,10 @@ final class FaultyClock implements Clock {
   private static final long SMALL_ERROR_MILLIS = 600_000;
 
   /** How long a lead must last before a node may believe it. */
-  private static final long PROBATION_MILLIS = 72 * World.HOUR_MILLIS;
+  private static final long CONFIRMATION_MILLIS = 72 * SimulationContext.HOUR_MILLIS;
 
-  private final World world;
-  private long bootMillis = World.START_MILLIS;
+  private final SimulationContext context;
+  private long bootMillis = SimulationContext.START_MILLIS;
   private long offsetMillis;
   private long driftStartMillis;
   private double driftRate;
@@ -18,31 +18,34 @@ final class FaultyClock implements Clock {
   private long maxWallMillis;
   private long setBackMillis = -1;
 
-  FaultyClock(World world) {
-    this.world = world;
+  FaultyClock(SimulationContext context) {
+    this.context = context;
   }
 
   void reboot() {
-    bootMillis = world.nowMillis;
+    bootMillis = context.nowMillis;
   }
 
   /** Sets the wall clock's error, which then grows by {@code driftRate} of the elapsed time. */
   void setError(long offsetMillis, double driftRate) {
     long previousWallMillis = getWallMillis();
     maxWallMillis = Math.max(maxWallMillis, previousWallMillis);
-    aheadMillis += previousWallMillis > world.nowMillis ? world.nowMillis - driftStartMillis : 0;
+    aheadMillis +=
+        previousWallMillis > context.nowMillis ? context.nowMillis - driftStartMillis : 0;
     this.offsetMillis = offsetMillis;
     this.driftRate = driftRate;
-    driftStartMillis = world.nowMillis;
+    driftStartMillis = context.nowMillis;
 
     if (getWallMillis() > 0 && getWallMillis() < maxWallMillis) {
-      setBackMillis = world.nowMillis;
+      setBackMillis = context.nowMillis;
     }
   }
 
-  /** Returns whether a past lead reached {@code seconds}, and may have lasted its probation. */
+  /**
+   * Returns whether a past lead reached {@code seconds}, and lasted long enough to be confirmed.
+   */
   boolean mayHaveConfirmed(long seconds) {
-    return aheadMillis >= PROBATION_MILLIS && maxWallMillis / 1000 >= seconds;
+    return aheadMillis >= CONFIRMATION_MILLIS && maxWallMillis / 1000 >= seconds;
   }
 
   boolean wasSetBackSince(long trueMillis) {
@@ -50,21 +53,21 @@ final class FaultyClock implements Clock {
   }
 
   long getTrueMillis() {
-    return world.nowMillis;
+    return context.nowMillis;
   }
 
   boolean isNearlyCorrect() {
-    return Math.abs(getWallMillis() - world.nowMillis) <= SMALL_ERROR_MILLIS;
+    return Math.abs(getWallMillis() - context.nowMillis) <= SMALL_ERROR_MILLIS;
   }
 
   @Override
   public long getWallMillis() {
-    long driftMillis = (long) ((world.nowMillis - driftStartMillis) * driftRate);
-    return world.nowMillis + offsetMillis + driftMillis;
+    long driftMillis = (long) ((context.nowMillis - driftStartMillis) * driftRate);
+    return context.nowMillis + offsetMillis + driftMillis;
   }
 
   @Override
   public long getMonotonicMillis() {
-    return world.nowMillis - bootMillis;
+    return context.nowMillis - bootMillis;
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.replay.fault;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -28,6 +30,11 @@ final class FaultyFile {
 
   int getSettledBytes() {
     return settledBytes;
+  }
+
+  boolean containsText(String text) {
+    return new String(cached, ISO_8859_1).contains(text)
+        || new String(durable, ISO_8859_1).contains(text);
   }
 
   FaultyFile copy() {

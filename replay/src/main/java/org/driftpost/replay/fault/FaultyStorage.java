@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class FaultyStorage implements Storage {
 
   private static final int MAX_DAMAGE_BYTES = 512;
 
-  private final World world;
+  private final SimulationContext context;
   private final long capacityBytes;
   private final boolean canRunOutOfSpace;
   private TreeMap<String, FaultyFile> files = new TreeMap<>();
@@ -33,15 +34,15 @@ final class FaultyStorage implements Storage {
   private long limitBytes = Long.MAX_VALUE;
   private boolean errorInjected;
 
-  FaultyStorage(World world, long capacityBytes, boolean canRunOutOfSpace) {
-    this.world = world;
+  FaultyStorage(SimulationContext context, long capacityBytes, boolean canRunOutOfSpace) {
+    this.context = context;
     this.capacityBytes = capacityBytes;
     this.canRunOutOfSpace = canRunOutOfSpace;
   }
 
   /** Returns an image of the files as they read now, with no fault scheduled. */
   FaultyStorage copy() {
-    FaultyStorage copy = new FaultyStorage(world, capacityBytes, canRunOutOfSpace);
+    FaultyStorage copy = new FaultyStorage(context, capacityBytes, canRunOutOfSpace);
     files.forEach((name, file) -> copy.files.put(name, file.copy()));
     copy.durableFiles.putAll(copy.files);
     return copy;
@@ -82,9 +83,9 @@ final class FaultyStorage implements Storage {
     candidates.putAll(files);
     TreeMap<String, FaultyFile> survivors = new TreeMap<>();
     for (String name : candidates.keySet()) {
-      FaultyFile file = (world.random.nextBoolean() ? files : durableFiles).get(name);
+      FaultyFile file = (context.random.nextBoolean() ? files : durableFiles).get(name);
       if (file != null) {
-        file.losePower(world.random);
+        file.losePower(context.random);
         survivors.put(name, file);
       }
     }
@@ -96,34 +97,34 @@ final class FaultyStorage implements Storage {
    * Overwrites part of a file, short of its last commit. Returns false if there is no such part.
    */
   boolean damageRegion() {
-    FaultyFile file = Objects.requireNonNull(files.get(world.drawElement(listFiles(false))));
+    FaultyFile file = Objects.requireNonNull(files.get(context.drawElement(listFiles(false))));
     if (file.getSettledBytes() == 0) {
       return false;
     }
-    int start = world.random.nextInt(file.getSettledBytes());
-    int length = Math.min(1 + world.drawSkewed(MAX_DAMAGE_BYTES), file.getSettledBytes() - start);
-    file.damage(start, length, world.random);
+    int start = context.random.nextInt(file.getSettledBytes());
+    int length = Math.min(1 + context.drawSkewed(MAX_DAMAGE_BYTES), file.getSettledBytes() - start);
+    file.damage(start, length, context.random);
     return true;
   }
 
   /** Overwrites part of a cache file. Returns false if there is none. */
   boolean damageCacheFile() {
     List<String> names = listFiles(true);
-    FaultyFile file = names.isEmpty() ? null : files.get(world.drawElement(names));
+    FaultyFile file = names.isEmpty() ? null : files.get(context.drawElement(names));
     if (file == null || file.getBytes().length == 0) {
       return false;
     }
-    int start = world.random.nextInt(file.getBytes().length);
-    int length = Math.min(1 + world.drawSkewed(MAX_DAMAGE_BYTES), file.getBytes().length - start);
-    file.damage(start, length, world.random);
+    int start = context.random.nextInt(file.getBytes().length);
+    int length = Math.min(1 + context.drawSkewed(MAX_DAMAGE_BYTES), file.getBytes().length - start);
+    file.damage(start, length, context.random);
     return true;
   }
 
   /** Deletes about half of the cache files, as a cleaner does while no process runs. */
   void loseCacheFiles() {
     for (String name : listFiles(true)) {
-      if (world.random.nextBoolean()) {
-        world.count(Statistic.LOST_CACHE_FILES);
+      if (context.random.nextBoolean()) {
+        context.count(Statistic.LOST_CACHE_FILES);
         files.remove(name);
         durableFiles.remove(name);
       }
@@ -134,6 +135,12 @@ final class FaultyStorage implements Storage {
     return files.keySet().stream()
         .filter(name -> name.startsWith(SharedStorage.CACHE_PREFIX) == cache)
         .toList();
+  }
+
+  /** Returns whether {@code text} is in a file, now or after a power loss. */
+  boolean containsText(String text) {
+    return Stream.concat(files.values().stream(), durableFiles.values().stream())
+        .anyMatch(file -> file.containsText(text));
   }
 
   long getTotalBytes() {
@@ -162,7 +169,7 @@ final class FaultyStorage implements Storage {
           "store", (totalBytes + length) + " bytes exceed the capacity of " + capacityBytes);
     }
     Fault fault = pollFault();
-    int offeredLength = fault == null ? length : world.random.nextInt(length + 1);
+    int offeredLength = fault == null ? length : context.random.nextInt(length + 1);
     int writtenLength = (int) Math.max(0, Math.min(offeredLength, limitBytes - totalBytes));
     files.computeIfAbsent(name, unused -> new FaultyFile()).append(source, offset, writtenLength);
     raiseFault(fault, Statistic.FAILED_WRITES);
@@ -201,7 +208,7 @@ final class FaultyStorage implements Storage {
     if (files.remove(name) == null) {
       throw new FileNotFoundException(name);
     }
-    world.count(Statistic.FILES_DELETED);
+    context.count(Statistic.FILES_DELETED);
   }
 
   @Override
@@ -221,12 +228,12 @@ final class FaultyStorage implements Storage {
 
   private void raiseFault(@Nullable Fault fault, Statistic errorStatistic) throws IOException {
     if (fault == Fault.CRASH) {
-      world.count(Statistic.CRASHES_INSIDE_A_DISK_OPERATION);
+      context.count(Statistic.CRASHES_INSIDE_A_DISK_OPERATION);
       throw new Crash();
     }
     if (fault == Fault.IO_ERROR) {
       errorInjected = true;
-      world.count(errorStatistic);
+      context.count(errorStatistic);
       throw new IOException("injected error: " + errorStatistic);
     }
   }

@@ -22,7 +22,7 @@ final class HandoffChecker {
     int totalChange;
   }
 
-  private final World world;
+  private final SimulationContext context;
   private final List<DiskCountChecker> disks = new ArrayList<>();
   private final Map<Long, Handoff> handoffs = new HashMap<>();
 
@@ -32,12 +32,12 @@ final class HandoffChecker {
   /** Set while the other side of the handoffs is not a checked device. */
   boolean peerUnchecked;
 
-  HandoffChecker(World world) {
-    this.world = world;
+  HandoffChecker(SimulationContext context) {
+    this.context = context;
   }
 
   DiskCountChecker addDevice(Device device) {
-    DiskCountChecker disk = new DiskCountChecker(world, device, this);
+    DiskCountChecker disk = new DiskCountChecker(context, device, this);
     disks.add(disk);
     return disk;
   }
@@ -74,9 +74,9 @@ final class HandoffChecker {
 
   void countHandoffs() {
     for (Handoff handoff : handoffs.values()) {
-      world.count(Statistic.HANDOFFS);
+      context.count(Statistic.HANDOFFS);
       if (!handoff.steps.contains(HandoffStep.FINAL_ADD)) {
-        world.count(Statistic.HANDOFFS_WITHOUT_FINAL_STEP);
+        context.count(Statistic.HANDOFFS_WITHOUT_FINAL_STEP);
       }
     }
   }

@@ -1,20 +1,77 @@
 package org.driftpost.replay.fault;
 
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkProperties;
 import org.jspecify.annotations.Nullable;
 
-/** One side of a simulated link. */
-interface LinkEnd {
-  /** Returns the next frame, or null if there is none now. */
-  byte @Nullable [] pollFrame();
+/** A device's side of a link: one encounter, which a restart of the device ends. */
+final class LinkEnd {
+  private final Device device;
+  private final LinkProperties properties;
+  private final byte[] frameBuffer;
+  private int generation;
+  private @Nullable Encounter encounter;
+  private int frameLength;
 
-  void handleFrame(byte[] frame);
+  LinkEnd(Device device, LinkProperties properties, boolean initiator) {
+    this.device = device;
+    this.properties = properties;
+    frameBuffer = new byte[properties.mtuBytes()];
+    if (initiator) {
+      generation = device.generation;
+      device.callNode(node -> encounter = node.startEncounter(properties));
+    }
+  }
 
-  /** Returns the time until {@link #handleTimeout} is due, or {@link Long#MAX_VALUE}. */
-  long getRemainingMillis();
+  byte @Nullable [] pollFrame() {
+    frameLength = 0;
+    callEncounter(open -> frameLength = open.pollTransmit(frameBuffer));
+    return frameLength == 0 ? null : Arrays.copyOf(frameBuffer, frameLength);
+  }
 
-  void handleTimeout();
+  void handleFrame(byte[] frame) {
+    if (findOpenEncounter() == null) {
+      // As in a daemon, a late or repeated frame from an unknown peer may start an encounter.
+      generation = device.generation;
+      encounter = null;
+      device.callNode(node -> encounter = node.acceptEncounter(properties, frame, frame.length));
+    } else {
+      callEncounter(open -> open.handleFrame(frame, frame.length));
+    }
+  }
 
-  boolean isIdle();
+  long getRemainingMillis() {
+    Encounter open = findOpenEncounter();
+    return open == null
+        ? Long.MAX_VALUE
+        : open.getDeadlineMillis() - device.clock.getMonotonicMillis();
+  }
 
-  void close();
+  void handleTimeout() {
+    callEncounter(Encounter::handleTimeout);
+  }
+
+  boolean isIdle() {
+    Encounter open = findOpenEncounter();
+    return open == null || open.isIdle();
+  }
+
+  void close() {
+    callEncounter(Encounter::close);
+  }
+
+  private @Nullable Encounter findOpenEncounter() {
+    return encounter == null || generation != device.generation || encounter.isClosed()
+        ? null
+        : encounter;
+  }
+
+  private void callEncounter(Consumer<Encounter> action) {
+    Encounter open = findOpenEncounter();
+    if (open != null) {
+      device.callNode(node -> action.accept(open));
+    }
+  }
 }

@@ -2,6 +2,7 @@ package org.driftpost.replay.fault;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 
 /** Links that are open at the same time. Their frames interleave in a random order. */
@@ -9,34 +10,52 @@ final class LinkGroup {
   /** The probability per frame of each fault, and the frame count after which all links vanish. */
   record Conditions(double loss, double repetition, double reordering, int maxFrameCount) {
     static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
+
+    static Conditions draw(SimulationContext context) {
+      boolean noisy = context.drawChance(0.4);
+      return new Conditions(
+          noisy ? context.random.nextDouble(0.25) : 0,
+          noisy ? context.random.nextDouble(0.15) : 0,
+          noisy ? context.random.nextDouble(0.5) : 0,
+          context.drawChance(0.5) ? 1 + context.random.nextInt(40) : 200);
+    }
   }
 
   /** The frames on their way from one end to the other. */
   private record Direction(LinkEnd source, LinkEnd target, List<byte[]> frames) {}
 
+  static final LinkProperties FAST_LINK = new LinkProperties(LinkKind.WIFI, 1400, 100_000);
+  static final LinkProperties GATEWAY_LINK = new LinkProperties(LinkKind.GATEWAY, 4096, 100_000);
+  static final List<LinkProperties> LINKS =
+      List.of(new LinkProperties(LinkKind.RADIO, 254, 2500), FAST_LINK);
+
   private static final int MAX_TIMEOUT_COUNT = 12;
   private static final int MAX_FRAMES_IN_FLIGHT = 8;
 
-  private final World world;
+  private final SimulationContext context;
   private final Conditions conditions;
   private final List<Direction> directions = new ArrayList<>();
 
-  LinkGroup(World world, Conditions conditions) {
-    this.world = world;
+  LinkGroup(SimulationContext context, Conditions conditions) {
+    this.context = context;
     this.conditions = conditions;
   }
 
-  void addLink(Device initiator, Device responder, LinkProperties properties) {
-    world.log(() -> initiator.name + " meets " + responder.name);
-    addLink(
-        new DeviceLinkEnd(initiator, properties, true),
-        new DeviceLinkEnd(responder, properties, false));
+  /** Runs one encounter at one site, on a fast link without faults. */
+  static void meetReliably(
+      SimulationContext context, Device first, Device second, Runnable interruption) {
+    first.colocateWith(second);
+    new LinkGroup(context, Conditions.PERFECT).addLink(first, second, FAST_LINK).run(interruption);
   }
 
-  void addLink(LinkEnd first, LinkEnd second) {
-    world.count(Statistic.ENCOUNTERS);
+  LinkGroup addLink(Device initiator, Device responder, LinkProperties properties) {
+    context.log(() -> initiator.name + " meets " + responder.name);
+    LinkEnd first = new LinkEnd(initiator, properties, true);
+    LinkEnd second = new LinkEnd(responder, properties, false);
+    context.count(Statistic.ENCOUNTERS);
     directions.add(new Direction(first, second, new ArrayList<>()));
     directions.add(new Direction(second, first, new ArrayList<>()));
+    return this;
   }
 
   /** Runs the links until they are idle or cut, with {@code interruption} after each frame. */
@@ -46,7 +65,7 @@ final class LinkGroup {
     while (frameCount < conditions.maxFrameCount) {
       if (transferFrame()) {
         frameCount++;
-        world.nowMillis += 5;
+        context.nowMillis += 5;
         interruption.run();
       } else if (timeoutCount++ == MAX_TIMEOUT_COUNT || !waitForTimeout()) {
         break;
@@ -58,18 +77,18 @@ final class LinkGroup {
       }
     }
     if (frameCount == conditions.maxFrameCount) {
-      world.count(Statistic.CUT_ENCOUNTERS);
+      context.count(Statistic.CUT_ENCOUNTERS);
     }
     directions.forEach(direction -> direction.source.close());
   }
 
   /** Takes one frame off a random direction. Returns false if no direction has one. */
   private boolean transferFrame() {
-    int firstIndex = world.random.nextInt(directions.size());
+    int firstIndex = context.random.nextInt(directions.size());
     for (int i = 0; i < directions.size(); i++) {
       Direction direction = directions.get((firstIndex + i) % directions.size());
       while (direction.frames.isEmpty()
-          || (direction.frames.size() < MAX_FRAMES_IN_FLIGHT && world.random.nextBoolean())) {
+          || (direction.frames.size() < MAX_FRAMES_IN_FLIGHT && context.random.nextBoolean())) {
         byte[] frame = direction.source.pollFrame();
         if (frame == null) {
           break;
@@ -88,7 +107,7 @@ final class LinkGroup {
     List<byte[]> frames = direction.frames;
     boolean reordered =
         frames.size() > 1 && drawFault(conditions.reordering, Statistic.REORDERED_FRAMES);
-    byte[] frame = frames.remove(reordered ? world.random.nextInt(1, frames.size()) : 0);
+    byte[] frame = frames.remove(reordered ? context.random.nextInt(1, frames.size()) : 0);
     if (drawFault(conditions.repetition, Statistic.REPEATED_FRAMES)) {
       frames.add(frame.clone());
     }
@@ -98,11 +117,7 @@ final class LinkGroup {
   }
 
   private boolean drawFault(double probability, Statistic statistic) {
-    boolean occurs = world.drawChance(probability);
-    if (occurs) {
-      world.count(statistic);
-    }
-    return occurs;
+    return context.countIf(context.drawChance(probability), statistic);
   }
 
   /** Advances time to the next deadline. Returns false if every end is idle. */
@@ -116,7 +131,7 @@ final class LinkGroup {
     if (idle || remainingMillis == Long.MAX_VALUE) {
       return false;
     }
-    world.nowMillis += Math.max(0, remainingMillis);
+    context.nowMillis += Math.max(0, remainingMillis);
     return true;
   }
 }

@@ -1,12 +1,19 @@
 package org.driftpost.replay.fault;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards the events that the checkers use to each of them. */
 record ListenerList(List<? extends NodeListener> listeners) implements NodeListener {
+  @Override
+  public void onMessengerChanged() {
+    listeners.forEach(NodeListener::onMessengerChanged);
+  }
+
   @Override
   public void onMessageDelivered(long messageId) {
     listeners.forEach(listener -> listener.onMessageDelivered(messageId));
@@ -50,5 +57,11 @@ record ListenerList(List<? extends NodeListener> listeners) implements NodeListe
   @Override
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
     listeners.forEach(listener -> listener.onRecord(handshakeHash, sent, buffer, offset, length));
+  }
+
+  /** Only a device whose first listener is a {@link ByzantinePeer} alters its records. */
+  @Override
+  public byte @Nullable [] pollRecord(Supplier<byte @Nullable []> source) {
+    return listeners.isEmpty() ? source.get() : listeners.get(0).pollRecord(source);
   }
 }

@@ -10,12 +10,12 @@ import org.driftpost.core.channel.api.SentMessage;
 
 /** P1: after any restart, the outbox holds each acknowledged message until delivery or expiry. */
 final class OutboxChecker implements Device.Observer {
-  private final World world;
+  private final SimulationContext context;
   private final Device device;
   private final Map<String, Message> messagesByText;
 
-  OutboxChecker(World world, Device device, Map<String, Message> messagesByText) {
-    this.world = world;
+  OutboxChecker(SimulationContext context, Device device, Map<String, Message> messagesByText) {
+    this.context = context;
     this.device = device;
     this.messagesByText = messagesByText;
   }
@@ -59,6 +59,6 @@ final class OutboxChecker implements Device.Observer {
         && !message.delivered
         && !message.held
         && !message.senderLostData
-        && world.nowMillis / 1000 < message.getExpirySeconds();
+        && context.nowMillis / 1000 < message.getExpirySeconds();
   }
 }

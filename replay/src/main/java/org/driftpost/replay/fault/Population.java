@@ -8,19 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.link.LinkKind;
-import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 
 /** The devices of one run with their checkers, and the actions of their owners. */
 final class Population {
-  static final List<LinkProperties> LINKS =
-      List.of(
-          new LinkProperties(LinkKind.RADIO, 254, 2500),
-          new LinkProperties(LinkKind.WIFI, 1400, 100_000));
-
   private static final List<Integer> CAPACITIES_BYTES = List.of(32_000, 32_000, 48_000, 100_000);
 
   final int siteCount;
@@ -29,25 +22,24 @@ final class Population {
   final List<Device> devices = new ArrayList<>();
   final List<Device> phones = new ArrayList<>();
   final HandoffChecker handoffChecker;
-  final Forger forger;
-  final Map<String, Message> messagesByText = new LinkedHashMap<>();
 
-  private final World world;
-  private final CacheChecker.History history = new CacheChecker.History(messagesByText.values());
+  final Map<String, Message> messagesByText = new LinkedHashMap<>();
+  final CacheChecker.History history = new CacheChecker.History(messagesByText.values());
+
+  private final SimulationContext context;
   private final Map<Device, DeliveryChecker> deliveryCheckers = new LinkedHashMap<>();
   private final Map<Device, AnnouncementChecker> announcementCheckers = new LinkedHashMap<>();
 
-  Population(World world) {
-    this.world = world;
-    siteCount = world.drawElement(List.of(1, 1, 2, 2, 3, 6));
-    topology = Topology.draw(world, siteCount);
+  Population(SimulationContext context) {
+    this.context = context;
+    siteCount = context.drawElement(List.of(1, 1, 2, 2, 3, 6));
+    topology = Topology.draw(context, siteCount);
     network = topology.network;
-    forger = new Forger(world, network.getZoneMap().getZoneCount());
-    handoffChecker = new HandoffChecker(world);
-    for (int i = world.random.nextInt(2, 4); i > 0; i--) {
+    handoffChecker = new HandoffChecker(context);
+    for (int i = context.random.nextInt(2, 4); i > 0; i--) {
       phones.add(addDevice("phone" + phones.size(), Role.PHONE));
     }
-    if (phones.size() == 2 || world.random.nextBoolean()) {
+    if (phones.size() == 2 || context.random.nextBoolean()) {
       addDevice("relay", Role.RELAY);
     }
     for (int i = 0; i < phones.size(); i++) {
@@ -58,33 +50,33 @@ final class Population {
   }
 
   private Device addDevice(String name, Role role) {
-    long capacityBytes = world.drawElement(CAPACITIES_BYTES);
+    long capacityBytes = context.drawElement(CAPACITIES_BYTES);
     Device device =
-        new Device(world, topology, name, role, capacityBytes, world.random.nextInt(siteCount));
-    DeliveryChecker deliveryChecker = new DeliveryChecker(world, device, messagesByText);
-    AnnouncementChecker announcementChecker = new AnnouncementChecker(world, name);
+        new Device(context, topology, name, role, capacityBytes, context.random.nextInt(siteCount));
+    DeliveryChecker deliveryChecker = new DeliveryChecker(context, device, messagesByText);
+    AnnouncementChecker announcementChecker = new AnnouncementChecker(context, name);
     deliveryCheckers.put(device, deliveryChecker);
     announcementCheckers.put(device, announcementChecker);
 
     device.observers.add(deliveryChecker);
-    device.observers.add(new OutboxChecker(world, device, messagesByText));
+    device.observers.add(new OutboxChecker(context, device, messagesByText));
     device.observers.add(handoffChecker.addDevice(device));
     device.observers.add(announcementChecker);
-    device.observers.add(new CacheChecker(world, device, forger, history));
-    device.observers.add(forger);
+    device.observers.add(new CacheChecker(context, device, history));
+
     device.createNode();
     devices.add(device);
     return device;
   }
 
   private void connectPhones(Device first, Device second) {
-    if (world.drawChance(0.4)) {
-      world.log(() -> first.name + " invites " + second.name);
+    if (context.drawChance(0.4)) {
+      context.log(() -> first.name + " invites " + second.name);
       String invitation = first.getNode().getMessenger().createInvitation(second.name);
       second.getNode().getMessenger().acceptInvitation(first.name, invitation);
       return;
     }
-    byte[] secret = world.createRandomSource().nextBytes(32);
+    byte[] secret = context.createRandomSource().nextBytes(32);
     int firstZone = first.getNode().getStatus().homeZone();
     int secondZone = second.getNode().getStatus().homeZone();
     first.getNode().getMessenger().importChannel(second.name, secret, true, secondZone);
@@ -99,22 +91,9 @@ final class Population {
     return clone;
   }
 
-  /** Moves a phone to the site of the other device, and gives both a fix there. */
-  static void colocateDevices(Device first, Device second) {
-    int site = (second.role == Role.RELAY ? second : first).getSite();
-    first.moveTo(site);
-    second.moveTo(site);
-  }
-
-  Device drawOther(List<Device> candidates, Device excluded) {
-    List<Device> others = new ArrayList<>(candidates);
-    others.remove(excluded);
-    return world.drawElement(others);
-  }
-
   Message sendMessage(Device sender, Device recipient, int ttlSeconds) {
     String prefix = messagesByText.size() + " ";
-    int paddingLength = world.drawElement(List.of(0, 60, Messenger.MAX_MESSAGE_BYTES - 4));
+    int paddingLength = context.drawElement(List.of(0, 60, Messenger.MAX_MESSAGE_BYTES - 4));
     Message message =
         new Message(sender, recipient, prefix + "x".repeat(paddingLength), ttlSeconds);
     messagesByText.put(message.text, message);
@@ -131,19 +110,19 @@ final class Population {
               send.run();
             }
             message.acknowledged = true;
-            world.count(Statistic.ACKNOWLEDGED_SENDS);
-            world.log(() -> message + " has ID " + message.id + " and TTL " + ttlSeconds);
+            context.count(Statistic.ACKNOWLEDGED_SENDS);
+            context.log(() -> message + " has ID " + message.id + " and TTL " + ttlSeconds);
           } catch (RefusedException e) {
             message.refusal = String.valueOf(e.getMessage());
-            world.count(Statistic.REFUSED_SENDS);
-            world.log(() -> message + " is refused: " + e.getMessage());
+            context.count(Statistic.REFUSED_SENDS);
+            context.log(() -> message + " is refused: " + e.getMessage());
           }
         });
     return message;
   }
 
   void receiveMessages(Device phone) {
-    receiveMessages(phone, world.random.nextInt(1, 5));
+    receiveMessages(phone, context.random.nextInt(1, 5));
   }
 
   void receiveMessages(Device phone, int maxCount) {
@@ -155,7 +134,7 @@ final class Population {
                 node.getMessenger().receive(maxCount).forEach(checker::checkHandedOut);
                 phone.lowerRestoreSeconds();
               } catch (RefusedException e) {
-                world.log(() -> phone.name + " refuses to receive: " + e.getMessage());
+                context.log(() -> phone.name + " refuses to receive: " + e.getMessage());
               }
             });
     if (!completed) {

@@ -58,23 +58,30 @@ public final class Simulator {
   }
 
   private void runSeed(long seed, @Nullable Consumer<String> log) {
-    World world = new World(seed, log);
+    SimulationContext context = new SimulationContext(seed, log);
     Throwable failure = null;
     try {
-      Population population = new Population(world);
-      new FaultPhase(world, population).run();
-      new CalmPhase(world, population).run();
-      population.handoffChecker.countHandoffs();
+      switch ((int) (seed % 10)) {
+        case 0, 1, 2, 3, 4 -> {
+          Population population = new Population(context);
+          new FaultPhase(context, population).run();
+          new LivenessPhase(context, population).run();
+          population.handoffChecker.countHandoffs();
+        }
+        case 5, 6, 7, 8 -> new ConversationRun(context).run();
+        default -> new KeyRun(context).run();
+      }
     } catch (RuntimeException | Error e) {
       failure = e;
     }
-    world.count(Statistic.RUNS);
-    addResult(seed, world, failure);
+    context.count(Statistic.RUNS);
+    addResult(seed, context, failure);
   }
 
-  private synchronized void addResult(long seed, World world, @Nullable Throwable failure) {
+  private synchronized void addResult(
+      long seed, SimulationContext context, @Nullable Throwable failure) {
     for (Statistic statistic : Statistic.values()) {
-      statistics.merge(statistic, world.statistics[statistic.ordinal()], Long::sum);
+      statistics.merge(statistic, context.statistics[statistic.ordinal()], Long::sum);
     }
     if (failure != null) {
       failures.put(seed, failure);

@@ -8,11 +8,12 @@ import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one run share: true time, the source of every decision, and the log. */
-final class World {
+final class SimulationContext {
   /** 2027-01-15T08:00:00Z. */
   static final long START_MILLIS = 1_800_000_000_000L;
 
-  static final long HOUR_MILLIS = 3_600_000;
+  static final long MINUTE_MILLIS = 60_000;
+  static final long HOUR_MILLIS = 60 * MINUTE_MILLIS;
   static final long DAY_MILLIS = 24 * HOUR_MILLIS;
 
   final SplittableRandom random;
@@ -21,7 +22,7 @@ final class World {
 
   private final @Nullable Consumer<String> log;
 
-  World(long seed, @Nullable Consumer<String> log) {
+  SimulationContext(long seed, @Nullable Consumer<String> log) {
     random = new SplittableRandom(seed);
     this.log = log;
   }
@@ -32,6 +33,10 @@ final class World {
 
   <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
+  }
+
+  <T> T drawOther(List<T> elements, T excluded) {
+    return drawElement(elements.stream().filter(element -> !element.equals(excluded)).toList());
   }
 
   /** Returns a value in [0, {@code bound}) whose logarithm is uniform. */
@@ -45,6 +50,12 @@ final class World {
 
   void count(Statistic statistic) {
     statistics[statistic.ordinal()]++;
+  }
+
+  /** Counts {@code statistic} if {@code condition} holds, and returns {@code condition}. */
+  boolean countIf(boolean condition, Statistic statistic) {
+    statistics[statistic.ordinal()] += condition ? 1 : 0;
+    return condition;
   }
 
   void log(Supplier<String> message) {

@@ -15,22 +15,22 @@ import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
 
 /** The last part of a run: no faults, and everyone meets until all that can arrive has arrived. */
-final class CalmPhase {
+final class LivenessPhase {
   /** A message must arrive before its expiry if it has this long left when the faults end. */
   private static final long MIN_REMAINING_SECONDS = 24 * 3600;
 
-  private static final long ROUND_INTERVAL_MILLIS = World.HOUR_MILLIS;
+  private static final long ROUND_INTERVAL_MILLIS = SimulationContext.HOUR_MILLIS;
 
-  private final World world;
+  private final SimulationContext context;
   private final Population population;
 
-  CalmPhase(World world, Population population) {
-    this.world = world;
+  LivenessPhase(SimulationContext context, Population population) {
+    this.context = context;
     this.population = population;
   }
 
   void run() {
-    world.log(() -> "the calm phase starts");
+    context.log(() -> "the liveness phase starts");
     for (Device device : population.devices) {
       device.storage.removeSpaceLimit();
       device.clock.setError(0, 0);
@@ -48,20 +48,24 @@ final class CalmPhase {
     }
     // A restored node refuses messages up to its own time of the restore, which may be ahead.
     boolean skewed =
-        population.phones.stream().anyMatch(phone -> phone.restoreSeconds > world.nowMillis / 1000);
-    world.nowMillis += (skewed ? 4 * World.HOUR_MILLIS : 1000) + Message.MAX_LEAD_SECONDS * 1000L;
+        population.phones.stream()
+            .anyMatch(phone -> phone.restoreSeconds > context.nowMillis / 1000);
+    context.nowMillis +=
+        (skewed ? 4 * SimulationContext.HOUR_MILLIS : 1000) + Message.MAX_LEAD_SECONDS * 1000L;
     List<Message> required = new ArrayList<>(population.messagesByText.values());
-    long endSeconds = world.nowMillis / 1000 + MIN_REMAINING_SECONDS;
+    long endSeconds = context.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isRequired(message, endSeconds));
     List<Message> probes = sendProbes();
     probes.removeIf(
-        message -> isExempt(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
+        message ->
+            context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
     required.removeIf(
-        message -> isExempt(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
+        message ->
+            context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
     meetUntil(probes, message -> message.delivered, "expired undelivered");
     meetUntil(required, this::isDeliveredOrReported, "expired undelivered and unreported");
     if (population.network.getInt(Setting.RECEIPTS) == 1) {
-      meetUntil(probes, CalmPhase::hasReceipt, "expired without a receipt");
+      meetUntil(probes, LivenessPhase::hasReceipt, "expired without a receipt");
     }
     for (Device device : population.devices) {
       population.receiveMessages(device, Integer.MAX_VALUE);
@@ -76,10 +80,10 @@ final class CalmPhase {
     while (!pending.isEmpty()) {
       meetInPairs();
       confirmRestores();
-      world.nowMillis += ROUND_INTERVAL_MILLIS;
+      context.nowMillis += ROUND_INTERVAL_MILLIS;
       pending.removeIf(isDone);
       for (Message message : pending) {
-        if (message.getExpirySeconds() <= world.nowMillis / 1000) {
+        if (message.getExpirySeconds() <= context.nowMillis / 1000) {
           throw new Violation("liveness", message + " " + failure);
         }
       }
@@ -97,7 +101,7 @@ final class CalmPhase {
       return true;
     }
     SentMessage sent = message.sender.getNode().getMessenger().findSentMessage(message.id);
-    return isExempt(
+    return context.countIf(
         (message.recipientLostData || message.predatesRestore)
             && sent != null
             && sent.state() == SentMessage.State.REFUSED,
@@ -110,28 +114,21 @@ final class CalmPhase {
       for (Contact contact : phone.getNode().getMessenger().listContacts()) {
         if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
           phone.getNode().getMessenger().confirmContact(contact.id());
-          world.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
+          context.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
         }
       }
     }
   }
 
-  private boolean isExempt(boolean condition, Statistic statistic) {
-    if (condition) {
-      world.count(statistic);
-    }
-    return condition;
-  }
-
   private void checkHandedOut(Message message) {
-    long latestSeconds = world.nowMillis / 1000 + NodeClock.BACKWARD_TOLERANCE_SECONDS;
+    long latestSeconds = context.nowMillis / 1000 + NodeClock.BACKWARD_TOLERANCE_SECONDS;
     if (message.delivered
         && !message.handedOut
         && message.getDeadlineSeconds() > latestSeconds
-        && !isExempt(
+        && !context.countIf(
             message.receiveInterrupted || message.recipientLostData,
             Statistic.EXEMPT_NOT_HANDED_OUT_AFTER_A_CRASH_OR_DATA_LOSS)
-        && !isExempt(
+        && !context.countIf(
             message.recipient.clock.mayHaveConfirmed(message.getExpirySeconds()),
             Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK)) {
       throw new Violation("liveness", message + " was delivered, but never handed out");
@@ -142,8 +139,9 @@ final class CalmPhase {
     return message.acknowledged
         && !message.delivered
         && message.getExpirySeconds() > endSeconds
-        && !isExempt(!message.senderClockNearlyCorrect, Statistic.EXEMPT_SENT_UNDER_A_WRONG_CLOCK)
-        && !isExempt(message.senderLostData, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
+        && !context.countIf(
+            !message.senderClockNearlyCorrect, Statistic.EXEMPT_SENT_UNDER_A_WRONG_CLOCK)
+        && !context.countIf(message.senderLostData, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
   }
 
   /**
@@ -208,11 +206,11 @@ final class CalmPhase {
     population.devices.forEach(device -> device.moveTo(device.homeSite));
     for (int i = 0; i < population.devices.size(); i++) {
       for (int j = 0; j < i; j++) {
-        Population.colocateDevices(population.devices.get(i), population.devices.get(j));
-        LinkGroup links = new LinkGroup(world, LinkGroup.Conditions.PERFECT);
-        links.addLink(
-            population.devices.get(i), population.devices.get(j), Population.LINKS.get(1));
-        links.run(population::checkChangedInboxes);
+        LinkGroup.meetReliably(
+            context,
+            population.devices.get(i),
+            population.devices.get(j),
+            population::checkChangedInboxes);
         population.checkChangedInboxes();
       }
     }

@@ -1,0 +1,145 @@
+package org.driftpost.replay.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+
+/** What must hold at every moment of a {@link ConversationRun}: who is shown what, and where. */
+final class ConversationChecker {
+  private final SimulationContext context;
+  private final List<Phone> phones;
+  private final Map<String, Post> postsByText;
+
+  ConversationChecker(
+      SimulationContext context, List<Phone> phones, Map<String, Post> postsByText) {
+    this.context = context;
+    this.phones = phones;
+    this.postsByText = postsByText;
+  }
+
+  void checkChangedPhones() {
+    List<Phone> changed = phones.stream().filter(phone -> phone.changed).toList();
+    changed.forEach(this::checkInbox);
+    for (Phone phone : changed) {
+      checkOutbox(phone);
+      checkContacts(phone);
+      phone.changed = false;
+    }
+  }
+
+  /** Returns the inbox, after checking the conversation, the author and the order of each entry. */
+  Set<Post> readInbox(Phone phone) {
+    Set<Post> inbox = new LinkedHashSet<>();
+    Map<List<Object>, Post> latestPosts = new HashMap<>();
+    for (ReceivedMessage message : phone.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
+      Post post = postsByText.get(new String(message.text(), UTF_8));
+      if (post == null) {
+        throw new Violation("P3", phone + " shows message " + message.id() + ", never sent");
+      }
+      String conversation = post.group == null ? post.author.owner : post.target;
+      if (!phone.inbox.contains(post)
+          && !(Phone.getBaseName(message.from()).equals(conversation)
+              && Phone.getBaseName(message.author()).equals(post.author.owner)
+              && (post.group != null || post.target.equals(phone.owner)))) {
+        throw new Violation("conversation", phone + " shows " + post + " under " + message.from());
+      }
+      if (!inbox.add(post)) {
+        throw new Violation("P3", phone + " lists " + post + " twice");
+      }
+      Post previous =
+          post.resent ? null : latestPosts.put(List.of(post.author, message.contactId()), post);
+      if (previous != null && previous.index > post.index) {
+        throw new Violation("order", phone + " shows " + post + " after " + previous.text);
+      }
+    }
+    return inbox;
+  }
+
+  private void checkInbox(Phone phone) {
+    Set<Post> inbox = readInbox(phone);
+    for (Post post : inbox) {
+      if (phone.inbox.contains(post)) {
+        continue;
+      }
+      context.log(() -> phone + " shows " + post);
+      if (!post.readers.add(phone) && !(post.resent && post.restoredReaders.remove(phone))) {
+        throw new Violation("P3", phone + " shows " + post + " a second time");
+      }
+      if (post.cancelled) {
+        throw new Violation("cancellation", phone + " shows " + post + ", which was cancelled");
+      }
+      if (post.forbiddenReaders.contains(phone)) {
+        throw new Violation("removal", phone + " reads " + post + ", who knew of its removal");
+      }
+      if (phone.distrusted.contains(post.author)) {
+        throw new Violation("block", phone + " shows " + post + " after cutting that device off");
+      }
+      context.count(
+          post.group == null
+              ? Statistic.DELIVERIES
+              : post.group.announceOnly
+                  ? Statistic.LIST_MESSAGES_SHOWN
+                  : Statistic.TEAM_MESSAGES_SHOWN);
+    }
+    phone.inbox = inbox;
+  }
+
+  private void checkOutbox(Phone phone) {
+    Set<Post> outbox = new HashSet<>();
+    for (SentMessage sent : phone.getMessenger().listOutbox(null, Integer.MAX_VALUE)) {
+      Post post = Objects.requireNonNull(postsByText.get(new String(sent.text(), UTF_8)));
+      outbox.add(post);
+      int minimumCount = sent.state() == SentMessage.State.DELIVERED ? 1 : 0;
+      if (post.readers.size() < Math.max(minimumCount, sent.deliveredCount())) {
+        throw new Violation(
+            "receipt",
+            post
+                + " has "
+                + sent.deliveredCount()
+                + " receipts, "
+                + post.readers.size()
+                + " readers");
+      }
+    }
+    for (Post post : postsByText.values()) {
+      if (post.author == phone && post.inOutbox && !outbox.contains(post)) {
+        throw new Violation("P1", post + " was acknowledged, but is not in the outbox");
+      }
+    }
+  }
+
+  private void checkContacts(Phone phone) {
+    for (Phone other : phones) {
+      List<Contact> contacts = phone.listContacts(other.owner);
+      boolean reported = contacts.stream().anyMatch(ConversationChecker::isReplaced);
+      // No run replaces a worker's device twice, so a report is about the old one.
+      if (other.replaced && reported && phone.distrusted.add(other)) {
+        context.log(() -> phone + " knows that " + other + " is replaced");
+      }
+      if (phones.stream().anyMatch(old -> old.replaced && old.owner.equals(other.owner))) {
+        continue;
+      }
+      if (phone.distrusted.contains(other) && !contacts.isEmpty()) {
+        throw new Violation("block", phone + " has " + other + " as a contact again");
+      }
+      if (reported) {
+        throw new Violation(
+            "block", phone + " reports a new device of " + other + ", who has none");
+      }
+    }
+  }
+
+  private static boolean isReplaced(Contact contact) {
+    return contact.problem() == Contact.Problem.REPLACEMENT_REPORTED
+        || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED;
+  }
+}

@@ -1,0 +1,293 @@
+package org.driftpost.replay.fault;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.driftpost.core.Node;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Role;
+
+/**
+ * Workers change their contacts and groups and write to them, under crashes, cut links and
+ * restores. In most runs they never meet, and depend on two carriers, or on a gateway in each of
+ * two zones.
+ */
+final class ConversationRun {
+  private enum Action {
+    EDIT_GROUP,
+    LEAVE_GROUP,
+    INTRODUCE,
+    BLOCK,
+    REPLACE_PHONE,
+    DELETE,
+    CANCEL,
+    RESEND,
+    RESTORE,
+    OUTAGE
+  }
+
+  private static final List<String> OWNERS = List.of("office", "ben", "cai", "dawa", "eli");
+  private static final int CAPACITY_BYTES = 400_000;
+  private static final int STEP_COUNT = 40;
+
+  /**
+   * The longest chain: a recovery, a roster exchange, an acceptance, the members' handshake, a
+   * refusal, and the re-send with its receipt. Two more are the margin.
+   */
+  private static final int DEADLINE_ROUND_TRIPS = 8;
+
+  /** Half a round trip. A receipt waits for up to three privacy delays. */
+  private static final long ONE_WAY_MILLIS = 3000L * Topology.SHORT_DELAY_SECONDS;
+
+  private final SimulationContext context;
+  private final Topology topology;
+  private final boolean hasGateways;
+  private final boolean phonesMeet;
+  private final List<Action> actions = new ArrayList<>();
+  private final List<Device> devices = new ArrayList<>();
+  private final List<Device> carriers = new ArrayList<>();
+  private final Owners owners;
+  private final List<Phone> phones;
+  private final ConversationChecker checker;
+  private final ConvergenceChecker convergence;
+
+  ConversationRun(SimulationContext context) {
+    this.context = context;
+    hasGateways = context.drawChance(0.25);
+    phonesMeet = context.drawChance(0.25);
+    topology = Topology.getEnrolled(context, hasGateways ? 2 : 1, hasGateways);
+    // Each run enables only some actions, since one kind can mask the effects of another.
+    EnumSet.allOf(Action.class).stream()
+        .filter(
+            action ->
+                context.drawChance(
+                    action == Action.RESTORE || action == Action.EDIT_GROUP ? 0.5 : 0.3))
+        .forEach(actions::add);
+    context.log(() -> actions + (phonesMeet ? ", with" : ", without") + " direct encounters");
+    owners = new Owners(context);
+    phones = owners.phones;
+    checker = new ConversationChecker(context, phones, owners.postsByText);
+    convergence =
+        new ConvergenceChecker(context, phones, owners.groups, owners.postsByText.values());
+  }
+
+  void run() {
+    for (int i = 0; i < 2; i++) {
+      Device carrier = addDevice("carrier" + i, hasGateways ? i : 0);
+      if (hasGateways) {
+        carrier.code =
+            new KeyAuthority(topology.signingKey, topology.network).issueCourierCode(i, i);
+      }
+      carriers.add(carrier.createNode());
+    }
+    phones.add(createPhone(OWNERS.get(0), ""));
+    for (String owner : OWNERS.subList(1, context.random.nextInt(3, OWNERS.size() + 1))) {
+      owners.invite(createPhone(owner, ""), null);
+    }
+    if (context.drawChance(0.85)) {
+      runRoundTrip();
+    }
+    for (int step = 0; step < STEP_COUNT; step++) {
+      runStep();
+    }
+    if (context.drawChance(0.3)) {
+      new ForwardingChecker(context, topology, hasGateways).check(context.drawElement(carriers));
+    }
+    // Shared state repairs itself from ordinary traffic, so the first messages provide some.
+    sendProbes(false);
+    converge(Integer.MAX_VALUE);
+    int firstProbeIndex = owners.getPostCount();
+    sendProbes(true);
+    converge(firstProbeIndex);
+    advanceTime(SimulationContext.DAY_MILLIS);
+    owners.checkErasures();
+  }
+
+  private Device addDevice(String name, int site) {
+    Device device = new Device(context, topology, name, Role.PHONE, CAPACITY_BYTES, site);
+    devices.add(device);
+    return device;
+  }
+
+  private Phone createPhone(String owner, String suffix) {
+    int site = hasGateways ? context.random.nextInt(2) : 0;
+    return new Phone(addDevice(owner + suffix, site).createNode(), owner);
+  }
+
+  private void runStep() {
+    Phone phone = context.drawElement(phones);
+    GroupModel group = owners.groups.isEmpty() ? null : context.drawElement(owners.groups);
+    int draw = context.random.nextInt(100);
+    Device faulty = draw < 30 ? context.drawElement(devices) : phone.device;
+    faulty.scheduleDiskFault(true);
+    if (draw < 30) {
+      meet(faulty, context.drawOther(devices, faulty), LinkGroup.Conditions.draw(context));
+      meet(phone.device, context.drawElement(carriers), LinkGroup.Conditions.draw(context));
+    } else if (draw < 35) {
+      advanceTime(context.drawSkewed((int) (6 * SimulationContext.HOUR_MILLIS)));
+    } else if (draw < 45) {
+      phones.stream().filter(other -> context.drawChance(0.7)).forEach(owners::confirmContacts);
+    } else if (group == null || (draw < 47 && owners.groups.size() < 3)) {
+      owners.createGroup(phones.get(context.drawChance(0.7) ? 0 : 1));
+    } else if (draw < 60) {
+      owners.send(group.announceOnly ? group.creator : phone, group.name, group);
+    } else if (draw < 66 || actions.isEmpty()) {
+      owners.send(phone, context.drawOther(phones, phone).owner, null);
+    } else {
+      runAction(context.drawElement(actions), phone, group);
+    }
+    faulty.endDiskFault();
+    checker.checkChangedPhones();
+    // Some faults need an action to have taken effect everywhere before the next one.
+    if (context.drawChance(draw < 66 ? 0.01 : 0.12)) {
+      converge(Integer.MAX_VALUE);
+    }
+  }
+
+  private void runAction(Action action, Phone phone, GroupModel group) {
+    switch (action) {
+      case EDIT_GROUP -> owners.editGroup(group);
+      case LEAVE_GROUP -> owners.leaveGroup(phone, group);
+      case INTRODUCE -> owners.introduce(phone);
+      case BLOCK -> owners.block(phone);
+      case DELETE -> owners.delete(phone);
+      case RESEND -> owners.resend(phone, EnumSet.allOf(SentMessage.State.class));
+      case CANCEL -> {
+        List<Post> posts = owners.listPosts(post -> true);
+        if (!posts.isEmpty()) {
+          owners.cancel(posts.get(posts.size() - 1 - context.drawSkewed(posts.size())));
+        }
+      }
+      case REPLACE_PHONE -> {
+        // The first two phones create the groups, which nobody can take over.
+        if (phones.indexOf(phone) > 1
+            && phones.stream().noneMatch(other -> other.replaced)
+            && phone.peers.contains(phones.get(0))
+            && phones.get(0).findConnected(phone) != null) {
+          context.log(() -> phone + " is replaced");
+          owners.replacePhone(phone, createPhone(phone.owner, "-new"));
+        }
+      }
+      case RESTORE -> {
+        for (Phone other : phones) {
+          if (other.backup != null && context.drawChance(0.4)) {
+            owners.restore(other, other.backup);
+            other.inbox = Set.of();
+            other.inbox = checker.readInbox(other);
+          } else if (context.drawChance(0.6)) {
+            owners.backUp(other);
+          }
+        }
+      }
+      case OUTAGE -> {
+        if (context.nowMillis < SimulationContext.START_MILLIS + 6 * SimulationContext.DAY_MILLIS) {
+          context.log(() -> "everything in transit expires");
+          advanceTime(4 * SimulationContext.DAY_MILLIS);
+          owners.voidPendingPeers();
+        }
+      }
+    }
+  }
+
+  /** Sends to every group and on every channel. After convergence, the audiences are exact. */
+  private void sendProbes(boolean converged) {
+    for (GroupModel group : owners.groups) {
+      List<Phone> members = convergence.listMembers(group);
+      Set<String> roster = group.creator.getRoster(group);
+      for (Phone author : group.announceOnly ? List.of(group.creator) : phones) {
+        Post post = owners.send(author, group.name, group);
+        if (converged && members.contains(author)) {
+          if (post == null && members.stream().anyMatch(author::mayConnect)) {
+            throw new Violation("roster", author + " cannot write to " + group.name);
+          }
+          for (Phone phone : post == null ? List.<Phone>of() : phones) {
+            if (members.contains(phone)) {
+              post.requiredReaders.add(phone.owner);
+            } else if (!roster.contains(phone.owner)
+                || (phone.replaced && group.creator.distrusted.contains(phone))) {
+              post.forbiddenReaders.add(phone);
+            }
+          }
+        } else if (converged
+            && post != null
+            && !members.isEmpty()
+            && (!roster.contains(author.owner)
+                || (author.replaced && group.creator.distrusted.contains(author)))) {
+          post.forbiddenReaders.addAll(members);
+        }
+      }
+    }
+    for (Phone phone : converged ? phones : List.<Phone>of()) {
+      for (Phone peer : phone.peers) {
+        if (owners.send(phone, peer.owner, null) == null) {
+          throw new Violation("contact", phone + " cannot write to " + peer);
+        }
+      }
+    }
+  }
+
+  /** Runs round trips without faults until nothing is pending. */
+  private void converge(int firstProbeIndex) {
+    context.count(Statistic.CONVERGENCE_CHECKS);
+    for (int roundTrip = 1; ; roundTrip++) {
+      context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);
+      runRoundTrip();
+      List<Violation> pending = convergence.listPending(firstProbeIndex);
+      // After one round trip, a change may still be on its way from a member to the others.
+      if (pending.isEmpty() && (roundTrip > 1 || firstProbeIndex < Integer.MAX_VALUE)) {
+        convergence.recordConvergence();
+        return;
+      }
+      if (roundTrip == DEADLINE_ROUND_TRIPS) {
+        throw pending.get(0);
+      }
+    }
+  }
+
+  /** In each direction, a carrier collects from every phone, and then delivers to every phone. */
+  private void runRoundTrip() {
+    context.log(() -> "a round trip starts");
+    for (int direction = 0; direction < 2; direction++) {
+      for (Phone phone : phones) {
+        owners.confirmContacts(phone);
+        owners.resend(phone, EnumSet.of(SentMessage.State.REFUSED));
+      }
+      for (int pass = 0; pass < 2; pass++) {
+        for (Phone phone : phones) {
+          meet(phone.device, carriers.get(phone.device.homeSite), LinkGroup.Conditions.PERFECT);
+        }
+        if (pass == 0) {
+          meet(carriers.get(0), carriers.get(1), LinkGroup.Conditions.PERFECT);
+        }
+      }
+      advanceTime(ONE_WAY_MILLIS);
+    }
+  }
+
+  /** Runs an encounter, if the run's topology lets these two meet. */
+  private void meet(Device first, Device second, LinkGroup.Conditions conditions) {
+    LinkProperties link =
+        conditions == LinkGroup.Conditions.PERFECT
+            ? LinkGroup.FAST_LINK
+            : context.drawElement(LinkGroup.LINKS);
+    if (hasGateways && carriers.containsAll(List.of(first, second))) {
+      context.count(Statistic.GATEWAY_LINKS);
+      link = LinkGroup.GATEWAY_LINK;
+    } else if (first.homeSite != second.homeSite
+        || !(phonesMeet || carriers.contains(first) || carriers.contains(second))) {
+      return;
+    }
+    first.moveTo(first.homeSite);
+    second.moveTo(second.homeSite);
+    new LinkGroup(context, conditions).addLink(first, second, link).run(() -> {});
+    checker.checkChangedPhones();
+  }
+
+  private void advanceTime(long millis) {
+    context.nowMillis += millis;
+    devices.forEach(device -> device.callNode(Node::runDueTasks));
+  }
+}

@@ -1,0 +1,57 @@
+package org.driftpost.replay.fault;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A team or a list, with the roster that its members' actions should lead to. */
+final class GroupModel {
+  /** The latest change of one worker's membership. */
+  static final class Entry {
+    boolean member;
+
+    /** The devices that know of the change. With none left, the roster may have either value. */
+    final Set<Phone> witnesses = new HashSet<>();
+
+    /** The author of the change, until the rosters have converged. */
+    final Set<Phone> pendingAuthors = new HashSet<>();
+  }
+
+  final String name;
+  final Phone creator;
+  final boolean announceOnly;
+
+  /** By owner. */
+  final Map<String, Entry> entries = new TreeMap<>();
+
+  GroupModel(String name, Phone creator, boolean announceOnly) {
+    this.name = name;
+    this.creator = creator;
+    this.announceOnly = announceOnly;
+  }
+
+  void recordChange(Phone author, String owner, boolean member) {
+    Entry entry = entries.computeIfAbsent(owner, unused -> new Entry());
+    entry.member = member;
+    entry.witnesses.clear();
+    entry.pendingAuthors.add(author);
+    // A leave and an addition that cross may take effect in either order.
+    if (entry.pendingAuthors.size() == 1 || (author == creator && !member)) {
+      entry.witnesses.add(author);
+    }
+    if (!member) {
+      entries.values().stream()
+          .filter(other -> other != entry)
+          .forEach(other -> other.witnesses.removeIf(phone -> phone.owner.equals(owner)));
+    }
+  }
+
+  /** Returns whether {@code owner} is certain to be a member, or certain not to be one. */
+  boolean isKnownAs(String owner, boolean member) {
+    Entry entry = entries.get(owner);
+    return entry == null
+        ? member == owner.equals(creator.owner)
+        : entry.member == member && !entry.witnesses.isEmpty();
+  }
+}

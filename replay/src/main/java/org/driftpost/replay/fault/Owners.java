@@ -1,0 +1,339 @@
+package org.driftpost.replay.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.envelope.Envelope;
+import org.jspecify.annotations.Nullable;
+
+/** The owners' actions in a {@link ConversationRun}. Each also updates what the checkers expect. */
+final class Owners {
+  /** The first is the office, which invites every other one, introduces them and replaces them. */
+  final List<Phone> phones = new ArrayList<>();
+
+  final List<GroupModel> groups = new ArrayList<>();
+  final Map<String, Post> postsByText = new LinkedHashMap<>();
+
+  private final SimulationContext context;
+  private final List<Runnable> erasureChecks = new ArrayList<>();
+  private int postCount;
+
+  Owners(SimulationContext context) {
+    this.context = context;
+  }
+
+  int getPostCount() {
+    return postCount;
+  }
+
+  /** Connects {@code phone} to the office, in place of {@code replaced} if that is given. */
+  void invite(Phone phone, @Nullable Phone replaced) {
+    Phone office = phones.get(0);
+    phones.add(phone);
+    String invitation =
+        replaced == null
+            ? office.getMessenger().createInvitation(phone.owner)
+            : office.getMessenger().replaceContact(phone.owner);
+    phone.getMessenger().acceptInvitation(office.owner, invitation);
+    office.addPeer(phone);
+  }
+
+  void replacePhone(Phone old, Phone replacement) {
+    context.count(Statistic.REPLACED_PHONES);
+    Phone office = phones.get(0);
+    cutOff(office, old);
+    invite(replacement, old);
+    old.replaced = true;
+    // An older image of the office's disk would not know the new device.
+    office.backup = null;
+    for (Phone peer : List.copyOf(old.peers)) {
+      old.removePeer(peer);
+      Contact contact = office.findConnected(peer);
+      if (contact != null && context.random.nextBoolean()) {
+        long replacedId = office.listContacts(old.owner).get(0).id();
+        office.change(messenger -> messenger.reportReplacement(replacedId, contact.id()));
+      }
+    }
+  }
+
+  /** Records that {@code other} must get nothing from {@code phone} that has not left yet. */
+  private void cutOff(Phone phone, Phone other) {
+    phone.distrusted.add(other);
+    phone.removePeer(other);
+    for (Post post : listPosts(post -> post.author == phone)) {
+      SentMessage sent = phone.getMessenger().findSentMessage(post.id);
+      if (sent != null && sent.state() == SentMessage.State.QUEUED) {
+        post.forbiddenReaders.add(other);
+      }
+    }
+  }
+
+  void introduce(Phone phone) {
+    Phone office = phones.get(0);
+    Phone other = context.drawOther(phones, phone);
+    Contact first = office.findConnected(phone);
+    Contact second = office.findConnected(other);
+    if (first != null
+        && second != null
+        && office.change(messenger -> messenger.introduceContacts(first.name(), second.name()))) {
+      context.log(() -> office + " introduces " + phone + " and " + other);
+      context.count(Statistic.INTRODUCTIONS);
+      if (phone.mayConnect(other) && office.peers.containsAll(List.of(phone, other))) {
+        phone.addPeer(other);
+      }
+    }
+  }
+
+  /** Removes a contact, and then takes it out of the groups that {@code phone} created. */
+  void block(Phone phone) {
+    Phone other = context.drawOther(phones, phone);
+    Contact contact = phone.findConnected(other);
+    if (contact == null || !phone.peers.contains(other)) {
+      return;
+    }
+    context.log(() -> phone + " blocks " + other);
+    context.count(Statistic.BLOCKED_CONTACTS);
+    cutOff(phone, other);
+    phone.change(messenger -> messenger.removeContact(contact.name()));
+    voidPendingPeers();
+    for (GroupModel group : groups) {
+      if (group.creator == phone) {
+        recordChange(group, phone, other.owner, false);
+        setMember(group, other.owner, false);
+      }
+    }
+  }
+
+  /** Stops expecting the channels that a lost invitation or introduction was to create. */
+  void voidPendingPeers() {
+    for (Phone phone : phones) {
+      for (Phone peer : List.copyOf(phone.peers)) {
+        if (context.countIf(
+            phone.findConnected(peer) == null, Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK)) {
+          phone.removePeer(peer);
+        }
+      }
+    }
+  }
+
+  /** Accepts every introduction, group, replacement and restore that awaits a decision. */
+  void confirmContacts(Phone phone) {
+    for (Contact contact : phone.getMessenger().listContacts()) {
+      if (contact.state() == Contact.State.INTRODUCED
+          || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED
+          || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
+        context.log(() -> phone + " confirms " + contact.name());
+        phone.change(messenger -> messenger.confirmContact(contact.id()));
+      }
+    }
+  }
+
+  void createGroup(Phone creator) {
+    boolean announceOnly = context.drawChance(0.4);
+    GroupModel group =
+        new GroupModel((announceOnly ? "list" : "team") + groups.size(), creator, announceOnly);
+    List<String> owners =
+        creator.peers.stream()
+            .filter(peer -> context.drawChance(0.8))
+            .map(peer -> peer.owner)
+            .toList();
+    creator.change(messenger -> messenger.createGroup(group.name, owners, announceOnly));
+    if (creator.findGroup(group) != null) {
+      context.log(() -> creator + " creates " + group.name + " of " + owners);
+      groups.add(group);
+      owners.forEach(owner -> group.recordChange(creator, owner, true));
+    }
+  }
+
+  /** Adds or removes one member. As in the chat page, the others are those that the node lists. */
+  void editGroup(GroupModel group) {
+    Phone phone = context.drawOther(phones, group.creator);
+    boolean member = group.creator.getRoster(group).contains(phone.owner);
+    if (member || group.creator.peers.contains(phone)) {
+      setMember(group, phone.owner, !member);
+    }
+  }
+
+  private void setMember(GroupModel group, String owner, boolean member) {
+    Contact contact = group.creator.findGroup(group);
+    Set<String> owners = group.creator.getRoster(group);
+    owners.remove(owner);
+    if (member) {
+      owners.add(owner);
+    }
+    if (contact != null
+        && group.creator.change(
+            messenger -> messenger.setGroupMembers(contact.id(), List.copyOf(owners)))) {
+      context.log(() -> group.creator + " sets " + group.name + " to " + owners);
+      context.count(member ? Statistic.MEMBERS_ADDED : Statistic.MEMBERS_REMOVED);
+      recordChange(group, group.creator, owner, member);
+    }
+  }
+
+  void leaveGroup(Phone phone, GroupModel group) {
+    Contact contact = phone.findGroup(group);
+    if (contact != null
+        && phone != group.creator
+        && !phone.replaced
+        && !phone.getRoster(group).isEmpty()) {
+      context.log(() -> phone + " leaves " + group.name);
+      context.count(Statistic.GROUPS_LEFT);
+      phone.change(messenger -> messenger.removeContact(contact.name()));
+      recordChange(group, phone, phone.owner, false);
+    }
+  }
+
+  private void recordChange(GroupModel group, Phone author, String owner, boolean member) {
+    group.recordChange(author, owner, member);
+    for (Post post : listPosts(post -> post.group == group && !member)) {
+      post.requiredReaders.removeIf(
+          reader -> reader.equals(owner) || post.author.owner.equals(owner));
+    }
+  }
+
+  /** Sends to {@code group}, or else to {@code target}. Returns null if the node refuses. */
+  @Nullable Post send(Phone author, String target, @Nullable GroupModel group) {
+    Post post = new Post(postCount++, author, target, group);
+    Set<String> audience = group == null ? Set.of(target) : author.getRoster(group);
+    post.forbiddenReaders.addAll(author.distrusted);
+    for (Phone phone : phones) {
+      if (audience.contains(phone.owner)) {
+        if (group == null
+            ? author.peers.contains(phone)
+            : group.isKnownAs(phone.owner, true) && group.isKnownAs(author.owner, true)) {
+          post.requiredReaders.add(phone.owner);
+        }
+      } else if (group != null
+          && (author == group.creator || group.isKnownAs(phone.owner, false))) {
+        post.forbiddenReaders.add(phone);
+      }
+    }
+    byte[] text = post.text.getBytes(UTF_8);
+    if (!author.change(
+        messenger -> post.id = messenger.send(target, text, Envelope.MAX_TTL_SECONDS, post.text))) {
+      return null;
+    }
+    context.log(() -> post + " is sent, for " + post.requiredReaders);
+    context.count(Statistic.ACKNOWLEDGED_SENDS);
+    postsByText.put(post.text, post);
+    return post;
+  }
+
+  void cancel(Post post) {
+    if (post.author.change(messenger -> messenger.cancelMessage(post.id))) {
+      context.log(() -> post + " is cancelled");
+      context.count(Statistic.CANCELLED_MESSAGES);
+      if (!post.readers.isEmpty() && !post.resent) {
+        throw new Violation("cancellation", post + " is cancelled, but was shown");
+      }
+      post.cancelled = !post.resent;
+      post.requiredReaders.clear();
+    }
+  }
+
+  /** Sends each message of {@code phone} again that is in one of {@code states}. */
+  void resend(Phone phone, Set<SentMessage.State> states) {
+    for (Post post : listPosts(post -> post.author == phone)) {
+      SentMessage sent = phone.getMessenger().findSentMessage(post.id);
+      if (sent != null
+          && states.contains(sent.state())
+          && phone.change(messenger -> post.id = messenger.resendMessage(sent.id()))) {
+        context.log(() -> post + " was " + sent.state() + ", and is sent again");
+        context.count(Statistic.RESENT_MESSAGES);
+        post.resent = true;
+        post.cancelled = false;
+      }
+    }
+  }
+
+  /** Deletes a sent or received message, whose text must then be gone from the disk. */
+  void delete(Phone phone) {
+    List<Post> stored =
+        listPosts(
+            post ->
+                phone.inbox.contains(post)
+                    || (post.author == phone && post.inOutbox && !post.resent));
+    if (stored.isEmpty()) {
+      return;
+    }
+    Post post = context.drawElement(stored);
+    long id =
+        phone.getMessenger().listInbox(null, Integer.MAX_VALUE).stream()
+            .filter(message -> post.text.equals(new String(message.text(), UTF_8)))
+            .mapToLong(ReceivedMessage::id)
+            .findAny()
+            .orElse(post.id);
+    context.log(() -> phone + " deletes " + post);
+    context.count(Statistic.DELETED_MESSAGES);
+    post.inOutbox &= post.author != phone;
+    FaultyStorage storage = phone.device.storage;
+    Runnable check =
+        () -> {
+          if (storage == phone.device.storage && storage.containsText(post.text)) {
+            throw new Violation("erasure", phone + " has the deleted " + post + " on its disk");
+          }
+        };
+    // A refusal means that a crash interrupted the erasure, which the node finishes within a day.
+    if (phone.change(messenger -> messenger.deleteMessage(id))) {
+      check.run();
+    }
+    erasureChecks.add(check);
+  }
+
+  void checkErasures() {
+    erasureChecks.forEach(Runnable::run);
+  }
+
+  void backUp(Phone phone) {
+    context.log(() -> phone + " is backed up");
+    Set<Phone> peers = new LinkedHashSet<>(phone.peers);
+    peers.removeIf(peer -> phone.findConnected(peer) == null);
+    phone.backup =
+        new Phone.Backup(
+            phone.device.storage.copy(), peers, Set.copyOf(phone.distrusted), postCount);
+  }
+
+  void restore(Phone phone, Phone.Backup backup) {
+    context.log(() -> phone + " is restored");
+    context.count(Statistic.RESTORED_DISKS);
+    phone.device.restoreFrom(backup.storage());
+    phone.distrusted.retainAll(backup.distrusted());
+    for (Phone peer : List.copyOf(phone.peers)) {
+      if (context.countIf(
+          !backup.peers().contains(peer), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK)) {
+        phone.removePeer(peer);
+      }
+    }
+    voidPendingPeers();
+    groups.forEach(group -> group.entries.values().forEach(entry -> entry.witnesses.remove(phone)));
+    for (Post post : postsByText.values()) {
+      if (post.readers.contains(phone)) {
+        post.restoredReaders.add(phone);
+      }
+      if (post.author == phone) {
+        // The backup may predate the cancellation, or the knowledge that excluded a reader.
+        post.inOutbox &=
+            !context.countIf(
+                post.index >= backup.postCount() && post.inOutbox,
+                Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
+        if (post.index < backup.postCount()) {
+          post.cancelled = false;
+          post.forbiddenReaders.removeIf(other -> !backup.distrusted().contains(other));
+        }
+      }
+    }
+  }
+
+  List<Post> listPosts(Predicate<Post> filter) {
+    return postsByText.values().stream().filter(filter).toList();
+  }
+}

@@ -1,0 +1,129 @@
+package org.driftpost.replay.fault;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's device in a {@link ConversationRun}, and what the checkers expect it to know. */
+final class Phone implements Device.Observer {
+  record Backup(FaultyStorage storage, Set<Phone> peers, Set<Phone> distrusted, int postCount) {}
+
+  final Device device;
+
+  /** The contact name of the worker, which a replacement device keeps. */
+  final String owner;
+
+  /** The devices to which it must have, or get, a working channel. Symmetric. */
+  final Set<Phone> peers = new LinkedHashSet<>();
+
+  /** The devices that it has blocked, or knows to be replaced. */
+  final Set<Phone> distrusted = new LinkedHashSet<>();
+
+  /** The messages in its inbox at the last check. */
+  Set<Post> inbox = new HashSet<>();
+
+  @Nullable Backup backup;
+
+  /** Whether another device has replaced this one. It keeps running, as a stolen phone does. */
+  boolean replaced;
+
+  boolean changed;
+
+  Phone(Device device, String owner) {
+    this.device = device;
+    this.owner = owner;
+    device.observers.add(this);
+  }
+
+  @Override
+  public void onMessengerChanged() {
+    changed = true;
+  }
+
+  @Override
+  public void onStoreOpened() {
+    changed = true;
+  }
+
+  /** Removes the suffix with which a node makes a name unique. */
+  static String getBaseName(String name) {
+    return name.split("-", 2)[0];
+  }
+
+  /** Returns the messenger for reading. A change goes through {@link #change}. */
+  Messenger getMessenger() {
+    return device.getNode().getMessenger();
+  }
+
+  /** Applies {@code action}, again after each crash. Returns false if the node refuses it. */
+  boolean change(Consumer<Messenger> action) {
+    changed = true;
+    return device.retryCall(node -> action.accept(node.getMessenger()));
+  }
+
+  List<Contact> listContacts(String baseName) {
+    return getMessenger().listContacts().stream()
+        .filter(contact -> getBaseName(contact.name()).equals(baseName))
+        .toList();
+  }
+
+  @Nullable Contact findGroup(GroupModel group) {
+    return listContacts(group.name).stream().findFirst().orElse(null);
+  }
+
+  /** Returns the owners that this device lists as the other members of {@code group}. */
+  Set<String> getRoster(GroupModel group) {
+    Set<String> owners = new TreeSet<>();
+    Contact contact = findGroup(group);
+    if (contact != null) {
+      for (long id : Objects.requireNonNull(contact.group()).memberIds()) {
+        owners.add(getBaseName(Objects.requireNonNull(getMessenger().findContact(id)).name()));
+      }
+    }
+    return owners;
+  }
+
+  /** Returns the contact that has the key of {@code other}, as their safety numbers show. */
+  @Nullable Contact findConnected(Phone other) {
+    for (Contact own : listContacts(other.owner)) {
+      for (Contact reverse : other.listContacts(owner)) {
+        if (own.state() == Contact.State.ESTABLISHED
+            && reverse.state() == Contact.State.ESTABLISHED
+            && Objects.equals(own.safetyNumber(), reverse.safetyNumber())) {
+          return own;
+        }
+      }
+    }
+    return null;
+  }
+
+  boolean mayConnect(Phone other) {
+    return !owner.equals(other.owner)
+        && !replaced
+        && !other.replaced
+        && !distrusted.contains(other)
+        && !other.distrusted.contains(this);
+  }
+
+  void addPeer(Phone other) {
+    peers.add(other);
+    other.peers.add(this);
+  }
+
+  void removePeer(Phone other) {
+    peers.remove(other);
+    other.peers.remove(this);
+  }
+
+  @Override
+  public String toString() {
+    return device.name;
+  }
+}

@@ -1,0 +1,51 @@
+package org.driftpost.replay.fault;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A message of a {@link ConversationRun}, with who must and who must not read it. */
+final class Post {
+  final int index;
+  final Phone author;
+
+  /** The base name of the contact or group to which it is sent. */
+  final String target;
+
+  final @Nullable GroupModel group;
+
+  /** No text is a part of another. */
+  final String text;
+
+  /** The owners to whom it must be shown, unless the author is told that it was not. */
+  final Set<String> requiredReaders = new TreeSet<>();
+
+  final Set<Phone> forbiddenReaders = new HashSet<>();
+  final Set<Phone> readers = new HashSet<>();
+
+  /** The readers that were restored since, and so cannot recognize a re-send. */
+  final Set<Phone> restoredReaders = new HashSet<>();
+
+  /** The ID of the latest send. */
+  long id;
+
+  /** Cleared when the author deletes it, or is restored to an earlier backup. */
+  boolean inOutbox = true;
+
+  boolean cancelled;
+  boolean resent;
+
+  Post(int index, Phone author, String target, @Nullable GroupModel group) {
+    this.index = index;
+    this.author = author;
+    this.target = target;
+    this.group = group;
+    text = "<text " + index + ">";
+  }
+
+  @Override
+  public String toString() {
+    return text + " from " + author + " to " + target;
+  }
+}
