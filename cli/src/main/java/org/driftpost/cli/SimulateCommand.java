@@ -1,7 +1,9 @@
 package org.driftpost.cli;
 
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "simulate",
     hidden = true,
-    description = "Runs real nodes under seeded faults, and checks promises P1 to P4.")
+    description = "Runs real nodes under seeded faults, and checks the promises.")
 final class SimulateCommand implements Callable<Integer> {
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
   private static final int MAX_THREAD_COUNT = 1024;
@@ -28,6 +30,12 @@ final class SimulateCommand implements Callable<Integer> {
       paramLabel = "A..B",
       description = "One seed, or an inclusive range; each is a run. Default: ${DEFAULT-VALUE}.")
   private String seeds = "1..1000";
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "Run only the seeds of this kind: storage, conversation or keys. Repeatable.")
+  private Set<Simulator.Kind> kinds = EnumSet.allOf(Simulator.Kind.class);
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one per core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
@@ -53,7 +61,7 @@ final class SimulateCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Simulator.Result result =
         Simulator.runSeeds(
-            firstSeed, lastSeed, trace ? 1 : threadCount, trace ? out::println : null);
+            firstSeed, lastSeed, kinds, trace ? 1 : threadCount, trace ? out::println : null);
     printResult(result, out);
     return result.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }

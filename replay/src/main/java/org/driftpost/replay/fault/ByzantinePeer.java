@@ -22,7 +22,9 @@ final class ByzantinePeer implements Device.Observer {
   /** The records that would show a phone's copies or movements to a peer without the worker key. */
   private static final Set<Byte> WORKER_RECORD_KINDS =
       Set.of(
-          RecordKind.CLAIM,RecordKind.PAGE,RecordKind.REPLY,
+          RecordKind.CLAIM,
+          RecordKind.PAGE,
+          RecordKind.REPLY,
           RecordKind.BATCH,
           RecordKind.ACKNOWLEDGMENT,
           RecordKind.DIRECT,
@@ -46,7 +48,7 @@ final class ByzantinePeer implements Device.Observer {
   ByzantinePeer(SimulationContext context, Population population, Device target, boolean floods) {
     this.context = context;
     history = population.history;
-    faultProbability = floods ? 0 : context.random.nextDouble(0.5);
+    faultProbability = floods ? 0 : context.random.nextDouble(0.8);
     Role role =
         !floods && context.countIf(context.drawChance(0.25), Statistic.BYZANTINE_RELAYS)
             ? Role.RELAY

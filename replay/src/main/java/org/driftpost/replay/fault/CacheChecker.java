@@ -1,19 +1,15 @@
 package org.driftpost.replay.fault;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.Node;
-import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RemovalReason;
 
 /**
@@ -53,7 +49,7 @@ final class CacheChecker implements Device.Observer {
 
   private final SimulationContext context;
   private final Device device;
-  
+
   private final History history;
   private final Set<Long> erasedAddresses = new HashSet<>();
 
@@ -63,10 +59,10 @@ final class CacheChecker implements Device.Observer {
   /** Set while the node handles cache copies among which none can be its own message. */
   private boolean handlingForgedCopies;
 
-  CacheChecker(SimulationContext context, Device device,  History history) {
+  CacheChecker(SimulationContext context, Device device, History history) {
     this.context = context;
     this.device = device;
-    
+
     this.history = history;
   }
 
@@ -74,8 +70,8 @@ final class CacheChecker implements Device.Observer {
   public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
     context.log(() -> device.name + " seals message " + messageId + " as " + address);
     stagedMessageIds.put(address, messageId);
-int epoch = (int) (device.clock.getWallMillis() / SimulationContext.DAY_MILLIS);
-history.envelopes.add(new Sealed(address, destinationZone, epoch));
+    int epoch = (int) (device.clock.getWallMillis() / SimulationContext.DAY_MILLIS);
+    history.envelopes.add(new Sealed(address, destinationZone, epoch));
   }
 
   @Override
@@ -100,7 +96,7 @@ history.envelopes.add(new Sealed(address, destinationZone, epoch));
     if (sent) {
       history.sentRecords.add(Arrays.copyOfRange(buffer, offset, offset + length));
       context.countIf(buffer[offset] == RecordKind.COPIES, Statistic.RECORDS_OF_CACHE_COPIES);
-context.countIf(buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOADED_BLOCKS);
+      context.countIf(buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOADED_BLOCKS);
     }
   }
 
@@ -125,7 +121,8 @@ context.countIf(buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOAD
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     if (reason == RemovalReason.VACCINATED) {
       context.count(Statistic.VACCINATED_COPIES);
-      if (history.undeliverableAddresses.contains(address) || history.holdsUndeliveredMessage(address)) {
+      if (history.undeliverableAddresses.contains(address)
+          || history.holdsUndeliveredMessage(address)) {
         throw new Violation("vaccine", device.name + " deletes undelivered envelope " + address);
       }
     }

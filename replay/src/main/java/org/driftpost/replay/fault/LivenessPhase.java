@@ -16,8 +16,11 @@ import org.driftpost.core.time.NodeClock;
 
 /** The last part of a run: no faults, and everyone meets until all that can arrive has arrived. */
 final class LivenessPhase {
-  /** A message must arrive before its expiry if it has this long left when the faults end. */
+  /** A message must arrive if it has this long left when the faults end. */
   private static final long MIN_REMAINING_SECONDS = 24 * 3600;
+
+  /** A direct encounter is a round trip. A recovery, its confirmation and a delivery take three. */
+  private static final int DEADLINE_ROUND_TRIPS = 4;
 
   private static final long ROUND_INTERVAL_MILLIS = SimulationContext.HOUR_MILLIS;
 
@@ -62,10 +65,10 @@ final class LivenessPhase {
     required.removeIf(
         message ->
             context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
-    meetUntil(probes, message -> message.delivered, "expired undelivered");
-    meetUntil(required, this::isDeliveredOrReported, "expired undelivered and unreported");
+    meetUntil(probes, message -> message.delivered, "is undelivered");
+    meetUntil(required, this::isDeliveredOrReported, "is undelivered and unreported");
     if (population.network.getInt(Setting.RECEIPTS) == 1) {
-      meetUntil(probes, LivenessPhase::hasReceipt, "expired without a receipt");
+      meetUntil(probes, LivenessPhase::hasReceipt, "has no receipt");
     }
     for (Device device : population.devices) {
       population.receiveMessages(device, Integer.MAX_VALUE);
@@ -77,16 +80,14 @@ final class LivenessPhase {
   private void meetUntil(List<Message> messages, Predicate<Message> isDone, String failure) {
     List<Message> pending = new ArrayList<>(messages);
     pending.removeIf(isDone);
-    while (!pending.isEmpty()) {
+    for (int roundTrip = 0; !pending.isEmpty(); roundTrip++) {
+      if (roundTrip == DEADLINE_ROUND_TRIPS) {
+        throw new Violation("liveness", pending.get(0) + " " + failure);
+      }
       meetInPairs();
       confirmRestores();
       context.nowMillis += ROUND_INTERVAL_MILLIS;
       pending.removeIf(isDone);
-      for (Message message : pending) {
-        if (message.getExpirySeconds() <= context.nowMillis / 1000) {
-          throw new Violation("liveness", message + " " + failure);
-        }
-      }
     }
   }
 

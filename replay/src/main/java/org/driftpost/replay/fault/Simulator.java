@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,10 +13,17 @@ import org.driftpost.replay.engine.NativeCrypto;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs real nodes under random faults and checks promises P1 to P4. A seed and a commit determine a
- * run. docs/promises.md lists the faults and the checks.
+ * Runs real nodes under random faults and checks the promises. A seed and a commit determine a run.
+ * docs/fault-tests.md lists the faults and the checks.
  */
 public final class Simulator {
+  /** What a run exercises. The last decimal digit of its seed selects it. */
+  public enum Kind {
+    STORAGE,
+    CONVERSATION,
+    KEYS
+  }
+
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
 
@@ -24,9 +32,13 @@ public final class Simulator {
 
   private Simulator() {}
 
-  /** Runs the seeds from {@code firstSeed} to {@code lastSeed}; {@code log} gets their events. */
+  /** Runs the seeds of {@code kinds} in an inclusive range; {@code log} gets their events. */
   public static Result runSeeds(
-      long firstSeed, long lastSeed, int threadCount, @Nullable Consumer<String> log)
+      long firstSeed,
+      long lastSeed,
+      Set<Kind> kinds,
+      int threadCount,
+      @Nullable Consumer<String> log)
       throws InterruptedException {
     NativeCrypto.install();
     Simulator simulator = new Simulator();
@@ -39,7 +51,9 @@ public final class Simulator {
                 for (long seed = nextSeed.getAndIncrement();
                     seed <= lastSeed;
                     seed = nextSeed.getAndIncrement()) {
-                  simulator.runSeed(seed, log);
+                  if (kinds.contains(getKind(seed))) {
+                    simulator.runSeed(seed, log);
+                  }
                 }
               });
       thread.start();
@@ -61,21 +75,27 @@ public final class Simulator {
     SimulationContext context = new SimulationContext(seed, log);
     Throwable failure = null;
     try {
-      switch ((int) (seed % 10)) {
-        case 0, 1, 2, 3, 4 -> {
-          Population population = new Population(context);
-          new FaultPhase(context, population).run();
-          new LivenessPhase(context, population).run();
-          population.handoffChecker.countHandoffs();
-        }
-        case 5, 6, 7, 8 -> new ConversationRun(context).run();
-        default -> new KeyRun(context).run();
+      switch (getKind(seed)) {
+        case STORAGE -> runStorage(context);
+        case CONVERSATION -> new ConversationRun(context).run();
+        case KEYS -> new KeyRun(context).run();
       }
     } catch (RuntimeException | Error e) {
       failure = e;
     }
     context.count(Statistic.RUNS);
     addResult(seed, context, failure);
+  }
+
+  private static Kind getKind(long seed) {
+    return seed % 10 < 5 ? Kind.STORAGE : seed % 10 < 9 ? Kind.CONVERSATION : Kind.KEYS;
+  }
+
+  private static void runStorage(SimulationContext context) {
+    Population population = new Population(context);
+    new FaultPhase(context, population).run();
+    new LivenessPhase(context, population).run();
+    population.handoffChecker.countHandoffs();
   }
 
   private synchronized void addResult(

@@ -4,8 +4,8 @@ package org.driftpost.replay.fault;
 final class Violation extends Error {
   private static final long serialVersionUID = 1;
 
-  /** {@code promise} is P1 to P6, "vaccine", "cache", "liveness" or "store". */
-  Violation(String promise, String description) {
-    super(promise + ": " + description);
+  /** {@code check} is a name from the tables of docs/fault-tests.md. */
+  Violation(String check, String description) {
+    super(check + ": " + description);
   }
 }

@@ -3,9 +3,14 @@ package org.driftpost.replay.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulatorTest {
   /**
@@ -18,25 +23,41 @@ class SimulatorTest {
           Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK,
           Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK);
 
-  @Test
-  void fixedSeedsReachEveryFaultAndBreakNoPromise() throws InterruptedException {
-    Simulator.Result result = Simulator.runSeeds(1, 600, 2, null);
-    List<String> failures = new ArrayList<>();
-    result
-        .failures()
-        .forEach((seed, cause) -> failures.add(Simulator.describeFailure(seed, cause)));
-    assertThat(failures).isEmpty();
-    for (Statistic statistic : EnumSet.complementOf(RARE_STATISTICS)) {
-      assertThat(result.statistics().get(statistic)).as(statistic.name()).isPositive();
+  private static final Set<Simulator.Kind> ALL_KINDS = EnumSet.allOf(Simulator.Kind.class);
+  private static final Map<Simulator.Kind, Simulator.Result> RESULTS =
+      new EnumMap<>(Simulator.Kind.class);
+
+  private static Simulator.Result getResult(Simulator.Kind kind) throws InterruptedException {
+    if (!RESULTS.containsKey(kind)) {
+      RESULTS.put(kind, Simulator.runSeeds(1, 800, Set.of(kind), 2, null));
     }
+    return RESULTS.get(kind);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fixedSeedsBreakNoPromise(Simulator.Kind kind) throws InterruptedException {
+    assertThat(getResult(kind).failures().entrySet())
+        .map(failure -> Simulator.describeFailure(failure.getKey(), failure.getValue()))
+        .isEmpty();
+  }
+
+  @Test
+  void fixedSeedsReachEveryFault() throws InterruptedException {
+    Set<Statistic> unreached = EnumSet.complementOf(RARE_STATISTICS);
+    for (Simulator.Kind kind : ALL_KINDS) {
+      Map<Statistic, Long> statistics = getResult(kind).statistics();
+      unreached.removeIf(statistic -> statistics.get(statistic) > 0);
+    }
+    assertThat(unreached).isEmpty();
   }
 
   @Test
   void seedDeterminesEveryEvent() throws InterruptedException {
     List<String> firstLog = new ArrayList<>();
     List<String> secondLog = new ArrayList<>();
-    Simulator.runSeeds(1, 20, 1, firstLog::add);
-    Simulator.runSeeds(1, 20, 1, secondLog::add);
+    Simulator.runSeeds(1, 20, ALL_KINDS, 1, firstLog::add);
+    Simulator.runSeeds(1, 20, ALL_KINDS, 1, secondLog::add);
     assertThat(secondLog).isNotEmpty().isEqualTo(firstLog);
   }
 }
