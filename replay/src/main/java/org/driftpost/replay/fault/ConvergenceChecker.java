@@ -53,6 +53,15 @@ final class ConvergenceChecker {
         .toList();
   }
 
+  /** Returns the devices that the creator does not list, or knows to be replaced. */
+  List<Phone> listOutsiders(GroupModel group) {
+    Set<String> roster = group.creator.getRoster(group);
+    return phones.stream()
+        .filter(phone -> phone != group.creator)
+        .filter(phone -> !roster.contains(phone.owner) || group.creator.distrusted.contains(phone))
+        .toList();
+  }
+
   /** Makes the converged state the expected one. */
   void recordConvergence() {
     for (GroupModel group : groups) {

@@ -53,6 +53,7 @@ final class ConversationRun {
   private final List<Phone> phones;
   private final ConversationChecker checker;
   private final ConvergenceChecker convergence;
+  private boolean trafficNeeded;
 
   ConversationRun(SimulationContext context) {
     this.context = context;
@@ -96,11 +97,10 @@ final class ConversationRun {
     if (context.drawChance(0.3)) {
       new ForwardingChecker(context, topology, hasGateways).check(context.drawElement(carriers));
     }
-    // Shared state repairs itself from ordinary traffic, so the first messages provide some.
-    sendProbes(false);
+
     converge(Integer.MAX_VALUE);
     int firstProbeIndex = owners.getPostCount();
-    sendProbes(true);
+    sendProbes();
     converge(firstProbeIndex);
     advanceTime(SimulationContext.DAY_MILLIS);
     owners.checkErasures();
@@ -175,6 +175,7 @@ final class ConversationRun {
         for (Phone other : phones) {
           if (other.backup != null && context.drawChance(0.4)) {
             owners.restore(other, other.backup);
+            trafficNeeded = true;
             other.inbox = Set.of();
             other.inbox = checker.readInbox(other);
           } else if (context.drawChance(0.6)) {
@@ -187,40 +188,34 @@ final class ConversationRun {
           context.log(() -> "everything in transit expires");
           advanceTime(4 * SimulationContext.DAY_MILLIS);
           owners.voidPendingPeers();
+          trafficNeeded = true;
         }
       }
     }
   }
 
-  /** Sends to every group and on every channel. After convergence, the audiences are exact. */
-  private void sendProbes(boolean converged) {
+  /**
+   * Sends to every group and on every channel. The rosters have converged, so audiences are exact.
+   */
+  private void sendProbes() {
     for (GroupModel group : owners.groups) {
       List<Phone> members = convergence.listMembers(group);
-      Set<String> roster = group.creator.getRoster(group);
+      List<Phone> outsiders = convergence.listOutsiders(group);
       for (Phone author : group.announceOnly ? List.of(group.creator) : phones) {
         Post post = owners.send(author, group.name, group);
-        if (converged && members.contains(author)) {
-          if (post == null && members.stream().anyMatch(author::mayConnect)) {
+        if (post == null) {
+          if (members.contains(author) && members.stream().anyMatch(author::mayConnect)) {
             throw new Violation("roster", author + " cannot write to " + group.name);
           }
-          for (Phone phone : post == null ? List.<Phone>of() : phones) {
-            if (members.contains(phone)) {
-              post.requiredReaders.add(phone.owner);
-            } else if (!roster.contains(phone.owner)
-                || (phone.replaced && group.creator.distrusted.contains(phone))) {
-              post.forbiddenReaders.add(phone);
-            }
-          }
-        } else if (converged
-            && post != null
-            && !members.isEmpty()
-            && (!roster.contains(author.owner)
-                || (author.replaced && group.creator.distrusted.contains(author)))) {
+        } else if (members.contains(author)) {
+          members.forEach(member -> post.requiredReaders.add(member.owner));
+          post.forbiddenReaders.addAll(outsiders);
+        } else if (outsiders.contains(author)) {
           post.forbiddenReaders.addAll(members);
         }
       }
     }
-    for (Phone phone : converged ? phones : List.<Phone>of()) {
+    for (Phone phone : phones) {
       for (Phone peer : phone.peers) {
         if (owners.send(phone, peer.owner, null) == null) {
           throw new Violation("contact", phone + " cannot write to " + peer);
@@ -234,6 +229,13 @@ final class ConversationRun {
     context.count(Statistic.CONVERGENCE_CHECKS);
     for (int roundTrip = 1; ; roundTrip++) {
       context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);
+      // What an expired notice or a restore has lost is repaired by ordinary traffic.
+      if (roundTrip == 1 && trafficNeeded) {
+        trafficNeeded = false;
+        for (GroupModel group : owners.groups) {
+          phones.forEach(phone -> owners.send(phone, group.name, group));
+        }
+      }
       runRoundTrip();
       List<Violation> pending = convergence.listPending(firstProbeIndex);
       // After one round trip, a change may still be on its way from a member to the others.
@@ -270,7 +272,7 @@ final class ConversationRun {
   /** Runs an encounter, if the run's topology lets these two meet. */
   private void meet(Device first, Device second, LinkGroup.Conditions conditions) {
     LinkProperties link =
-        conditions == LinkGroup.Conditions.PERFECT
+        conditions.equals(LinkGroup.Conditions.PERFECT)
             ? LinkGroup.FAST_LINK
             : context.drawElement(LinkGroup.LINKS);
     if (hasGateways && carriers.containsAll(List.of(first, second))) {

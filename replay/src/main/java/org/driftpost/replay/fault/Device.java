@@ -74,6 +74,9 @@ final class Device {
   /** How many of the run's messages had been sent when this device's backup was taken. */
   int backupMessageCount;
 
+  /** What the motion sensor reports. A moving phone's stay ends when its fixes do. */
+  boolean moving;
+
   /** Counts the restarts. An encounter belongs to one generation. */
   int generation;
 
@@ -110,6 +113,7 @@ final class Device {
     node = Node.create(createPlatform(), role, capacityBytes, topology.network);
     enrollIfNeeded();
     node.setPosition(Topology.getPosition(site));
+    node.setMoving(moving);
     node.setPrivateTravel(travelsPrivately);
     return this;
   }
@@ -206,6 +210,7 @@ final class Device {
       }
     }
     current.setPosition(Topology.getPosition(site));
+    current.setMoving(moving);
   }
 
   private void reportCallEnded() {

@@ -64,6 +64,7 @@ final class Population {
     device.observers.add(announcementChecker);
     device.observers.add(new CacheChecker(context, device, history));
 
+    device.moving = context.random.nextBoolean();
     device.createNode();
     devices.add(device);
     return device;
