@@ -313,12 +313,14 @@ final class Device {
         errorScheduled = true;
       }
       storage.clearInjectedError();
-      boolean changingZone = false;
+      boolean started = false;
       try {
         if (!reloadsItself) {
           openNode();
         }
-        changingZone = isChangingZone(getNode());
+        // Any call reloads a node whose disk has failed.
+        getNode().getStatus();
+        started = true;
         setPosition(getNode());
         storage.cancelFault();
         checkNode();
@@ -329,13 +331,10 @@ final class Device {
         stopProcess();
         reloadsItself = false;
       } catch (StorageException e) {
-        // Only the response to damage, a restore, a failed sync or private travel needs disk space.
-
+        // A start needs disk space only after damage, a restore or a failed sync. A fix may need
+        // it.
         if (!storage.hasInjectedError()
-            || !(damaged
-                || restorePending
-                || errorScheduled
-                || (changingZone && travelsPrivately))) {
+            || !(damaged || restorePending || errorScheduled || started)) {
           throw new Violation("store", name + " cannot start: " + e.getMessage());
         }
         storage.removeSpaceLimit();

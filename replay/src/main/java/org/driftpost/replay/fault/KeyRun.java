@@ -139,7 +139,7 @@ final class KeyRun {
               + maxFileBytes);
     }
     office.retryCall(node -> node.updateNetwork(network));
-    for (Device phone : phones.keySet()) {
+    for (Device phone : List.copyOf(phones.keySet())) {
       if (revoked.equals(phones.get(phone)) && (phone == office || context.random.nextBoolean())) {
         context.log(() -> phone.name + " gets the new code");
         EnrollmentCode code =
