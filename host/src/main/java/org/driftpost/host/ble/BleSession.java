@@ -1,5 +1,7 @@
 package org.driftpost.host.ble;
 
+import org.driftpost.core.link.LinkProperties;
+import java.util.function.Supplier;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ final class BleSession {
 
   private final BleChannel channel;
   private final PeerTable.@Nullable Entry dialedPeer;
+  private final Supplier<LinkProperties> dialedLink;
   private final FrameDecoder decoder = new FrameDecoder();
   private final byte[] frameBuffer = new byte[BleProfile.LINK.mtuBytes()];
   private @Nullable Encounter encounter;
@@ -23,8 +26,9 @@ final class BleSession {
   private boolean established;
   private boolean closed;
 
-  /** {@code dialedPeer} is null if the peer opened the channel. */
-  BleSession(BleChannel channel, PeerTable.@Nullable Entry dialedPeer, long nowMillis) {
+  /** {@code dialedPeer} is null if the peer opened the channel; else {@code dialedLink} is asked once it is open. */
+  BleSession(BleChannel channel, PeerTable.@Nullable Entry dialedPeer, Supplier<LinkProperties> dialedLink, long nowMillis) {
+    this.dialedLink = dialedLink;
     this.channel = channel;
     this.dialedPeer = dialedPeer;
     phaseStartMillis = nowMillis;
@@ -55,7 +59,7 @@ final class BleSession {
     if (!connected && state == BleChannel.State.OPEN) {
       connected = true;
       phaseStartMillis = nowMillis;
-      encounter = dialedPeer == null ? null : node.startEncounter(BleProfile.LINK);
+      encounter = dialedPeer == null ? null : node.startEncounter(dialedLink.get());
     }
     boolean usable = receiveFrames(node, nowMillis) && state != BleChannel.State.CLOSED;
     long deadlineMillis = Long.MAX_VALUE;

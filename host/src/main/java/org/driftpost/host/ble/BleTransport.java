@@ -1,5 +1,6 @@
 package org.driftpost.host.ble;
 
+import org.driftpost.core.link.LinkProperties;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +36,24 @@ public final class BleTransport implements Transport {
   /** While peers wait for a channel, an encounter ends at this age. */
   private static final long TIME_SLICE_MILLIS = 30_000;
 
+  /** A relay's visitor has uploaded by then, and a passing team shares what it has downloaded. */
+  private static final long RELAY_TIME_SLICE_MILLIS = 5000;
+
   /** An active phone dials this often after a burst, which bounds its battery use in a crowd. */
   static final long DIAL_INTERVAL_MILLIS = 60_000;
 
   static final int DIAL_BURST_COUNT = 4;
 
+  /** The share of a resting phone's tokens under which it dials one resting peer. */
+  private static final int RESTING_DIAL_PERCENT = 70;
+
   /** A relay dials one in this many resting tokens: each resting phone about every 15 minutes. */
-  private static final int RELAY_SAMPLE_COUNT = 6;
+  private static final int RELAY_SAMPLE_COUNT = 3;
+
+  /** Below this duty cycle, the node shortens a relay's round in proportion. */
+  private static final double FULL_VISIT_DUTY_CYCLE = 0.02;
+
+  private static final int MAX_VISIT_DIVISOR = 15;
 
   /** Bounds the calls into Android's Bluetooth process, which scan reports would otherwise pace. */
   private static final long RESUME_INTERVAL_MILLIS = 5000;
@@ -50,6 +62,7 @@ public final class BleTransport implements Transport {
   private final RandomSource random;
   private final PeerTable peers;
   private final List<BleSession> sessions = new ArrayList<>();
+  private boolean relay;
   private boolean active;
   private long token;
   private long tokenEndMillis = Long.MIN_VALUE;
@@ -134,12 +147,16 @@ public final class BleTransport implements Transport {
 
   private void restartRadio(Node node, long nowMillis) {
     boolean continuous = radio.isScanningContinuously();
+    relay = node.getStatus().role() == Role.RELAY;
     // A daemon has no motion sensor, and only a relay is certain to rest.
-    boolean mobileDaemon = continuous && node.getStatus().role() != Role.RELAY;
+    boolean mobileDaemon = continuous && !relay;
     token = Advertisement.createToken(random.nextLong(), continuous, active || mobileDaemon);
-    peers.clear();
+    // A daemon's address is permanent, so its table discloses nothing more.
+    if (!continuous) {
+      peers.clear();
+    }
     bucketFullMillis = nowMillis;
-    restingDialAllowed = true;
+    restingDialAllowed = random.nextInt(100) < RESTING_DIAL_PERCENT;
     nextResumeMillis = nowMillis + RESUME_INTERVAL_MILLIS;
     // A fixed period would keep a phase that identifies the device.
     int lifetimeMillis =
@@ -161,7 +178,7 @@ public final class BleTransport implements Transport {
         channel != null;
         channel = radio.pollAcceptedChannel()) {
       if (sessions.size() < MAX_CHANNEL_COUNT || tryEndOldestSession(nowMillis)) {
-        sessions.add(new BleSession(channel, null, nowMillis));
+        sessions.add(new BleSession(channel, null, () -> BleProfile.LINK, nowMillis));
       } else {
         channel.close();
       }
@@ -225,12 +242,32 @@ public final class BleTransport implements Transport {
             Math.max(bucketFullMillis, nowMillis) + DIAL_INTERVAL_MILLIS,
             nowMillis + DIAL_BURST_COUNT * DIAL_INTERVAL_MILLIS);
     try {
-      sessions.add(new BleSession(radio.connect(peer.startAttempt(nowMillis)), peer, nowMillis));
+      BleChannel channel = radio.connect(peer.startAttempt(nowMillis));
+      sessions.add(new BleSession(channel, peer, () -> selectLink(peer), nowMillis));
     } catch (IOException e) {
       peer.handleSessionEnd(false, nowMillis);
       countOutcome(/* connected= */ false);
     }
     return nowMillis;
+  }
+
+  /**
+   * A relay's full stream takes over 30 s. It divides that among the active phones in range, and
+   * sends only the newest blocks to one that rests or has just had them.
+   */
+  private LinkProperties selectLink(PeerTable.Entry peer) {
+    if (!relay) {
+      return BleProfile.LINK;
+    }
+    int divisor =
+        peer.isVisited() || !isActivePair(peer)
+            ? MAX_VISIT_DIVISOR
+            : Math.min(MAX_VISIT_DIVISOR, peers.countActivePeers(lastPollMillis));
+    LinkProperties link = BleProfile.LINK;
+    return divisor <= 1
+        ? link
+        : new LinkProperties(
+            link.kind(), link.mtuBytes(), link.bytesPerSecond(), FULL_VISIT_DUTY_CYCLE / divisor);
   }
 
   private PeerTable.@Nullable Entry selectPeer(Node node, long nowMillis) {
@@ -263,7 +300,8 @@ public final class BleTransport implements Transport {
   }
 
   private boolean tryEndOldestSession(long nowMillis) {
-    if (nowMillis - sessions.get(0).getPhaseStartMillis() < TIME_SLICE_MILLIS) {
+    long sliceMillis = relay ? RELAY_TIME_SLICE_MILLIS : TIME_SLICE_MILLIS;
+    if (nowMillis - sessions.get(0).getPhaseStartMillis() < sliceMillis) {
       return false;
     }
     sessions.remove(0).close(nowMillis);

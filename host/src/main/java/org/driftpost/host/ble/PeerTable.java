@@ -120,6 +120,16 @@ final class PeerTable {
         .orElse(null);
   }
 
+  /** Counts the active peers in range that wait for a visit, or were dialed just now. */
+  int countActivePeers(long nowMillis) {
+    return (int)
+        entriesByToken.values().stream()
+            .filter(entry -> isInRange(entry, nowMillis))
+            .filter(entry -> !entry.visited || entry.lastAttemptMillis > nowMillis - FIRST_REVISIT_MILLIS)
+            .filter(entry -> Advertisement.isActive(entry.getToken()))
+            .count();
+  }
+
   /** Returns the next time at which a peer in range becomes ready, or {@link Long#MAX_VALUE}. */
   long getNextReadyMillis(long nowMillis) {
     return entriesByToken.values().stream()

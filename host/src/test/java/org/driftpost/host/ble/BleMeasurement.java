@@ -41,13 +41,13 @@ class BleMeasurement {
     "10, false, false",
     "10, true, false",
     "50, false, false",
-    "2, false, true",
+    "1, true, true", "2, false, true",
     "10, false, true"
   })
   void measureIdlePhones(int phoneCount, boolean hasRelay, boolean active) throws IOException {
     try (BleTestBed bed = new BleTestBed(directory, phoneCount)) {
       if (hasRelay) {
-        bed.addDevice(Role.RELAY, 0);
+        bed.addFilledRelay(0);
       }
       String label = phoneCount + (active ? " active" : " resting") + (hasRelay ? " at relay" : "");
       System.out.printf(
@@ -71,7 +71,7 @@ class BleMeasurement {
   private static long[] measureVisitors(BleTestBed bed) throws IOException {
     long[] millis = new long[TRIAL_COUNT / 4];
     for (int i = 0; i < millis.length; i++) {
-      Device visitor = bed.addDevice(Role.PHONE, 0);
+      Device visitor = bed.addEnrolledPhone(0);
       long startMillis = bed.air.getMonotonicMillis();
       bed.runUntil(() -> visitor.getEncounterCount() > 0, 10 * MINUTE_MILLIS);
       millis[i] = bed.air.getMonotonicMillis() - startMillis;

@@ -1,5 +1,9 @@
 package org.driftpost.host.ble;
 
+import org.driftpost.core.network.RelaySite;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.keys.KeyAuthority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -24,9 +28,17 @@ import org.driftpost.host.storage.FileStorage;
  * Real nodes on simulated radios. A device is polled only when it is woken or its deadline is due.
  */
 final class BleTestBed implements AutoCloseable {
-  private static final int STORAGE_BYTES = 1_000_000;
+  private static final int STORAGE_BYTES = 8_000_000;
   private static final int TTL_SECONDS = 3 * 3600;
   private static final int MAX_POLLS_PER_STEP = 20;
+
+  private static final Position HOME = new Position(0, 0);
+  private static final byte[] KEY = new byte[32];
+  private static final NetworkFile NETWORK =
+      new NetworkBuilder(KEY, KEY).addRelay(new RelaySite("Ford", HOME, 200)).build();
+
+  /** A phone that has sent this much has uploaded a block. */
+  private static final int MIN_UPLOAD_BYTES = 3000;
 
   final SimulatedAir air;
   final List<Device> devices = new ArrayList<>();
@@ -119,11 +131,35 @@ final class BleTestBed implements AutoCloseable {
     return device;
   }
 
+  Device addEnrolledPhone(int site) throws IOException {
+    Device phone = addDevice(new KeyAuthority(KEY, NETWORK).issueVillageCode(HOME));
+    phone.node.setPosition(HOME);
+    phone.node.setMoving(false);
+    phone.radio.moveTo(site);
+    return phone;
+  }
+
+  /** Adds a relay of the enrolled phones' network, which has more blocks than one visit streams. */
+  Device addFilledRelay(int site) throws IOException {
+    Device relay = new Device(Role.RELAY, -1, NETWORK);
+    relay.node.setPosition(HOME);
+    devices.add(relay);
+    for (int visit = 0; visit < 15; visit++) {
+      Device visitor = addEnrolledPhone(-1);
+      runFor(60_000);
+      visitor.radio.close();
+      visitor.storage.close();
+      devices.remove(visitor);
+    }
+    relay.radio.moveTo(site);
+    return relay;
+  }
+
   /** Adds phones at site 0, and returns the share of two hours for which each is awake. */
   double measureAwakeShare(int phoneCount, boolean active) throws IOException {
     List<Device> phones = new ArrayList<>();
     while (phones.size() < phoneCount) {
-      phones.add(addDevice(Role.PHONE, 0));
+      phones.add(addEnrolledPhone(0));
     }
     phones.forEach(phone -> phone.setActive(active));
     long durationMillis = 2 * 3_600_000;
@@ -133,12 +169,12 @@ final class BleTestBed implements AutoCloseable {
         / durationMillis;
   }
 
-  /** Returns the share of a team that has an encounter with a relay in each of several passes. */
+  /** Returns the share of a team that uploads to a relay in each of several passes. */
   double measureReachedShare(int phoneCount, int passCount, long passMillis) throws IOException {
-    Device relay = addDevice(Role.RELAY, 1);
+    Device relay = addFilledRelay(1);
     List<Device> team = new ArrayList<>();
     while (team.size() < phoneCount) {
-      team.add(addDevice(Role.PHONE, 2));
+      team.add(addEnrolledPhone(2));
     }
     int reachedCount = 0;
     for (int pass = 0; pass < passCount; pass++) {
@@ -149,7 +185,7 @@ final class BleTestBed implements AutoCloseable {
           () -> {
             for (SimulatedConnection connection : relay.radio.listConnections()) {
               team.stream()
-                  .filter(phone -> connection.hasExchangedBytes(phone.radio))
+                  .filter(phone -> connection.hasSentBytes(phone.radio, MIN_UPLOAD_BYTES))
                   .forEach(reached::add);
             }
             return false;

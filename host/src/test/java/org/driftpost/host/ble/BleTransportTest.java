@@ -186,15 +186,10 @@ class BleTransportTest {
     sender.radio.moveTo(1);
     recipient.radio.moveTo(1);
     bed.air.connectFailureShare = 0;
-    byte[] key = new byte[32];
-    Position home = new Position(0, 0);
-    NetworkFile network =
-        new NetworkBuilder(key, key).addRelay(new RelaySite("Ford", home, 200)).build();
-    EnrollmentCode villageCode = new KeyAuthority(key, network).issueVillageCode(home);
     for (int i = 0; i < 20; i++) {
-      bed.addDevice(villageCode);
+      bed.addEnrolledPhone(0);
     }
-    Device colleague = bed.addDevice(villageCode);
+    Device colleague = bed.addEnrolledPhone(0);
     colleague.radio.rssiDbm = -40;
     bed.runFor(2 * MINUTE_MILLIS);
 
@@ -235,7 +230,7 @@ class BleTransportTest {
   void restingPhoneIsAwakeUnderThreePercent(int phoneCount, boolean hasRelay) throws IOException {
     bed.devices.forEach(device -> device.radio.moveTo(9));
     if (hasRelay) {
-      bed.addDevice(Role.RELAY, 0);
+      bed.addFilledRelay(0);
     }
 
     assertThat(bed.measureAwakeShare(phoneCount, false)).isStrictlyBetween(0.0, 0.03);

@@ -44,9 +44,9 @@ final class SimulatedConnection {
     return state == State.OPEN && (radio == initiator || radio == responder);
   }
 
-  /** Returns whether {@code radio} is one side, and the responder has answered. */
-  boolean hasExchangedBytes(SimulatedRadio radio) {
-    return isOpenOn(radio) && responderEndpoint.sentByteCount > 0;
+  /** Returns whether {@code radio} has answered a dial with at least {@code byteCount} bytes. */
+  boolean hasSentBytes(SimulatedRadio radio, int byteCount) {
+    return radio == responder && responderEndpoint.sentByteCount >= byteCount;
   }
 
   boolean isClosed() {
