@@ -21,16 +21,16 @@ final class FileCipher {
   /** The block index of the check value. No file is long enough to reach it. */
   private static final int CHECK_BLOCK_INDEX = -1;
 
-  private final SecretKeySpec key;
   private final Cipher cipher;
   private final SecureRandom random = new SecureRandom();
 
   FileCipher(byte[] key) {
-    this.key = new SecretKeySpec(key, "AES");
     try {
-      cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      // CTR mode would need an init for each position, and Android then builds a new engine.
+      cipher = Cipher.getInstance("AES/ECB/NoPadding");
+      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JVM lacks AES/CTR", e);
+      throw new IllegalStateException("the JVM lacks AES", e);
     }
   }
 
@@ -62,26 +62,27 @@ final class FileCipher {
   /** Encrypts or decrypts, in place, the bytes that belong at {@code position} of a file. */
   void applyKeystream(byte[] nonce, long position, byte[] data, int offset, int length) {
     int skippedBytes = (int) (position % BLOCK_BYTES);
-    byte[] aligned = new byte[skippedBytes + length];
-    System.arraycopy(data, offset, aligned, skippedBytes, length);
-    byte[] result = encryptBlocks(nonce, Math.toIntExact(position / BLOCK_BYTES), aligned);
-    System.arraycopy(result, skippedBytes, data, offset, length);
+    byte[] keystream =
+        createKeystream(nonce, Math.toIntExact(position / BLOCK_BYTES), skippedBytes + length);
+    for (int i = 0; i < length; i++) {
+      data[offset + i] ^= keystream[skippedBytes + i];
+    }
   }
 
   private byte[] completeNonce(byte[] prefix) {
     byte[] nonce = Arrays.copyOf(prefix, NONCE_BYTES);
-    byte[] check = encryptBlocks(nonce, CHECK_BLOCK_INDEX, new byte[NONCE_BYTES - RANDOM_BYTES]);
-    System.arraycopy(check, 0, nonce, RANDOM_BYTES, check.length);
+    byte[] check = createKeystream(nonce, CHECK_BLOCK_INDEX, BLOCK_BYTES);
+    System.arraycopy(check, 0, nonce, RANDOM_BYTES, NONCE_BYTES - RANDOM_BYTES);
     return nonce;
   }
 
-  private byte[] encryptBlocks(byte[] nonce, int blockIndex, byte[] input) {
-    byte[] counter = ByteBuffer.allocate(BLOCK_BYTES).put(nonce).putInt(blockIndex).array();
-    try {
-      cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(counter));
-      return input.length == 0 ? input : cipher.doFinal(input);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES/CTR rejected a valid key or counter", e);
+  /** Returns the whole blocks that cover {@code length} bytes from {@code blockIndex}. */
+  private byte[] createKeystream(byte[] nonce, int blockIndex, int length) {
+    int blockCount = Math.max(1, (length + BLOCK_BYTES - 1) / BLOCK_BYTES);
+    ByteBuffer counters = ByteBuffer.allocate(blockCount * BLOCK_BYTES);
+    for (int i = 0; i < blockCount; i++) {
+      counters.put(nonce).putInt(blockIndex + i);
     }
+    return cipher.update(counters.array());
   }
 }
