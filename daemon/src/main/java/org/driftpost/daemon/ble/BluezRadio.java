@@ -3,6 +3,8 @@ package org.driftpost.daemon.ble;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.ble.Advertisement;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * which also recovers from a restart of BlueZ or a replugged adapter.
  */
 public final class BluezRadio extends ThreadedRadio {
+  private static final Path STATE_DIRECTORY = Path.of("/var/lib/bluetooth");
+
   private final String adapterName;
   private final DaemonLog log;
   private final Runnable wakeUp;
@@ -49,8 +53,23 @@ public final class BluezRadio extends ThreadedRadio {
       throw new RefusedException(
           "--ble must name a Bluetooth adapter such as hci0, but is '" + adapterName + "'");
     }
+    if (!isInMemory(STATE_DIRECTORY)) {
+      loop.getLog()
+          .logWarning(
+              "BlueZ records passing Bluetooth devices in "
+                  + STATE_DIRECTORY
+                  + "; mount a tmpfs there, as relay-box.md describes");
+    }
     loop.addTransport(
         new BleTransport(new BluezRadio(adapterName, loop), new SecureRandomSource()));
+  }
+
+  private static boolean isInMemory(Path directory) {
+    try {
+      return Files.getFileStore(directory).type().equals("tmpfs");
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   @Override

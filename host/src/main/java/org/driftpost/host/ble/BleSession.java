@@ -1,9 +1,9 @@
 package org.driftpost.host.ble;
 
-import org.driftpost.core.link.LinkProperties;
 import java.util.function.Supplier;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkProperties;
 import org.jspecify.annotations.Nullable;
 
 /** One encounter on one channel, from the connect to the close. */
@@ -26,8 +26,15 @@ final class BleSession {
   private boolean established;
   private boolean closed;
 
-  /** {@code dialedPeer} is null if the peer opened the channel; else {@code dialedLink} is asked once it is open. */
-  BleSession(BleChannel channel, PeerTable.@Nullable Entry dialedPeer, Supplier<LinkProperties> dialedLink, long nowMillis) {
+  /**
+   * {@code dialedPeer} is null if the peer opened the channel; else {@code dialedLink} is asked
+   * once it is open.
+   */
+  BleSession(
+      BleChannel channel,
+      PeerTable.@Nullable Entry dialedPeer,
+      Supplier<LinkProperties> dialedLink,
+      long nowMillis) {
     this.dialedLink = dialedLink;
     this.channel = channel;
     this.dialedPeer = dialedPeer;

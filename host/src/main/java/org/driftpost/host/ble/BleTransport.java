@@ -1,12 +1,12 @@
 package org.driftpost.host.ble;
 
-import org.driftpost.core.link.LinkProperties;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.host.ble.BleRadio.ScanReport;

@@ -125,7 +125,9 @@ final class PeerTable {
     return (int)
         entriesByToken.values().stream()
             .filter(entry -> isInRange(entry, nowMillis))
-            .filter(entry -> !entry.visited || entry.lastAttemptMillis > nowMillis - FIRST_REVISIT_MILLIS)
+            .filter(
+                entry ->
+                    !entry.visited || entry.lastAttemptMillis > nowMillis - FIRST_REVISIT_MILLIS)
             .filter(entry -> Advertisement.isActive(entry.getToken()))
             .count();
   }

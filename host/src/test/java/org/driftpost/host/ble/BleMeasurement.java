@@ -41,7 +41,8 @@ class BleMeasurement {
     "10, false, false",
     "10, true, false",
     "50, false, false",
-    "1, true, true", "2, false, true",
+    "1, true, true",
+    "2, false, true",
     "10, false, true"
   })
   void measureIdlePhones(int phoneCount, boolean hasRelay, boolean active) throws IOException {

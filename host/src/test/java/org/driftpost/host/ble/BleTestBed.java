@@ -1,9 +1,5 @@
 package org.driftpost.host.ble;
 
-import org.driftpost.core.network.RelaySite;
-import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.model.Position;
-import org.driftpost.core.keys.KeyAuthority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,8 +13,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.driftpost.core.Node;
 import org.driftpost.core.keys.EnrollmentCode;
+import org.driftpost.core.keys.KeyAuthority;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
