@@ -1,4 +1,4 @@
-"""docs/protocol/network-file.md: a phone that proves no key, and speaks only the extensions."""
+"""docs/protocol/network-file.md: a peer that proves no key, and speaks only the extensions."""
 
 import collections
 import os
@@ -13,12 +13,12 @@ TIMEOUT_SECONDS = 30
 
 
 class ExtensionPeer:
-    def __init__(self, link):
+    def __init__(self, link, is_relay=False):
         self.link = link
         self._unread = collections.defaultdict(list)  # Kind -> record bodies.
         coarse_time = encode_integer(int(time.time()) // (6 * 3600) % 65536, 2)
         proof = os.urandom(PROOF_BYTES)
-        self.send_record(HELLO, bytes([PHONE_OF_VERSION_3, 0]), coarse_time, proof)
+        self.send_record(HELLO, bytes([PHONE_OF_VERSION_3 | is_relay, 0]), coarse_time, proof)
 
     def send_record(self, kind, *parts):
         self.link.send_record(encode_integer(kind) + b"".join(parts))

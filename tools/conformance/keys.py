@@ -12,7 +12,8 @@ from primitives import Reader, compute_sha256, decrypt_siv, derive_key
 VILLAGE, COURIER, RELAY = range(3)
 SECRET_BYTES = 16
 CHECKSUM_BYTES = 8
-KeySet = collections.namedtuple("KeySet", "generation shared_secret zone_secrets")
+CATCH_UP_HOLDER = 2**31 - 1
+KeySet = collections.namedtuple("KeySet", "generation worker_secret zone_secrets")
 Ticket = collections.namedtuple("Ticket", "signer network_key secret expiry")
 
 
@@ -72,12 +73,16 @@ class EnrollmentCode:
                 key = derive_key(self.holder_key, "key record")
                 self.key_sets[number] = read_key_set(decrypt_siv(key, b"", record))
 
+    def open_catch_up_record(self, network, generation):
+        """Returns the old worker secrets, by generation."""
+        key = derive_key(self.key_sets[generation].worker_secret, "key record")
+        record = network.generations[generation].records[CATCH_UP_HOLDER]
+        reader, secrets = Reader(decrypt_siv(key, b"", record)), {}
+        while reader.remaining:
+            key_set = read_key_set(read_length_prefixed(reader))
+            secrets[key_set.generation] = key_set.worker_secret
+        return secrets
+
     def derive_worker_key(self, generation=0):
         assert self.kind != RELAY
-        return derive_key(self.key_sets[generation].shared_secret, "worker key")
-
-    def derive_network_key(self, generation):
-        secret = self.key_sets[generation].shared_secret
-        if self.kind != RELAY:
-            secret = derive_key(secret, "network secret")[:SECRET_BYTES]
-        return derive_key(secret, "network key")
+        return derive_key(self.key_sets[generation].worker_secret, "worker key")

@@ -13,11 +13,24 @@ EARTH_RADIUS_METRES = 6_371_009
 SIGNATURE_BYTES = 64
 BLOCK_BYTES = 208
 KEYS, DESIGN, ORIGIN, ZONES, SETTINGS, REVOCATIONS, GENERATIONS, NAMES = range(1, 9)
+EDITIONS, RELAY_EDITION = 10, 11
 Generation = collections.namedtuple("Generation", "start_time zone_public_keys records")
 
 
 def read_length_prefixed(reader):
     return reader.read_bytes(reader.read_uint())
+
+
+def read_map(reader):
+    return {reader.read_uint(): read_length_prefixed(reader) for _ in range(reader.read_uint())}
+
+
+def encode_uint(value):
+    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_uint(value // 128)
+
+
+def encode_length_prefixed(data):
+    return encode_uint(len(data)) + data
 
 
 def verify_signature(public_key, label, signed):
@@ -37,16 +50,13 @@ class NetworkFile:
         reader = verify_signature(self.signer, "driftpost/network-file", data)
         reader.read_bytes(len(data) - len(header.remaining))
         self.serial_number = reader.read_uint()
-        sections = {tag: Reader(b"") for tag in range(KEYS, NAMES + 1)}
+        self._contents = {}
         while reader.remaining:
             tag = reader.read_uint()
-            sections[tag] = Reader(read_length_prefixed(reader))
+            self._contents[tag] = read_length_prefixed(reader)
+        sections = {tag: Reader(self._contents.get(tag, b"")) for tag in range(KEYS, NAMES + 1)}
 
         self.key = sections[KEYS].read_bytes(32)
-        self.old_key = self.switch_time = None
-        if sections[KEYS].remaining:
-            self.old_key = sections[KEYS].read_bytes(32)
-            self.switch_time = sections[KEYS].read_uint()
         self.design = ["baseline", "zoned"][sections[DESIGN].read_uint()]
         self.origin = [math.radians(sections[ORIGIN].read_sint() / 1e6) for _ in range(2)]
         self._read_zones(sections[ZONES])
@@ -62,15 +72,25 @@ class NetworkFile:
         while sections[NAMES].remaining:
             self.village_names.append(read_length_prefixed(sections[NAMES]).decode())
 
+    def build_relay_edition(self, number):
+        entry = Reader(read_map(Reader(self._contents[EDITIONS]))[number])
+        start_time, public_keys, _ = self.generations[number]
+        generation = encode_uint(number) + encode_uint(start_time)
+        generation += encode_length_prefixed(b"".join(public_keys)) + encode_uint(0)
+        contents = {tag: content for tag, content in self._contents.items() if tag < EDITIONS}
+        contents |= {REVOCATIONS: b"", GENERATIONS: generation, RELAY_EDITION: b"\0"}
+        data = b"DPNF\1" + self.signer + encode_uint(entry.read_uint())
+        for tag in sorted(contents):
+            data += encode_uint(tag) + encode_length_prefixed(contents[tag])
+        return NetworkFile(data + entry.read_bytes(SIGNATURE_BYTES))
+
     def _read_generations(self, reader):
         self.generations = {}
         while reader.remaining:
             number, start_time = reader.read_uint(), reader.read_uint()
             keys = read_length_prefixed(reader)
-            records = [(reader.read_uint(), read_length_prefixed(reader))
-                       for _ in range(reader.read_uint())]  # fmt: skip
             public_keys = [keys[offset : offset + 32] for offset in range(0, len(keys), 32)]
-            self.generations[number] = Generation(start_time, public_keys, dict(records))
+            self.generations[number] = Generation(start_time, public_keys, read_map(reader))
 
     def _read_zones(self, reader):
         self.populations, self.sites, self.daily_trips = [], [], {}

@@ -45,7 +45,7 @@ class EnrolledPhoneTest(DaemonTestCase):
         for zone, secret in zone_secrets.items():
             public_key = encode_public_key(derive_zone_signing_key(secret))
             self.assertEqual(public_key, self.network.generations[0].zone_public_keys[zone])
-        self.assertEqual(self.read_relay_code("ford").key_sets[0].zone_secrets, {})
+        self.assertEqual(self.read_relay_code("ford").key_sets, {})
 
     def test_one_time_code_is_redeemed_over_a_link(self):
         ticket = read_ticket(decode_code(self.call_api("POST", "enrollment-codes")["uri"]))
@@ -55,6 +55,8 @@ class EnrolledPhoneTest(DaemonTestCase):
         public_key = encode_public_key(private_key)
         claim = encrypt_siv(claim_key, encounter.link.handshake_hash, public_key)
         encounter.send_record(ENROLLMENT, b"\1", claim)
+        own_claim = encounter.receive_record(ENROLLMENT)
+        self.assertEqual((own_claim[0], len(own_claim)), (1, 1 + len(claim)))
         reply, record = b"", b"\2"
         while record[0] == 2:
             record = encounter.receive_record(ENROLLMENT)
@@ -66,20 +68,29 @@ class EnrolledPhoneTest(DaemonTestCase):
         self.assertEqual(code.holder_key, self.code.holder_key)
         self.assertEqual(code.network.signer, ticket.signer)
 
-    def test_rotation_reaches_the_phone_and_omits_a_revoked_relay(self):
-        self.run_operator_command("relay", "revoke", "Mill", "--rotate-key", "--overlap=1h")
+    def test_relay_gets_the_edition_of_the_current_generation(self):
+        edition = self.network.build_relay_edition(0)
+        encounter = ExtensionPeer(self.open_link(), is_relay=True)
+        offer = b"\1" + struct.pack(">3i", edition.serial_number, 0, len(edition.data))
+        self.assertEqual(encounter.receive_record(TRANSFER), offer)
+        encounter.send_record(TRANSFER, b"\2")
+        record = encounter.receive_record(TRANSFER)
+        self.assertEqual(record, b"\3" + encode_symbol(edition.data, record[1:5]))
+
+    def test_rotation_reaches_the_phone_under_the_first_worker_key(self):
+        self.run_operator_command("network", "revoke", "Mill", "--overlap=1h")
         update = self.read_network_file()
-        relay, stolen_relay = self.read_relay_code("ford"), self.read_relay_code("mill")
-        for code in (self.code, relay, stolen_relay):
-            code.open_records(update)
-        self.assertEqual(relay.derive_network_key(1), self.code.derive_network_key(1))
-        self.assertNotIn(1, stolen_relay.key_sets)
+        self.code.open_records(update)
+        first_secret = self.code.key_sets[0].worker_secret
+        self.assertEqual(self.code.open_catch_up_record(update, 1), {0: first_secret})
+        self.assertEqual(update.build_relay_edition(0).data, self.network.build_relay_edition(0).data)
 
         encounter = ExtensionPeer(self.open_link())
         worker_key = self.code.derive_worker_key()
-        offer = struct.pack(">4i", *self.code.home, 2, len(update.data))
+        offer = struct.pack(">5i", *self.code.home, 2, 1, len(update.data))
         sending_key = derive_transfer_key(worker_key, encounter, True)
         encounter.send_record(TRANSFER, b"\4", encrypt_siv(sending_key, b"\4", offer))
+        self.assertEqual(encounter.receive_record(TRANSFER)[0], 4)
         request = encrypt_siv(derive_transfer_key(worker_key, encounter, False), b"\5", b"")
         self.assertEqual(encounter.receive_record(TRANSFER), b"\5" + request)
         for index in range(count_blocks(len(update.data)) + 8):
@@ -87,7 +98,7 @@ class EnrolledPhoneTest(DaemonTestCase):
             encounter.send_record(TRANSFER, b"\3", encode_symbol(update.data, seed))
         encounter.run_until(lambda: self.call_api("GET", "status")["network_serial_number"] == 2)
 
-        encounter = ExtensionPeer(self.open_link(self.code.derive_network_key(1)))
+        encounter = ExtensionPeer(self.open_link())
         receiving_key = derive_transfer_key(worker_key, encounter, False)
         sealed_offer = encounter.receive_record(TRANSFER)[1:]
         self.assertEqual(decrypt_siv(receiving_key, b"\4", sealed_offer), offer)

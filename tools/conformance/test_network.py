@@ -1,6 +1,7 @@
 """The network file, its transfer, and a relay with its store."""
 
 import random
+import struct
 
 from cryptography.exceptions import InvalidSignature
 
@@ -43,8 +44,8 @@ class NetworkFileTest(DaemonTestCase):
     def test_update_is_transferred_in_both_directions(self):
         self.run_operator_command("network", "update", "--rotate-key")
         update = self.read_network_file()
-        self.assertEqual((update.serial_number, update.old_key), (2, self.network.key))
-        offer = b"\1" + encode_integer(2, 4) + encode_integer(len(update.data), 4)
+        self.assertEqual((update.serial_number, update.key), (2, self.network.key))
+        offer = b"\1" + struct.pack(">3i", 2, 1, len(update.data))
         symbol_count = count_blocks(len(update.data)) + 8
         self.assertGreater(symbol_count, 9)
 

@@ -23,7 +23,6 @@ import org.driftpost.core.model.StorageException;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
-import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.node.LoadedNode;
 import org.driftpost.core.node.NodeRecords;
 import org.driftpost.core.platform.Clock;
@@ -90,7 +89,11 @@ public final class Node implements AutoCloseable {
                 node.movement::getSite,
                 platform.random(),
                 update -> runUnlessUpdated(() -> updateNetwork(update))),
-            new EnrollmentTransfer(enroller, code -> runUnlessUpdated(() -> enroll(code)))));
+            new EnrollmentTransfer(
+                enroller,
+                node::reserveSpace,
+                node::commit,
+                code -> runUnlessUpdated(() -> enroll(code)))));
   }
 
   private void runUnlessUpdated(Runnable action) {
@@ -197,6 +200,7 @@ public final class Node implements AutoCloseable {
     // Those copies may have been handed on since.
     node.copies.removeAll(RemovalReason.RESTORED);
     node.endpoint.handleRestore();
+    enroller.handleRestore();
     node.commit();
   }
 
@@ -223,18 +227,7 @@ public final class Node implements AutoCloseable {
   /** Installs a newer file of the same network. The node's next call ends its open encounters. */
   public void updateNetwork(NetworkFile update) {
     LoadedNode node = refreshNode();
-    if (!node.network.isSupersededBy(update)) {
-      throw new RefusedException(
-          "network file "
-              + update.getSerialNumber()
-              + " is not a later version of the installed file "
-              + node.network.getSerialNumber()
-              + " from the same operator");
-    }
-    if (!node.reserveSpace(StoredNetwork.getRequiredBytes(update))) {
-      throw new RefusedException("store_full", "the store has no free space for the network file");
-    }
-    StoredNetwork.stage(node.records, update);
+    enroller.stageUpdate(update, node::reserveSpace);
     node.commit();
     networkUpdated = true;
   }
@@ -343,7 +336,7 @@ public final class Node implements AutoCloseable {
         node.clock.isTrusted(),
         node.peerClocks.doPeersDisagree(),
         node.records.getDamagedRegionCount(),
-        node.keyring.getStatus(nowSeconds),
+        enroller.getStatus(),
         node.needsPosition(),
         node.role == Role.PHONE
             && zone >= 0

@@ -101,15 +101,11 @@ public final class InitCommand implements Callable<Integer> {
   }
 
   private boolean needsCode(NetworkFile network) {
-    return network.getKeySchedule().getNewestNumber() > 0
-        || (role == Role.PHONE && !network.areKeysDerived());
+    return role == Role.PHONE && !network.areKeysDerived();
   }
 
   /** Returns the code of the village nearest to the position, or of the office without one. */
   private EnrollmentCode takeCode(Path file, NetworkFile network) throws IOException {
-    if (role == Role.RELAY) {
-      throw new RefusedException("after a key rotation, a relay needs 'relay install BUNDLE'");
-    }
     Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
     OperatorState state = OperatorState.existsIn(directory) ? readOperatorState(directory) : null;
     if (state == null || !Arrays.equals(state.network().getSignerKey(), network.getSignerKey())) {

@@ -25,9 +25,7 @@ final class NetworkEnrollCommand extends OperatorCommand {
       description = "A village by its relay's name, or a zone ID for its largest village.")
   private @Nullable String villageName;
 
-  @Option(
-      names = "--all",
-      description = "Write every village's code, and those of relays provisioned by release 0.1.0.")
+  @Option(names = "--all", description = "Write every village's code.")
   private boolean all;
 
   @Option(
@@ -38,7 +36,8 @@ final class NetworkEnrollCommand extends OperatorCommand {
 
   @Option(
       names = "--for-relay",
-      description = "Write the code of the installed relay itself, which holds no phone's keys.")
+      description =
+          "Write the code of the installed relay itself, which holds only the network file.")
   private boolean forRelay;
 
   @Option(

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 /** {@code driftpost network revoke}. */
 @Command(
     name = "revoke",
-    description = "Revoke a village's or a courier's enrollment code, and replace all keys.")
+    description = "Revoke a village's or a courier's enrollment code, and replace the keys.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class NetworkRevokeCommand extends OperatorCommand {
   @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages or couriers.")

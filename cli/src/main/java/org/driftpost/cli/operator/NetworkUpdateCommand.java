@@ -39,7 +39,8 @@ final class NetworkUpdateCommand extends OperatorCommand {
 
   @Option(
       names = "--rotate-key",
-      description = "Replace all keys after an overlap. Revoked devices do not get the new ones.")
+      description =
+          "Replace the worker and zone keys after an overlap. Revoked phones do not get the new ones.")
   private boolean rotateKeys;
 
   @Override

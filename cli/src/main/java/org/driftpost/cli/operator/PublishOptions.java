@@ -27,7 +27,7 @@ final class PublishOptions {
       names = "--overlap",
       paramLabel = "DURATION",
       converter = Converters.DurationConverter.class,
-      description = "How long new keys have to reach every node before the switch. Default: 14d.")
+      description = "The longest time until nodes switch to the new keys. Default: 14d.")
   private @Nullable Duration overlap;
 
   void checkUsage(OperatorCommand command, boolean rotateKeys) {
@@ -40,20 +40,17 @@ final class PublishOptions {
   boolean publishUpdate(
       OperatorCommand command, NetworkDirectory directory, NetworkUpdate update, boolean rotateKeys)
       throws IOException {
-    String rotation =
-        rotateKeys
-            ? "Nodes switch keys at "
-                + update.rotateKeys(overlap == null ? DEFAULT_OVERLAP : overlap)
-            : "";
+    if (rotateKeys) {
+      update.rotateKeys(overlap == null ? DEFAULT_OVERLAP : overlap);
+    }
     NetworkChange change = update.buildChange();
     change.listChanges().forEach(command::printLine);
     command.printSummary(change.next());
     if (rotateKeys) {
-      command.printLine(rotation);
+      command.printLine("Nodes switch keys at " + change.getKeySwitchTime());
       if (change.next().network().areKeysDerived()) {
         command.printWarning(
-            "this network derives its keys from the network file, so a revoked device that gets"
-                + " the update also gets the new key");
+            "this network derives its keys from the network file, so a rotation excludes no device");
       }
     }
     List<String> risks = change.listRisks();

@@ -10,13 +10,17 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code driftpost relay revoke}. */
-@Command(name = "revoke", description = "Exclude a lost or replaced relay from all later keys.")
+@Command(
+    name = "revoke",
+    description = "Revoke a lost or replaced relay's certificate, and refuse its reports.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RelayRevokeCommand extends OperatorCommand {
   @Parameters(arity = "1..*", paramLabel = "RELAY", description = "The relays' names.")
   private List<String> names;
 
-  @Option(names = "--rotate-key", description = "Also replace all keys: use it after a theft.")
+  @Option(
+      names = "--rotate-key",
+      description = "Also replace the worker and zone keys, which no relay holds.")
   private boolean rotateKeys;
 
   @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
@@ -33,10 +37,7 @@ final class RelayRevokeCommand extends OperatorCommand {
     NetworkUpdate update = directory.startUpdate();
     names.forEach(update::revokeRelay);
     if (publishOptions.publishUpdate(this, directory, update, rotateKeys)) {
-      printLine(
-          "Revoked "
-              + String.join("; ", names)
-              + (rotateKeys ? "." : ". It can connect until 'network update --rotate-key'."));
+      printLine("Revoked " + String.join("; ", names) + ".");
     }
   }
 }

@@ -45,20 +45,18 @@ class UpgradeTest {
   @Test
   void enrollmentKeepsContactsAndMessagesAndDeliversAPendingSend() throws IOException {
     runOperatorCommand("network", "enroll", "--all", directoryOption);
-    try (FixtureNode relay = FixtureNode.openCopy(root, "relay");
-        FixtureNode first = FixtureNode.openCopy(root, "plain-phone");
+    try (FixtureNode first = FixtureNode.openCopy(root, "plain-phone");
         FixtureNode second = FixtureNode.openCopy(root, "encrypted-phone")) {
       List<String> firstContent = listUserContent(first);
       List<String> secondContent = listUserContent(second);
       assertThat(first.receiveTexts()).containsExactly("unread");
 
-      relay.node.enroll(readCode("market.relay-code"));
       first.node.enroll(readCode("market.code"));
       second.node.enroll(EnrollmentCode.parse(first.node.createOneTimeCode().toText()));
       assertThat(listUserContent(first)).isEqualTo(firstContent);
       assertThat(listUserContent(second)).isEqualTo(secondContent);
       runEncounter(first.node, second.node);
-      for (FixtureNode device : List.of(relay, first, second)) {
+      for (FixtureNode device : List.of(first, second)) {
         assertThat(device.node.getStatus().enrollment().state()).isEqualTo(State.ENROLLED);
         assertThat(device.node.getStatus().homeZone()).isZero();
       }
@@ -78,21 +76,14 @@ class UpgradeTest {
   }
 
   @Test
-  void rotationReachesAnOldRelayOnceItHasItsCode() throws IOException {
-    TestNode.Result refusal =
-        TestNode.execute("network", "update", "--rotate-key", directoryOption);
-    assertThat(refusal.exitStatus()).isEqualTo(1);
-    assertThat(refusal.err()).contains("cuts off these relays", "Market; Ford");
-
-    runOperatorCommand("network", "enroll", "--all", directoryOption);
-    runOperatorCommand("network", "update", "--rotate-key", directoryOption);
+  void rotationReachesAnOldRelayWithoutACode() throws IOException {
+    runOperatorCommand("network", "update", "--rotate-key", "--overlap=1h", directoryOption);
 
     try (FixtureNode relay = FixtureNode.openCopy(root, "relay")) {
-      relay.node.enroll(readCode("market.relay-code"));
-      relay.node.updateNetwork(
-          NetworkFile.decode(Files.readAllBytes(root.resolve("operator/network.dpn"))));
+      NetworkFile update =
+          NetworkFile.decode(Files.readAllBytes(root.resolve("operator/network.dpn")));
+      relay.node.updateNetwork(update.getRelayEdition(Long.MAX_VALUE));
       assertThat(relay.node.getNetwork().getKeySchedule().getNewestNumber()).isEqualTo(1);
-      assertThat(relay.node.getStatus().enrollment().state()).isEqualTo(State.ENROLLED);
     }
   }
 

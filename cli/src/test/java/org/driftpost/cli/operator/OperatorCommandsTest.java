@@ -108,13 +108,31 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void secondRotationOfDerivedKeysWaitsForTheFirst() throws IOException {
+  void rotationOfDerivedKeysSaysThatItExcludesNoDevice() throws IOException {
     assertRefused(
         operator.tryRun("network", "update", "--set=privacy_delay_seconds=0"), "who writes");
     operator.run("network", "update", "--set=privacy_delay_seconds=0", "--yes");
-    operator.run("network", "update", "--rotate-key", "--overlap=2d");
-    assertThat(operator.readNetwork().getNetworkKeys(Instant.now().getEpochSecond())).hasSize(2);
-    assertRefused(operator.tryRun("network", "update", "--rotate-key"), "last key rotation");
+    Result rotation = operator.tryRun("network", "update", "--rotate-key");
+    assertThat(rotation.exitStatus()).isZero();
+    assertThat(rotation.err()).contains("excludes no device");
+  }
+
+  @Test
+  void revocationsWithinOneOverlapShareTheFirstSwitch() throws IOException {
+    String switchLine =
+        operator
+            .tryRun("network", "revoke", "Ford", "--overlap=2d")
+            .out()
+            .lines()
+            .filter(line -> line.startsWith("Nodes switch"))
+            .findFirst()
+            .orElseThrow();
+    int firstLength = operator.readNetwork().getEncodedLength();
+    for (int index = 1; index < 8; index++) {
+      assertThat(operator.tryRun("network", "revoke", "Ford").out()).contains(switchLine);
+    }
+    assertThat(operator.readNetwork().getKeySchedule().getGenerations()).hasSize(2);
+    assertThat(operator.readNetwork().getEncodedLength()).isLessThan(firstLength + 8 * 10);
   }
 
   @Test

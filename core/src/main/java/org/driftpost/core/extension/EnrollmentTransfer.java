@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Redeems a one-time code in an encounter: the new phone sends a claim, and the issuer replies with
- * its own enrollment code. A node without a pending code sends nothing. Not thread-safe.
+ * its own enrollment code. Not thread-safe.
  */
 public final class EnrollmentTransfer implements Extension.Factory {
   private static final byte CLAIM = 1;
@@ -25,11 +26,19 @@ public final class EnrollmentTransfer implements Extension.Factory {
   private static final int CHUNK_BYTES = 208;
 
   private final Enroller enroller;
+  private final IntPredicate reserveSpace;
+  private final Runnable committer;
   private final Consumer<EnrollmentCode> installer;
 
   /** {@code installer} receives the code that redeems this node's one-time code. */
-  public EnrollmentTransfer(Enroller enroller, Consumer<EnrollmentCode> installer) {
+  public EnrollmentTransfer(
+      Enroller enroller,
+      IntPredicate reserveSpace,
+      Runnable committer,
+      Consumer<EnrollmentCode> installer) {
     this.enroller = enroller;
+    this.reserveSpace = reserveSpace;
+    this.committer = committer;
     this.installer = installer;
   }
 
@@ -60,7 +69,7 @@ public final class EnrollmentTransfer implements Extension.Factory {
       byte[] claim = unsentClaim;
       if (claim != null) {
         unsentClaim = null;
-        receivedReply = new ByteArrayOutputStream();
+        receivedReply = enroller.isClaiming() ? new ByteArrayOutputStream() : null;
         return prepend(claim, CLAIM);
       }
       if (reply == null || sentLength == reply.length) {
@@ -77,8 +86,7 @@ public final class EnrollmentTransfer implements Extension.Factory {
       byte kind = ByteBuffer.wrap(buffer, offset, length).get();
       if (kind == CLAIM && !claimHandled) {
         claimHandled = true;
-        byte[] claim = Arrays.copyOfRange(buffer, offset + 1, offset + length);
-        reply = enroller.answerClaim(handshakeHash, claim);
+        answerClaim(Arrays.copyOfRange(buffer, offset + 1, offset + length));
       } else if ((kind == CHUNK || kind == LAST_CHUNK) && receivedReply != null) {
         if (receivedReply.size() > EnrollmentCode.MAX_TEXT_LENGTH) {
           throw new MalformedDataException(
@@ -91,9 +99,21 @@ public final class EnrollmentTransfer implements Extension.Factory {
       }
     }
 
+    private void answerClaim(byte[] claim) {
+      try {
+        reply = enroller.answerClaim(handshakeHash, claim, reserveSpace);
+      } catch (RefusedException storeFull) {
+        // A code that cannot be recorded as claimed could enroll a second phone.
+        return;
+      }
+      if (reply != null) {
+        committer.run();
+      }
+    }
+
     private void installReply(byte[] bytes) {
       receivedReply = null;
-      EnrollmentCode code = enroller.openReply(bytes);
+      EnrollmentCode code = enroller.openReply(handshakeHash, bytes);
       try {
         if (code != null) {
           installer.accept(code);

@@ -6,12 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.encounter.Extension;
+import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
@@ -26,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Spreads the newest network file through encounters. A transfer resumes with any later peer, and
  * no record depends on the receiver's progress, which would link its encounters. Not thread-safe.
  *
- * <p>A relay could mark a phone by giving it a file before all others have it. So phones offer and
- * request under the worker key, and show a relay their serial number in their enrolled zone only. A
- * sealed offer names the sender's site, since a relay could also tunnel it from far away.
+ * <p>A relay could mark a phone by giving it a file before all others have it, or recognize it by
+ * the file that it has. So phones offer and request under a worker key, which may be of any age,
+ * and give a relay only the relay edition. A sealed offer names the sender's site, since a relay
+ * could also tunnel it from far away.
  */
 public final class NetworkTransfer implements Extension.Factory {
   private static final byte OFFER = 1;
@@ -36,6 +39,9 @@ public final class NetworkTransfer implements Extension.Factory {
   private static final byte SYMBOL = 3;
   private static final byte SEALED_OFFER = 4;
   private static final byte SEALED_REQUEST = 5;
+
+  private static final int OFFER_BYTES = 3 * Integer.BYTES;
+  private static final int SEALED_OFFER_BYTES = 2 * Integer.BYTES + OFFER_BYTES;
 
   /** Decoding time is quadratic, so an offer is ignored if it exceeds both of these limits. */
   private static final int ACCEPTED_LENGTH = 256 * 1024;
@@ -51,7 +57,21 @@ public final class NetworkTransfer implements Extension.Factory {
   /** Two, so that one false or outdated offer does not discard the progress on the real file. */
   private static final int MAX_DOWNLOAD_COUNT = 2;
 
-  private record Download(int serialNumber, int fileLength, FountainCode.Decoder decoder) {}
+  private record FileOffer(int serialNumber, int newestGeneration, int fileLength) {
+    static FileOffer read(ByteBuffer record) {
+      return new FileOffer(record.getInt(), record.getInt(), record.getInt());
+    }
+
+    static byte[] encode(NetworkFile file) {
+      return ByteBuffer.allocate(OFFER_BYTES)
+          .putInt(file.getSerialNumber())
+          .putInt(file.getKeySchedule().getNewestNumber())
+          .putInt(file.getEncodedLength())
+          .array();
+    }
+  }
+
+  private record Download(FileOffer offer, FountainCode.Decoder decoder) {}
 
   private final Keyring keyring;
   private final NetworkFile network;
@@ -91,13 +111,24 @@ public final class NetworkTransfer implements Extension.Factory {
     return keyring.isDerivedFromNetworkKey() || keyring.getRole() == Role.RELAY;
   }
 
-  private boolean sendsPlainOffer(Role peerRole) {
+  /** Returns the file that this node gives a peer that has proved nothing, or null. */
+  private @Nullable NetworkFile selectPlainFile(Role peerRole) {
+    if (keyring.isDerivedFromNetworkKey()) {
+      // Every node already has the first file of its network.
+      return network.getSerialNumber() > 1 ? network : null;
+    }
+    if (peerRole != Role.RELAY) {
+      return null;
+    }
+    if (keyring.getRole() == Role.RELAY || keyring.isCourier()) {
+      return network;
+    }
+    // Only where the phone's zone signature shows the edition's generation anyway.
     Position site = findSite();
-    boolean atHome =
-        site != null && network.getZoneMap().findZone(site) == keyring.getEnrolledZone();
-    return keyring.isDerivedFromNetworkKey()
-        || (peerRole == Role.RELAY
-            && (keyring.getRole() == Role.RELAY || keyring.isCourier() || atHome));
+    long now = nowSeconds.getAsLong();
+    return site == null || keyring.getZoneKeys(network.getZoneMap().findZone(site), now).isEmpty()
+        ? null
+        : network.getRelayEdition(now);
   }
 
   /** Returns the nearest site, or null if it is unknown. With one zone, any site will do. */
@@ -122,13 +153,12 @@ public final class NetworkTransfer implements Extension.Factory {
     return zone == senderZone || Arrays.binarySearch(map.getNeighbors(zone), senderZone) >= 0;
   }
 
-  private Download resumeDownload(int serialNumber, int fileLength) {
+  private Download resumeDownload(FileOffer offer) {
     Download download =
         downloads.stream()
-            .filter(old -> old.serialNumber() == serialNumber && old.fileLength() == fileLength)
+            .filter(old -> old.offer().equals(offer))
             .findFirst()
-            .orElseGet(
-                () -> new Download(serialNumber, fileLength, new FountainCode.Decoder(fileLength)));
+            .orElseGet(() -> new Download(offer, new FountainCode.Decoder(offer.fileLength())));
     downloads.remove(download);
     if (downloads.size() == MAX_DOWNLOAD_COUNT) {
       downloads.removeFirst();
@@ -159,7 +189,9 @@ public final class NetworkTransfer implements Extension.Factory {
     private final byte[] handshakeHash;
     private final boolean initiator;
     private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>(2);
-    private final boolean plainOfferSent;
+    private final @Nullable NetworkFile plainFile;
+    private final List<byte[]> catchUpKeys = keyring.getCatchUpKeys(nowSeconds.getAsLong());
+    private boolean offerRepeated;
 
     private byte[] servedFile = new byte[0];
     private int servedRequestCount;
@@ -173,28 +205,26 @@ public final class NetworkTransfer implements Extension.Factory {
     Session(byte[] handshakeHash, boolean initiator, Role peerRole) {
       this.handshakeHash = handshakeHash;
       this.initiator = initiator;
-      // Every node already has the first file of its network.
-      boolean updated = network.getSerialNumber() > 1;
-      plainOfferSent = updated && sendsPlainOffer(peerRole);
-      if (plainOfferSent) {
-        controlRecords.add(prepend(encodeOffer(), OFFER));
+      plainFile = selectPlainFile(peerRole);
+      if (plainFile != null) {
+        controlRecords.add(prepend(FileOffer.encode(plainFile), OFFER));
       }
-      Position site = updated && peerRole == Role.PHONE ? findSite() : null;
-      if (site != null) {
-        List<byte[]> workerKeys = keyring.getEnrolledWorkerKeys(nowSeconds.getAsLong());
-        if (!workerKeys.isEmpty()) {
-          ByteBuffer offer = ByteBuffer.allocate(4 * Integer.BYTES);
-          offer.putInt(site.xMetres()).putInt(site.yMetres()).put(encodeOffer());
-          controlRecords.add(sealRecord(workerKeys.get(0), SEALED_OFFER, offer.array()));
-        }
+      if (peerRole == Role.PHONE && !catchUpKeys.isEmpty()) {
+        addSealedOffer(catchUpKeys.get(0));
+      } else if (peerRole == Role.PHONE
+          && keyring.getRole() == Role.PHONE
+          && !keyring.isDerivedFromNetworkKey()) {
+        controlRecords.add(
+            prepend(random.nextBytes(SEALED_OFFER_BYTES + Siv.OVERHEAD_BYTES), SEALED_OFFER));
       }
     }
 
-    private byte[] encodeOffer() {
-      return ByteBuffer.allocate(2 * Integer.BYTES)
-          .putInt(network.getSerialNumber())
-          .putInt(network.getEncodedLength())
-          .array();
+    private void addSealedOffer(byte[] workerKey) {
+      Position site = findSite();
+      site = site == null ? Objects.requireNonNull(keyring.getHomePosition()) : site;
+      ByteBuffer offer = ByteBuffer.allocate(SEALED_OFFER_BYTES);
+      offer.putInt(site.xMetres()).putInt(site.yMetres()).put(FileOffer.encode(network));
+      controlRecords.add(sealRecord(workerKey, SEALED_OFFER, offer.array()));
     }
 
     private byte[] sealRecord(byte[] workerKey, byte kind, byte[] body) {
@@ -230,12 +260,12 @@ public final class NetworkTransfer implements Extension.Factory {
       switch (kind) {
         case OFFER -> {
           if (acceptsPlainOffer()) {
-            handleOffer(record, new byte[] {REQUEST});
+            handleOffer(FileOffer.read(record), new byte[] {REQUEST});
           }
         }
         case REQUEST -> {
-          if (plainOfferSent) {
-            handleRequest();
+          if (plainFile != null) {
+            handleRequest(plainFile);
           }
         }
         case SEALED_OFFER, SEALED_REQUEST ->
@@ -246,32 +276,47 @@ public final class NetworkTransfer implements Extension.Factory {
     }
 
     private void handleSealed(byte kind, byte[] ciphertext) {
-      for (byte[] workerKey : keyring.getEnrolledWorkerKeys(nowSeconds.getAsLong())) {
+      for (byte[] workerKey : catchUpKeys) {
         byte[] body = Siv.open(deriveKey(workerKey, !initiator), new byte[] {kind}, ciphertext);
         if (body != null && kind == SEALED_OFFER) {
-          ByteBuffer offer = ByteBuffer.wrap(body);
-          if (isNearby(new Position(offer.getInt(), offer.getInt()))) {
-            handleOffer(offer, sealRecord(workerKey, SEALED_REQUEST, new byte[0]));
-          }
+          handleSealedOffer(workerKey, ByteBuffer.wrap(body));
+          return;
         } else if (body != null) {
-          handleRequest();
+          handleRequest(network);
+          return;
         }
       }
     }
 
-    private void handleOffer(ByteBuffer offer, byte[] request) {
-      int serialNumber = offer.getInt();
-      int fileLength = offer.getInt();
+    private void handleSealedOffer(byte[] workerKey, ByteBuffer body) {
+      if (!isNearby(new Position(body.getInt(), body.getInt()))) {
+        return;
+      }
+      FileOffer offer = FileOffer.read(body);
+      handleOffer(offer, sealRecord(workerKey, SEALED_REQUEST, new byte[0]));
+      // A phone with only a file of release 0.2.0 may lack the key of this side's first offer.
+      if (offer.serialNumber() < network.getSerialNumber()
+          && !Arrays.equals(workerKey, catchUpKeys.get(0))
+          && !offerRepeated) {
+        offerRepeated = true;
+        addSealedOffer(workerKey);
+      }
+    }
+
+    private void handleOffer(FileOffer offer, byte[] request) {
+      int fileLength = offer.fileLength();
       if (fileLength <= 0 || fileLength > NetworkFile.MAX_BYTES) {
         throw new MalformedDataException("offer of a network file of " + fileLength + " bytes");
       }
       int maxLength =
           Math.max(ACCEPTED_LENGTH, ACCEPTED_GROWTH_FACTOR * network.getEncodedLength());
-      if (serialNumber > network.getSerialNumber()
+      if (network.isOlderThan(offer.serialNumber(), offer.newestGeneration())
           && fileLength <= maxLength
           && sentRequestCount == 0
-          && !network.isAdHoc()) {
-        download = resumeDownload(serialNumber, fileLength);
+          && !network.isAdHoc()
+          // The issuer's reply has the file too, and an installation would end the encounter.
+          && keyring.getStatus(nowSeconds.getAsLong()).state() != State.PENDING) {
+        download = resumeDownload(offer);
         requestRecord = request;
         requestSymbols(fileLength);
       }
@@ -285,10 +330,10 @@ public final class NetworkTransfer implements Extension.Factory {
       }
     }
 
-    private void handleRequest() {
-      if (servedRequestCount < MAX_REQUEST_COUNT && network.getSerialNumber() > 1) {
+    private void handleRequest(NetworkFile file) {
+      if (servedRequestCount < MAX_REQUEST_COUNT) {
         servedRequestCount++;
-        servedFile = network.encode();
+        servedFile = file.encode();
         pendingSymbolCount = getSymbolsPerRequest(servedFile.length);
       }
     }
@@ -306,7 +351,7 @@ public final class NetworkTransfer implements Extension.Factory {
       if (file != null && tryInstall(file)) {
         download = null;
       } else if (expectedSymbolCount == 0) {
-        requestSymbols(current.fileLength());
+        requestSymbols(current.offer().fileLength());
       }
     }
   }

@@ -1,16 +1,19 @@
 package org.driftpost.core.keys;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.keys.EnrollmentStatus.CodeState;
+import org.driftpost.core.keys.Ticket.Message;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.FieldReader;
-import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.RandomSource;
@@ -20,18 +23,17 @@ import org.driftpost.core.store.SingleRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks and stages a node's enrollment, and redeems its one-time code. It never commits. A {@code
- * reserveSpace} argument frees the given bytes of the store, or returns false.
+ * Checks and stages a node's enrollment and network file, and redeems its one-time code. It never
+ * commits. A {@code reserveSpace} argument frees the given bytes of the store, or returns false.
  */
 public final class Enroller {
+  private static final int CLAIM_BYTES = X25519.KEY_BYTES + Siv.OVERHEAD_BYTES;
+
   private final RecordStore records;
   private final Keyring keyring;
   private final LongSupplier nowSeconds;
   private final RandomSource random;
   private final TicketIssuer issuer;
-
-  /** The X25519 private key with which this phone claims its held ticket. */
-  private byte[] claimKey = new byte[0];
 
   public Enroller(
       RecordStore records, Keyring keyring, LongSupplier nowSeconds, RandomSource random) {
@@ -40,11 +42,6 @@ public final class Enroller {
     this.nowSeconds = nowSeconds;
     this.random = random;
     issuer = new TicketIssuer(records, keyring, nowSeconds, random);
-    records.forEach(
-        RecordType.HELD_TICKET,
-        (id, buffer, offset, length) ->
-            claimKey =
-                Arrays.copyOfRange(buffer, offset + length - X25519.KEY_BYTES, offset + length));
   }
 
   /**
@@ -65,41 +62,87 @@ public final class Enroller {
     Enrollment enrollment = Objects.requireNonNull(code.enrollment);
     NetworkFile network = keyring.getNetwork();
     boolean newer = network.isPlaceholder() || network.isSupersededBy(code.getNetwork());
-    if (!newer && !enrollment.hasNewestKeys(network)) {
+    if (!newer && enrollment.isRevokedIn(network)) {
       throw refuseCode("is revoked; ask the operator for a new one");
     }
     byte[] body = enrollment.encode();
-    int networkBytes = newer ? StoredNetwork.getRequiredBytes(code.getNetwork()) : 0;
-    requireSpace(reserveSpace, 2 * RecordStore.getRecordBytes(body.length) + networkBytes);
+    // The record is mirrored.
+    int enrollmentBytes = 2 * RecordStore.getRecordBytes(body.length);
     if (newer) {
-      StoredNetwork.stage(records, code.getNetwork());
+      stageNetwork(code.getNetwork(), bytes -> reserveSpace.test(bytes + enrollmentBytes));
     }
+    requireSpace(reserveSpace, enrollmentBytes, "the enrollment");
     SingleRecords.put(records, RecordType.ENROLLMENT, body);
-    SingleRecords.remove(records, RecordType.HELD_TICKET);
-    SingleRecords.remove(records, RecordType.ISSUED_TICKETS);
+    issuer.removeTickets();
+    if (keyring.getPendingTicket(nowSeconds.getAsLong()) != null) {
+      stageTicketState(CodeState.FINISHED);
+    } else {
+      SingleRecords.remove(records, RecordType.HELD_TICKET);
+    }
+  }
+
+  /** Stages a newer file of the node's network. This object and its keyring are then outdated. */
+  public void stageUpdate(NetworkFile update, IntPredicate reserveSpace) {
+    if (!keyring.getNetwork().isSupersededBy(update)) {
+      throw new RefusedException(
+          "network file "
+              + update.getSerialNumber()
+              + " is not a later version of the installed file "
+              + keyring.getNetwork().getSerialNumber()
+              + " from the same operator");
+    }
+    stageNetwork(update, reserveSpace);
+  }
+
+  /** The file has no replaced generation, so the node keeps those that it may still need. */
+  private void stageNetwork(NetworkFile update, IntPredicate reserveSpace) {
+    if (update.isRelayEdition() && keyring.getRole() != Role.RELAY) {
+      throw new RefusedException("the network file is a relay's edition, and has no phone's keys");
+    }
+    List<byte[]> replacedKeys = new ArrayList<>();
+    keyring
+        .listReplacedKeys(update, nowSeconds.getAsLong())
+        .forEach(keys -> replacedKeys.add(keys.encode()));
+    int keyBytes =
+        replacedKeys.stream().mapToInt(keys -> RecordStore.getRecordBytes(keys.length)).sum();
+    requireSpace(
+        reserveSpace, keyBytes + StoredNetwork.getRequiredBytes(update), "the network file");
+    StoredNetwork.stage(records, update);
+    List<Integer> oldIds = new ArrayList<>();
+    records.forEach(RecordType.REPLACED_KEYS, (id, buffer, offset, length) -> oldIds.add(id));
+    oldIds.forEach(records::remove);
+    replacedKeys.forEach(keys -> records.tryPut(-1, RecordType.REPLACED_KEYS, keys));
   }
 
   private void stageTicket(Ticket ticket, IntPredicate reserveSpace) {
     checkSigner(ticket.signerKey());
     long now = nowSeconds.getAsLong();
-    if (now >= ticket.expirySeconds()) {
-      throw refuseCode("has expired; ask for a new one, and check the clocks of both phones");
+    if (ticket.hasExpired(now)) {
+      throw new RefusedException(
+          "enrollment_expired",
+          "the enrollment code has expired; ask for a new one, and check the clocks of both phones");
     }
     if (issuer.hasIssued(ticket)) {
       throw refuseCode("was created by this phone");
     }
-    Ticket pending = keyring.getPendingTicket(now);
-    if (pending != null && Arrays.equals(pending.secret(), ticket.secret())) {
-      // A second scan must keep the key to which the issuer may have bound the ticket.
-      return;
+    HeldTicket held = keyring.getHeldTicket();
+    if (held == null || !Arrays.equals(held.ticket().secret(), ticket.secret())) {
+      byte[] claimKey = random.nextBytes(X25519.KEY_BYTES);
+      byte[] body = new HeldTicket(ticket, claimKey, CodeState.WAITING).encode();
+      putRecord(records, RecordType.HELD_TICKET, body, reserveSpace);
+    } else if (held.state() != CodeState.WAITING) {
+      // A second scan of a waiting code keeps the key to which the issuer may have bound it.
+      throw new RefusedException(
+          "enrollment_used", "the enrollment code has been used; ask for a new one");
     }
-    byte[] body =
-        ticket
-            .encode(new FieldWriter())
-            .writeBytes(random.nextBytes(X25519.KEY_BYTES))
-            .toByteArray();
-    requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length));
-    SingleRecords.put(records, RecordType.HELD_TICKET, body);
+  }
+
+  private void stageTicketState(CodeState state) {
+    HeldTicket old = Objects.requireNonNull(keyring.getHeldTicket());
+    HeldTicket changed = new HeldTicket(old.ticket(), old.claimKey(), state);
+    RecordType type = RecordType.HELD_TICKET;
+    records.tryPut(SingleRecords.findId(records, type), type, changed.encode());
+    keyring.setHeldTicket(changed);
   }
 
   private void checkSigner(byte[] signerKey) {
@@ -114,27 +157,57 @@ public final class Enroller {
     return issuer.issueCode(reserveSpace);
   }
 
-  /** Returns this phone's code, sealed to the claimant, or null unless {@code claim} is valid. */
-  public byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
-    return issuer.answerClaim(handshakeHash, claim);
+  /** Invalidates the issued codes: an old copy of the store does not know which were claimed. */
+  public void handleRestore() {
+    issuer.removeTickets();
   }
 
-  /** Returns the claim of the pending ticket for one link, or null without one. */
+  public EnrollmentStatus getStatus() {
+    return keyring.getStatus(nowSeconds.getAsLong(), issuer.getNewestState());
+  }
+
+  /**
+   * Returns this phone's code, sealed to the claimant; a refusal; or null if {@code claim} is for
+   * no valid code. What this stages must be durable before the result leaves.
+   */
+  public byte @Nullable [] answerClaim(
+      byte[] handshakeHash, byte[] claim, IntPredicate reserveSpace) {
+    return issuer.answerClaim(handshakeHash, claim, reserveSpace);
+  }
+
+  /**
+   * Returns the claim of the pending ticket for one link, the confirmation of a redeemed one, or
+   * random bytes, so that no peer but the issuer learns of a ticket. Null where keys are derived
+   * and the phone has none.
+   */
   public byte @Nullable [] createClaim(byte[] handshakeHash) {
-    Ticket ticket = keyring.getPendingTicket(nowSeconds.getAsLong());
-    return ticket == null
-        ? null
-        : ticket.sealClaim(handshakeHash, X25519.generatePublicKey(claimKey));
+    HeldTicket held = keyring.getHeldTicket();
+    if (held == null || held.ticket().hasExpired(nowSeconds.getAsLong())) {
+      return keyring.isDerivedFromNetworkKey() ? null : random.nextBytes(CLAIM_BYTES);
+    }
+    Message message = held.state() == CodeState.WAITING ? Message.CLAIM : Message.CONFIRMATION;
+    return held.ticket()
+        .sealMessage(message, handshakeHash, X25519.generatePublicKey(held.claimKey()));
   }
 
-  /** Returns the code in the issuer's reply, or null if the ticket has expired meanwhile. */
-  public @Nullable EnrollmentCode openReply(byte[] reply) {
-    Ticket ticket = keyring.getPendingTicket(nowSeconds.getAsLong());
-    if (ticket == null) {
+  public boolean isClaiming() {
+    return keyring.getPendingTicket(nowSeconds.getAsLong()) != null;
+  }
+
+  /** Returns the code in the issuer's reply. Null after a refusal, which is staged, or expiry. */
+  public @Nullable EnrollmentCode openReply(byte[] handshakeHash, byte[] reply) {
+    HeldTicket held = keyring.getPendingTicket(nowSeconds.getAsLong());
+    if (held == null) {
+      return null;
+    }
+    Ticket ticket = held.ticket();
+    if (ticket.openMessage(Message.REFUSAL, handshakeHash, reply) != null) {
+      stageTicketState(CodeState.USED);
       return null;
     }
     FieldReader reader = new FieldReader("enrollment reply", reply);
-    byte[] key = ticket.deriveReplyKey(X25519.agree(claimKey, reader.readBytes(X25519.KEY_BYTES)));
+    byte[] key =
+        ticket.deriveReplyKey(X25519.agree(held.claimKey(), reader.readBytes(X25519.KEY_BYTES)));
     byte[] body = Siv.open(key, new byte[0], reader.readBytes(reader.getRemainingBytes()));
     EnrollmentCode code = body == null ? null : EnrollmentCode.decode(body);
     if (code == null || !Arrays.equals(code.getNetwork().getSignerKey(), ticket.signerKey())) {
@@ -143,10 +216,16 @@ public final class Enroller {
     return code;
   }
 
-  static void requireSpace(IntPredicate reserveSpace, int recordBytes) {
+  static void putRecord(
+      RecordStore records, RecordType type, byte[] body, IntPredicate reserveSpace) {
+    requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length), "a one-time code");
+    SingleRecords.put(records, type, body);
+  }
+
+  private static void requireSpace(IntPredicate reserveSpace, int recordBytes, String purpose) {
     if (!reserveSpace.test(recordBytes)) {
       throw new RefusedException(
-          "store_full", "the store lacks " + recordBytes + " free bytes for enrollment");
+          "store_full", "the store lacks " + recordBytes + " free bytes for " + purpose);
     }
   }
 

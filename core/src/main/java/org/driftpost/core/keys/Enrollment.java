@@ -1,6 +1,5 @@
 package org.driftpost.core.keys;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.FieldReader;
@@ -33,33 +32,30 @@ record Enrollment(
         .orElse(null);
   }
 
-  /** Returns false if the operator has revoked the holder in {@code network}. */
-  boolean hasNewestKeys(NetworkFile network) {
+  /** Returns whether the operator has revoked the holder in {@code network}. */
+  boolean isRevokedIn(NetworkFile network) {
+    if (kind == KeyHolder.Kind.RELAY) {
+      return network.isRevoked(holderNumber);
+    }
     List<KeyGeneration> generations = network.getKeySchedule().getGenerations();
-    return generations.isEmpty() || findKeySet(generations.get(generations.size() - 1)) != null;
+    return !generations.isEmpty() && findKeySet(generations.get(generations.size() - 1)) == null;
   }
 
   byte[] encode() {
     FieldWriter writer = new FieldWriter().writeUnsigned(VERSION).writeUnsigned(kind.ordinal());
     writer.writeUnsigned(holderNumber).writeBytes(holderKey).writePosition(home);
-    keySets.forEach(keys -> writer.writeLengthPrefixed(keys.encode()));
-    return writer.toByteArray();
+    return writer.writeBytes(KeySet.encodeAll(keySets)).toByteArray();
   }
 
   static Enrollment decode(byte[] buffer, int offset, int length) {
     FieldReader reader = new FieldReader("enrollment", buffer, offset, length);
     reader.expectVersion(VERSION);
     KeyHolder.Kind[] kinds = KeyHolder.Kind.values();
-    Enrollment enrollment =
-        new Enrollment(
-            kinds[reader.readUnsigned("kind", kinds.length - 1)],
-            reader.readUnsigned("holder number", Integer.MAX_VALUE),
-            reader.readBytes(HOLDER_KEY_BYTES),
-            reader.readPosition(),
-            new ArrayList<>());
-    while (reader.getRemainingBytes() > 0) {
-      enrollment.keySets.add(KeySet.decode(reader.readLengthPrefixed()));
-    }
-    return enrollment;
+    return new Enrollment(
+        kinds[reader.readUnsigned("kind", kinds.length - 1)],
+        reader.readUnsigned("holder number", Integer.MAX_VALUE),
+        reader.readBytes(HOLDER_KEY_BYTES),
+        reader.readPosition(),
+        KeySet.decodeAll(reader));
   }
 }

@@ -48,17 +48,19 @@ public final class EnrollmentCode {
   }
 
   /**
-   * Parses the result of {@link #toText}. White space, and text before the prefix, are ignored.
+   * Parses the result of {@link #toText}. White space, invisible characters and text before the
+   * prefix, are ignored.
    *
    * @throws MalformedDataException if {@code text} is another kind of text, damaged or truncated
    */
   public static EnrollmentCode parse(String text) {
-    int prefixIndex = text.indexOf(PREFIX);
+    String compact = text.replaceAll("[\\s\\p{Z}\\p{Cf}]", "");
+    int prefixIndex = compact.indexOf(PREFIX);
     if (prefixIndex < 0) {
       throw new MalformedDataException(
           "enrollment_invalid", "not an enrollment code: it lacks '" + PREFIX + "'");
     }
-    String payload = text.substring(prefixIndex + PREFIX.length()).replaceAll("\\s", "");
+    String payload = compact.substring(prefixIndex + PREFIX.length());
     byte[] bytes;
     try {
       bytes = Base64.getUrlDecoder().decode(payload.getBytes(US_ASCII));
@@ -127,6 +129,7 @@ public final class EnrollmentCode {
 
   private static MalformedDataException createDamageError() {
     return new MalformedDataException(
-        "enrollment_invalid", "the enrollment code is damaged or truncated");
+        "enrollment_invalid",
+        "the enrollment code is damaged or truncated; copy or scan all of it again");
   }
 }

@@ -8,19 +8,44 @@ import org.jspecify.annotations.Nullable;
  * @param zone the zone of the enrollment code's home position; -1 without a code, and on a relay
  * @param keyGeneration the generation that the network uses now
  * @param village the name of the home position's village, if the network file has it
+ * @param acceptedCode the state of the last one-time code that this phone has accepted
+ * @param issuedCode the state of the last one-time code that this phone has created
+ * @param softwareOutdated whether the network file names a later protocol version than this one
  */
 public record EnrollmentStatus(
-    State state, boolean courier, int zone, int keyGeneration, @Nullable String village) {
+    State state,
+    boolean courier,
+    int zone,
+    int keyGeneration,
+    @Nullable String village,
+    @Nullable CodeState acceptedCode,
+    @Nullable CodeState issuedCode,
+    boolean softwareOutdated) {
   /** Returns whether the node can create one-time codes. */
   public boolean canEnrollOthers() {
     return state == State.ENROLLED && !courier && zone >= 0;
+  }
+
+  /** The progress of a one-time code, on either phone. The ordinal is stored. */
+  public enum CodeState {
+    WAITING,
+
+    /** On the issuer: a phone has claimed the code, and has not yet confirmed its enrollment. */
+    CLAIMED,
+
+    FINISHED,
+
+    /** On the claimant: the issuer has given the enrollment to another phone. */
+    USED,
+
+    EXPIRED
   }
 
   public enum State {
     /** Every secret derives from the network key, so relays can learn who writes to whom. */
     NOT_REQUIRED,
 
-    /** The node has no enrollment code. A phone then carries nothing. */
+    /** The node has no enrollment code. A phone then carries nothing; a relay needs none. */
     MISSING,
 
     /** The phone has a one-time code, and has not yet had an encounter with its issuer. */

@@ -27,7 +27,9 @@ public final class KeyAuthority {
     ZoneMap map = network.getZoneMap();
     List<KeySet> keySets = new ArrayList<>();
     for (KeyGeneration generation : network.getKeySchedule().getGenerations()) {
-      keySets.add(secrets.deriveKeySet(holder, generation, map));
+      if (holder.kind() != KeyHolder.Kind.RELAY) {
+        keySets.add(secrets.deriveKeySet(holder, generation, map));
+      }
     }
     Position home = map.findSitePosition(holder.positions().get(0));
     return new EnrollmentCode(

@@ -1,21 +1,31 @@
 package org.driftpost.core.keys;
 
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.keys.EnrollmentStatus.State;
+import org.driftpost.core.link.Link;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.KeySchedule;
 import org.driftpost.core.network.KeySet;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.Village;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
@@ -27,15 +37,20 @@ import org.jspecify.annotations.Nullable;
  * The caller must not change a returned array.
  */
 public final class Keyring {
-  /** The keys of one generation. {@code workerKey} is null on a relay. */
-  private record HeldKeys(KeySet secrets, byte[] networkKey, byte @Nullable [] workerKey) {}
-
   private final NetworkFile network;
   private final Role role;
   private final byte @Nullable [] instanceKey;
-  private final List<HeldKeys> heldKeys = new ArrayList<>(1);
+
+  /** By generation: those of the file, and the replaced ones that the node has kept. */
+  private final SortedMap<Integer, HeldKeys> heldKeys = new TreeMap<>();
+
+  private final KeySchedule heldSchedule;
+
+  /** Every worker key that the node knows, valid or not, by generation. */
+  private final SortedMap<Integer, byte[]> workerKeys = new TreeMap<>();
+
   private @Nullable Enrollment enrollment;
-  private @Nullable Ticket heldTicket;
+  private @Nullable HeldTicket heldTicket;
 
   /** For a simulated peer, which does not recognize a link to itself. */
   public Keyring(RecordStore records, NetworkFile network, Role role) {
@@ -52,23 +67,33 @@ public final class Keyring {
         (id, buffer, offset, length) -> enrollment = Enrollment.decode(buffer, offset, length));
     records.forEach(
         RecordType.HELD_TICKET,
-        (id, buffer, offset, length) ->
-            heldTicket = Ticket.decode(new FieldReader("ticket", buffer, offset, length)));
+        (id, buffer, offset, length) -> heldTicket = HeldTicket.decode(buffer, offset, length));
+    records.forEach(
+        RecordType.REPLACED_KEYS,
+        (id, buffer, offset, length) -> addHeldKeys(HeldKeys.decode(buffer, offset, length)));
+    // A relay's code of release 0.2.0 has secrets that are no longer used.
+    Enrollment worker = role == Role.PHONE ? enrollment : null;
+    if (worker != null) {
+      worker.keySets().forEach(this::addWorkerKey);
+    }
     for (KeyGeneration generation : network.getKeySchedule().getGenerations()) {
-      KeySet secrets = enrollment == null ? null : enrollment.findKeySet(generation);
-      if (secrets != null) {
-        heldKeys.add(expandSecrets(secrets, role));
-      }
+      addHeldKeys(new HeldKeys(generation, worker == null ? null : worker.findKeySet(generation)));
+    }
+    heldSchedule =
+        new KeySchedule(heldKeys.values().stream().map(HeldKeys::generation).collect(toList()));
+  }
+
+  private void addHeldKeys(HeldKeys held) {
+    heldKeys.put(held.generation().getNumber(), held);
+    KeySet secrets = held.secrets();
+    if (secrets != null) {
+      addWorkerKey(secrets);
+      held.generation().openCatchUpRecord(secrets.workerSecret()).forEach(this::addWorkerKey);
     }
   }
 
-  private static HeldKeys expandSecrets(KeySet secrets, Role role) {
-    byte[] shared = secrets.sharedSecret();
-    boolean relay = role == Role.RELAY;
-    return new HeldKeys(
-        secrets,
-        Kdf.derive(relay ? shared : KeySet.deriveNetworkSecret(shared), "network key"),
-        relay ? null : Kdf.derive(shared, "worker key"));
+  private void addWorkerKey(KeySet secrets) {
+    workerKeys.put(secrets.generation(), Kdf.derive(secrets.workerSecret(), "worker key"));
   }
 
   public NetworkFile getNetwork() {
@@ -89,34 +114,12 @@ public final class Keyring {
     return network.areKeysDerived();
   }
 
-  /**
-   * Returns the keys that hide frames; the first starts handshakes. Never empty: a node that lacks
-   * every valid generation gets the key of generation 0, which no peer accepts.
-   */
+  /** Returns the keys that hide frames, and prove nothing. The first starts handshakes. */
   public List<byte[]> getNetworkKeys(long nowSeconds) {
-    List<byte[]> keys = new ArrayList<>(2);
-    for (KeyGeneration generation : getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS)) {
-      HeldKeys held = findHeldKeys(generation);
-      // A relay has the next key too, and could probe with it which phones have the update.
-      boolean premature =
-          role == Role.PHONE
-              && !keys.isEmpty()
-              && generation.getStartSeconds() - nowSeconds > KeySchedule.GRACE_SECONDS;
-      if (generation.getNumber() == 0) {
-        keys.addAll(network.getNetworkKeys(nowSeconds));
-      } else if (held != null && !premature) {
-        keys.add(held.networkKey());
-      }
-    }
-    if (keys.isEmpty()) {
-      keys.addAll(network.getNetworkKeys(nowSeconds));
-    }
-    Ticket ticket = getPendingTicket(nowSeconds);
-    if (ticket != null) {
-      // The phone is new, or may have missed a rotation.
-      keys.add(0, ticket.networkKey());
-    }
-    return keys;
+    HeldTicket pending = network.isPlaceholder() ? getPendingTicket(nowSeconds) : null;
+    return pending == null
+        ? network.getNetworkKeys(nowSeconds)
+        : Collections.singletonList(pending.ticket().networkKey());
   }
 
   /** The first key proves, and all are accepted. Empty on a relay or an unenrolled phone. */
@@ -129,9 +132,23 @@ public final class Keyring {
     return keys;
   }
 
-  /** Returns the worker keys of the enrollment, even if the network has since derived its keys. */
-  public List<byte[]> getEnrolledWorkerKeys(long nowSeconds) {
-    return collectKeys(nowSeconds, KeySchedule.GRACE_SECONDS, HeldKeys::workerKey);
+  private List<byte[]> getEnrolledWorkerKeys(long nowSeconds) {
+    return collectKeys(
+        network.getKeySchedule().getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS),
+        secrets -> workerKeys.get(secrets.generation()));
+  }
+
+  /**
+   * Returns the worker keys of any age, whose holders get the network file and nothing else. The
+   * first is the one that every peer knows: that of generation 0, or without it the current one.
+   */
+  public List<byte[]> getCatchUpKeys(long nowSeconds) {
+    Set<byte[]> keys = new LinkedHashSet<>();
+    if (!workerKeys.containsKey(0)) {
+      keys.addAll(getEnrolledWorkerKeys(nowSeconds));
+    }
+    keys.addAll(workerKeys.values());
+    return new ArrayList<>(keys);
   }
 
   /** The first key wraps and signs, and the others only unwrap. Empty without the current key. */
@@ -139,12 +156,15 @@ public final class Keyring {
     if (isDerivedFromNetworkKey() && role == Role.PHONE) {
       return deriveZoneKeys(zone, nowSeconds);
     }
+    // The current generation is the file's, also if the clock is before its start.
+    Set<KeyGeneration> generations =
+        new LinkedHashSet<>(network.getKeySchedule().getValidGenerations(nowSeconds, 0));
+    generations.addAll(heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS));
     return collectKeys(
-        nowSeconds,
-        KeySchedule.UNWRAP_SECONDS,
-        held -> {
-          byte[] secret = held.secrets().zoneSecrets().get(zone);
-          return secret == null ? null : new ZoneKey(held.secrets().generation(), secret);
+        generations,
+        secrets -> {
+          byte[] secret = secrets.zoneSecrets().get(zone);
+          return secret == null ? null : new ZoneKey(secrets.generation(), secret);
         });
   }
 
@@ -154,7 +174,7 @@ public final class Keyring {
       return deriveZoneKeys(zone, nowSeconds).stream()
           .anyMatch(key -> Ed25519.verify(key.generatePublicKey(), message, signature));
     }
-    return getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS).stream()
+    return heldSchedule.getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS).stream()
         .anyMatch(generation -> generation.verifySignature(zone, message, signature));
   }
 
@@ -175,8 +195,12 @@ public final class Keyring {
   }
 
   public EnrollmentStatus getStatus(long nowSeconds) {
-    List<KeyGeneration> valid = getValidGenerations(nowSeconds, 0);
-    int generation = valid.isEmpty() ? 0 : valid.get(0).getNumber();
+    return getStatus(nowSeconds, null);
+  }
+
+  EnrollmentStatus getStatus(long nowSeconds, @Nullable CodeState issuedCode) {
+    KeySchedule schedule = network.getKeySchedule();
+    int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).getNumber();
     Village village =
         enrollment == null ? null : network.getZoneMap().findVillage(enrollment.home());
     return new EnrollmentStatus(
@@ -184,7 +208,10 @@ public final class Keyring {
         isCourier(),
         getEnrolledZone(),
         generation,
-        village == null ? null : village.name());
+        village == null ? null : village.name(),
+        heldTicket == null ? null : heldTicket.getState(nowSeconds),
+        issuedCode,
+        network.getInt(Setting.PROTOCOL_VERSION) > Link.PROTOCOL_VERSION);
   }
 
   private State getState(long nowSeconds) {
@@ -197,12 +224,37 @@ public final class Keyring {
     if (enrollment == null) {
       return State.MISSING;
     }
-    return enrollment.hasNewestKeys(network) ? State.ENROLLED : State.REVOKED;
+    return enrollment.isRevokedIn(network) ? State.REVOKED : State.ENROLLED;
   }
 
-  /** Returns the one-time code that this phone has accepted, until it is redeemed or expires. */
-  @Nullable Ticket getPendingTicket(long nowSeconds) {
-    return heldTicket != null && nowSeconds < heldTicket.expirySeconds() ? heldTicket : null;
+  @Nullable HeldTicket getHeldTicket() {
+    return heldTicket;
+  }
+
+  void setHeldTicket(HeldTicket ticket) {
+    heldTicket = ticket;
+  }
+
+  /** Returns the held ticket until it is redeemed, is refused or expires. */
+  @Nullable HeldTicket getPendingTicket(long nowSeconds) {
+    return heldTicket != null && heldTicket.getState(nowSeconds) == CodeState.WAITING
+        ? heldTicket
+        : null;
+  }
+
+  /**
+   * Returns the generations that have been in use and still decrypt, and that {@code update} lacks.
+   */
+  List<HeldKeys> listReplacedKeys(NetworkFile update, long nowSeconds) {
+    SortedMap<Integer, HeldKeys> replaced = new TreeMap<>();
+    for (KeyGeneration old :
+        heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS)) {
+      if (old.getStartSeconds() <= nowSeconds) {
+        replaced.put(old.getNumber(), heldKeys.get(old.getNumber()));
+      }
+    }
+    update.getKeySchedule().getGenerations().forEach(kept -> replaced.remove(kept.getNumber()));
+    return new ArrayList<>(replaced.values());
   }
 
   /** Returns the code with which this phone was enrolled, with the current network file. */
@@ -210,13 +262,13 @@ public final class Keyring {
     return new EnrollmentCode(Objects.requireNonNull(enrollment), network);
   }
 
-  /** Returns the selected key of each valid generation, or none if the current one lacks it. */
+  /** Returns the selected key of each generation, or none if the first lacks it. */
   private <T> List<T> collectKeys(
-      long nowSeconds, int retentionSeconds, Function<HeldKeys, @Nullable T> selector) {
+      Collection<KeyGeneration> generations, Function<KeySet, @Nullable T> selector) {
     List<T> keys = new ArrayList<>(2);
-    for (KeyGeneration generation : getValidGenerations(nowSeconds, retentionSeconds)) {
-      HeldKeys held = findHeldKeys(generation);
-      T key = held == null ? null : selector.apply(held);
+    for (KeyGeneration generation : generations) {
+      KeySet secrets = Objects.requireNonNull(heldKeys.get(generation.getNumber())).secrets();
+      T key = secrets == null ? null : selector.apply(secrets);
       if (key != null) {
         keys.add(key);
       } else if (keys.isEmpty()) {
@@ -233,18 +285,5 @@ public final class Keyring {
           new ZoneKey(0, Kdf.derive(networkKey, "derived zone secret", Pack.intToBigEndian(zone))));
     }
     return keys;
-  }
-
-  private List<KeyGeneration> getValidGenerations(long nowSeconds, int retentionSeconds) {
-    return network.getKeySchedule().getValidGenerations(nowSeconds, retentionSeconds);
-  }
-
-  private @Nullable HeldKeys findHeldKeys(KeyGeneration generation) {
-    for (HeldKeys held : heldKeys) {
-      if (held.secrets().generation() == generation.getNumber()) {
-        return held;
-      }
-    }
-    return null;
   }
 }

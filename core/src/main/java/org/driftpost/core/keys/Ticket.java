@@ -1,5 +1,6 @@
 package org.driftpost.core.keys;
 
+import java.util.Locale;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
@@ -17,14 +18,29 @@ import org.jspecify.annotations.Nullable;
 record Ticket(byte[] signerKey, byte[] networkKey, byte[] secret, long expirySeconds) {
   static final int SECRET_BYTES = 16;
 
-  /** Returns a claim that is valid on one link, and looks random without the secret. */
-  byte[] sealClaim(byte[] handshakeHash, byte[] claimantKey) {
-    return Siv.seal(Kdf.derive(secret, "enrollment claim"), handshakeHash, claimantKey);
+  /** What a message about the ticket says. Its name is part of its key's label. */
+  enum Message {
+    CLAIM,
+    CONFIRMATION,
+    REFUSAL
   }
 
-  /** Returns the claimant's X25519 public key, or null if the claim is not for this ticket. */
-  byte @Nullable [] openClaim(byte[] handshakeHash, byte[] claim) {
-    return Siv.open(Kdf.derive(secret, "enrollment claim"), handshakeHash, claim);
+  boolean hasExpired(long nowSeconds) {
+    return nowSeconds >= expirySeconds;
+  }
+
+  /** Returns a message that is valid on one link, and looks random without the secret. */
+  byte[] sealMessage(Message message, byte[] handshakeHash, byte[] claimantKey) {
+    return Siv.seal(deriveMessageKey(message), handshakeHash, claimantKey);
+  }
+
+  /** Returns the claimant's X25519 public key, or null if {@code sealed} is another message. */
+  byte @Nullable [] openMessage(Message message, byte[] handshakeHash, byte[] sealed) {
+    return Siv.open(deriveMessageKey(message), handshakeHash, sealed);
+  }
+
+  private byte[] deriveMessageKey(Message message) {
+    return Kdf.derive(secret, "enrollment " + message.name().toLowerCase(Locale.ROOT));
   }
 
   byte[] deriveReplyKey(byte[] sharedSecret) {

@@ -7,6 +7,8 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.keys.EnrollmentStatus.CodeState;
+import org.driftpost.core.keys.Ticket.Message;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.FieldReader;
 import org.driftpost.core.network.FieldWriter;
@@ -23,14 +25,17 @@ final class TicketIssuer {
   /** Bounds the work per claim. A further ticket replaces the oldest. */
   private static final int MAX_TICKET_COUNT = 64;
 
-  /** {@code claimantKey} is empty until the first claim, which binds the ticket to that key. */
+  private static final byte[] UNCLAIMED = {};
+  private static final byte[] CONFIRMED = {1};
+
+  /** {@code claimantKey} is the key of the first claim, or one of the two values above. */
   private record IssuedTicket(Ticket ticket, byte[] claimantKey) {}
 
   private final RecordStore records;
   private final Keyring keyring;
   private final LongSupplier nowSeconds;
   private final RandomSource random;
-  private final List<IssuedTicket> issuedTickets = new ArrayList<>();
+  private List<IssuedTicket> issuedTickets = new ArrayList<>();
 
   TicketIssuer(RecordStore records, Keyring keyring, LongSupplier nowSeconds, RandomSource random) {
     this.records = records;
@@ -66,37 +71,71 @@ final class TicketIssuer {
             random.nextBytes(Ticket.SECRET_BYTES),
             now + TICKET_LIFETIME_SECONDS);
     List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
-    tickets.removeIf(issued -> now >= issued.ticket.expirySeconds());
+    tickets.removeIf(issued -> issued.ticket.hasExpired(now));
     if (tickets.size() == MAX_TICKET_COUNT) {
       tickets.remove(0);
     }
-    tickets.add(new IssuedTicket(ticket, new byte[0]));
-    byte[] body = encodeTickets(tickets);
-    Enroller.requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length));
-    SingleRecords.put(records, RecordType.ISSUED_TICKETS, body);
-    issuedTickets.clear();
-    issuedTickets.addAll(tickets);
+    tickets.add(new IssuedTicket(ticket, UNCLAIMED));
+    stageTickets(tickets, reserveSpace);
     return new EnrollmentCode(ticket);
   }
 
-  /** Returns this phone's code, sealed to the claimant, or null unless the claim is valid. */
-  byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
-    for (int index = 0; index < issuedTickets.size(); index++) {
-      IssuedTicket issued = issuedTickets.get(index);
-      byte[] claimantKey =
-          nowSeconds.getAsLong() < issued.ticket.expirySeconds()
-              ? issued.ticket.openClaim(handshakeHash, claim)
-              : null;
-      if (claimantKey != null
-          && (issued.claimantKey.length == 0 || Arrays.equals(issued.claimantKey, claimantKey))) {
-        byte[] reply = sealReply(issued.ticket, claimantKey);
-        issuedTickets.set(index, new IssuedTicket(issued.ticket, claimantKey));
-        RecordType type = RecordType.ISSUED_TICKETS;
-        records.tryPut(SingleRecords.findId(records, type), type, encodeTickets(issuedTickets));
+  /** Returns the state of the newest code, or null without one. */
+  @Nullable CodeState getNewestState() {
+    if (issuedTickets.isEmpty()) {
+      return null;
+    }
+    IssuedTicket newest = issuedTickets.get(issuedTickets.size() - 1);
+    if (Arrays.equals(newest.claimantKey, CONFIRMED)) {
+      return CodeState.FINISHED;
+    }
+    if (newest.ticket.hasExpired(nowSeconds.getAsLong())) {
+      return CodeState.EXPIRED;
+    }
+    return newest.claimantKey.length == 0 ? CodeState.WAITING : CodeState.CLAIMED;
+  }
+
+  /** See {@link Enroller#answerClaim}. */
+  byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim, IntPredicate reserveSpace) {
+    for (IssuedTicket issued : issuedTickets) {
+      Ticket ticket = issued.ticket;
+      if (ticket.hasExpired(nowSeconds.getAsLong())) {
+        continue;
+      }
+      byte[] key = ticket.openMessage(Message.CLAIM, handshakeHash, claim);
+      if (key != null) {
+        if (issued.claimantKey.length > 0 && !Arrays.equals(issued.claimantKey, key)) {
+          return ticket.sealMessage(Message.REFUSAL, handshakeHash, key);
+        }
+        byte[] reply = sealReply(ticket, key);
+        bindTicket(issued, key, reserveSpace);
         return reply;
+      }
+      if (Arrays.equals(
+          issued.claimantKey, ticket.openMessage(Message.CONFIRMATION, handshakeHash, claim))) {
+        bindTicket(issued, CONFIRMED, reserveSpace);
+        break;
       }
     }
     return null;
+  }
+
+  private void bindTicket(IssuedTicket issued, byte[] claimantKey, IntPredicate reserveSpace) {
+    List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
+    tickets.set(tickets.indexOf(issued), new IssuedTicket(issued.ticket, claimantKey));
+    stageTickets(tickets, reserveSpace);
+  }
+
+  private void stageTickets(List<IssuedTicket> tickets, IntPredicate reserveSpace) {
+    FieldWriter writer = new FieldWriter();
+    tickets.forEach(issued -> issued.ticket.encode(writer).writeLengthPrefixed(issued.claimantKey));
+    Enroller.putRecord(records, RecordType.ISSUED_TICKETS, writer.toByteArray(), reserveSpace);
+    issuedTickets = tickets;
+  }
+
+  void removeTickets() {
+    SingleRecords.remove(records, RecordType.ISSUED_TICKETS);
+    issuedTickets.clear();
   }
 
   private byte[] sealReply(Ticket ticket, byte[] claimantKey) {
@@ -106,11 +145,5 @@ final class TicketIssuer {
         .writeBytes(X25519.generatePublicKey(ephemeralKey))
         .writeBytes(Siv.seal(replyKey, new byte[0], keyring.exportCode().encode()))
         .toByteArray();
-  }
-
-  private static byte[] encodeTickets(List<IssuedTicket> tickets) {
-    FieldWriter writer = new FieldWriter();
-    tickets.forEach(issued -> issued.ticket.encode(writer).writeLengthPrefixed(issued.claimantKey));
-    return writer.toByteArray();
   }
 }

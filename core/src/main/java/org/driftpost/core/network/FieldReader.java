@@ -1,6 +1,8 @@
 package org.driftpost.core.network;
 
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 
@@ -69,6 +71,14 @@ public final class FieldReader {
 
   public byte[] readLengthPrefixed() {
     return readBytes(readCount("field length"));
+  }
+
+  SortedMap<Integer, byte[]> readMap(String keyName) {
+    SortedMap<Integer, byte[]> map = new TreeMap<>();
+    for (int remaining = readCount(keyName + " count"); remaining > 0; remaining--) {
+      map.put(readUnsigned(keyName, Integer.MAX_VALUE), readLengthPrefixed());
+    }
+    return map;
   }
 
   public Position readPosition() {

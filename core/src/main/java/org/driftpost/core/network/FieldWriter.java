@@ -1,6 +1,7 @@
 package org.driftpost.core.network;
 
 import java.io.ByteArrayOutputStream;
+import java.util.SortedMap;
 import org.driftpost.core.model.Position;
 
 /** Writes the LEB128 integers and byte strings of the network file and of enrollment codes. */
@@ -29,6 +30,12 @@ public final class FieldWriter {
 
   public FieldWriter writeLengthPrefixed(byte[] bytes) {
     return writeUnsigned(bytes.length).writeBytes(bytes);
+  }
+
+  FieldWriter writeMap(SortedMap<Integer, byte[]> map) {
+    writeUnsigned(map.size());
+    map.forEach((key, value) -> writeUnsigned(key).writeLengthPrefixed(value));
+    return this;
   }
 
   public FieldWriter writePosition(Position position) {

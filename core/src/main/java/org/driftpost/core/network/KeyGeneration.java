@@ -1,13 +1,22 @@
 package org.driftpost.core.network;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.Siv;
 import org.jspecify.annotations.Nullable;
 
-/** The public part of one generation of the network, worker and zone keys. Immutable. */
+/** The public part of one generation of the worker and zone keys. Immutable. */
 public final class KeyGeneration {
+  /** The record under this number is for every worker: see {@link #openCatchUpRecord}. */
+  static final int CATCH_UP_HOLDER = Integer.MAX_VALUE;
+
+  private static final String RECORD_LABEL = "key record";
+
   private final int number;
   private final long startSeconds;
 
@@ -16,6 +25,11 @@ public final class KeyGeneration {
 
   /** Sealed {@link KeySet}s, by holder number. */
   final SortedMap<Integer, byte[]> records;
+
+  /** Creates a generation without public keys and records. */
+  public KeyGeneration(int number, long startSeconds) {
+    this(number, startSeconds, new byte[0], new TreeMap<>());
+  }
 
   KeyGeneration(
       int number, long startSeconds, byte[] zonePublicKeys, SortedMap<Integer, byte[]> records) {
@@ -34,6 +48,11 @@ public final class KeyGeneration {
     return startSeconds;
   }
 
+  /** Returns whether a file has published this generation. */
+  boolean isIssued() {
+    return zonePublicKeys.length > 0;
+  }
+
   /** Returns whether the key of {@code zone} made {@code signature}; false for an unknown zone. */
   public boolean verifySignature(int zone, byte[] message, byte[] signature) {
     if (zone < 0 || zone >= zonePublicKeys.length / Ed25519.KEY_BYTES) {
@@ -46,27 +65,45 @@ public final class KeyGeneration {
 
   /** Returns the holder's secrets, or null if the file has no record for it. */
   public @Nullable KeySet openRecord(int holderNumber, byte[] holderKey) {
+    byte[] plaintext = decryptRecord(holderNumber, holderKey);
+    return plaintext == null ? null : KeySet.decode(plaintext);
+  }
+
+  private byte @Nullable [] decryptRecord(int holderNumber, byte[] key) {
     byte[] record = records.get(holderNumber);
-    return record == null ? null : KeySet.openRecord(holderKey, record);
+    return record == null ? null : Siv.open(Kdf.derive(key, RECORD_LABEL), new byte[0], record);
   }
 
-  void encode(FieldWriter writer) {
+  static byte[] sealRecord(byte[] key, byte[] plaintext) {
+    return Siv.seal(Kdf.derive(key, RECORD_LABEL), new byte[0], plaintext);
+  }
+
+  /**
+   * Returns the old worker secrets with which a phone that has missed rotations identifies itself:
+   * that of generation 0, and those of the last file of release 0.2.0, which had no such record.
+   */
+  public List<KeySet> openCatchUpRecord(byte[] workerSecret) {
+    byte[] plaintext = decryptRecord(CATCH_UP_HOLDER, workerSecret);
+    return plaintext == null
+        ? new ArrayList<>()
+        : KeySet.decodeAll(new FieldReader("catch-up record", plaintext));
+  }
+
+  /** Returns this generation with only its public keys. */
+  public KeyGeneration removeRecords() {
+    return new KeyGeneration(number, startSeconds, zonePublicKeys, new TreeMap<>());
+  }
+
+  public void encode(FieldWriter writer) {
     writer.writeUnsigned(number).writeUnsigned(startSeconds).writeLengthPrefixed(zonePublicKeys);
-    writer.writeUnsigned(records.size());
-    records.forEach((holder, record) -> writer.writeUnsigned(holder).writeLengthPrefixed(record));
+    writer.writeMap(records);
   }
 
-  static KeyGeneration decode(FieldReader reader) {
-    KeyGeneration generation =
-        new KeyGeneration(
-            reader.readUnsigned("generation", Integer.MAX_VALUE),
-            reader.readLong(),
-            reader.readLengthPrefixed(),
-            new TreeMap<>());
-    for (int remaining = reader.readCount("key record count"); remaining > 0; remaining--) {
-      int holder = reader.readUnsigned("holder number", Integer.MAX_VALUE);
-      generation.records.put(holder, reader.readLengthPrefixed());
-    }
-    return generation;
+  public static KeyGeneration decode(FieldReader reader) {
+    return new KeyGeneration(
+        reader.readUnsigned("generation", Integer.MAX_VALUE),
+        reader.readLong(),
+        reader.readLengthPrefixed(),
+        reader.readMap("holder number"));
   }
 }

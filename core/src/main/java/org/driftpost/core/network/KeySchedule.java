@@ -3,12 +3,11 @@ package org.driftpost.core.network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 
 /** The key generations of a network file in ascending order, and when each is valid. Immutable. */
 public final class KeySchedule {
   /** How long a replaced generation still authenticates, for nodes whose clock is behind. */
-  public static final int GRACE_SECONDS = NetworkKeys.GRACE_SECONDS;
+  public static final int GRACE_SECONDS = 24 * 3600;
 
   /** How long a replaced zone key still unwraps: longer than any envelope's lifetime. */
   public static final int UNWRAP_SECONDS = 100 * 3600;
@@ -17,7 +16,7 @@ public final class KeySchedule {
 
   private final List<KeyGeneration> generations;
 
-  KeySchedule(List<KeyGeneration> generations) {
+  public KeySchedule(List<KeyGeneration> generations) {
     this.generations = Collections.unmodifiableList(generations);
   }
 
@@ -56,25 +55,40 @@ public final class KeySchedule {
     return valid;
   }
 
+  /** Returns the generation in use at {@code nowSeconds}. The schedule must not be empty. */
+  public KeyGeneration getCurrentGeneration(long nowSeconds) {
+    return getValidGenerations(nowSeconds, 0).get(0);
+  }
+
   /** Returns this schedule, or generation 0 without keys if it is empty. */
   KeySchedule addFirstGeneration() {
-    return isEmpty() ? appendGeneration(0, 0) : this;
+    return isEmpty() ? new KeySchedule(Collections.singletonList(new KeyGeneration(0, 0))) : this;
   }
 
   KeySchedule addGeneration(long startSeconds) {
-    return addFirstGeneration().appendGeneration(getNewestNumber() + 1, startSeconds);
-  }
-
-  KeySchedule removeExpired(long nowSeconds) {
-    List<KeyGeneration> remaining = new ArrayList<>(generations);
-    remaining.retainAll(getValidGenerations(nowSeconds, UNWRAP_SECONDS));
-    return new KeySchedule(remaining);
-  }
-
-  private KeySchedule appendGeneration(int number, long startSeconds) {
-    List<KeyGeneration> extended = new ArrayList<>(generations);
-    extended.add(new KeyGeneration(number, startSeconds, new byte[0], new TreeMap<>()));
+    List<KeyGeneration> extended = new ArrayList<>(addFirstGeneration().generations);
+    extended.add(new KeyGeneration(getNewestNumber() + 1, startSeconds));
     return new KeySchedule(extended);
+  }
+
+  /**
+   * Returns the current generation and at most one next. Of several that have not started, only the
+   * newest excludes every revoked holder. It takes the earliest start, since frequent revocations
+   * would otherwise postpone the switch for ever.
+   */
+  KeySchedule removeExpired(long nowSeconds) {
+    List<KeyGeneration> remaining = new ArrayList<>(getValidGenerations(nowSeconds, 0));
+    if (remaining.size() > 2) {
+      List<KeyGeneration> future = remaining.subList(1, remaining.size());
+      long startSeconds =
+          future.stream().mapToLong(KeyGeneration::getStartSeconds).min().getAsLong();
+      KeyGeneration newest = future.get(0);
+      future.clear();
+      // The secrets depend on the start, and a published number must keep its secrets.
+      int number = newest.getNumber() + (newest.isIssued() ? 1 : 0);
+      remaining.add(new KeyGeneration(number, startSeconds));
+    }
+    return new KeySchedule(remaining);
   }
 
   byte[] encode() {

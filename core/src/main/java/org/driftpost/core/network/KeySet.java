@@ -1,25 +1,20 @@
 package org.driftpost.core.network;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.driftpost.core.crypto.Kdf;
-import org.driftpost.core.crypto.Siv;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One holder's secrets of one generation. They have 128 bits, the strength of the curves in use,
  * because a rotation sends every holder's secrets to every phone.
  *
- * @param sharedSecret the worker secret, or for a relay the network secret that derives from it
  * @param zoneSecrets by zone ID
  */
-public record KeySet(int generation, byte[] sharedSecret, SortedMap<Integer, byte[]> zoneSecrets) {
+public record KeySet(int generation, byte[] workerSecret, SortedMap<Integer, byte[]> zoneSecrets) {
   public static final int SECRET_BYTES = 16;
-
-  public static byte[] deriveNetworkSecret(byte[] workerSecret) {
-    return deriveSecret(workerSecret, "network secret");
-  }
 
   /** Returns the Ed25519 private key of a zone. */
   public static byte[] deriveSigningKey(byte[] zoneSecret) {
@@ -31,7 +26,7 @@ public record KeySet(int generation, byte[] sharedSecret, SortedMap<Integer, byt
   }
 
   public byte[] encode() {
-    FieldWriter writer = new FieldWriter().writeUnsigned(generation).writeBytes(sharedSecret);
+    FieldWriter writer = new FieldWriter().writeUnsigned(generation).writeBytes(workerSecret);
     zoneSecrets.forEach((zone, secret) -> writer.writeUnsigned(zone).writeBytes(secret));
     return writer.toByteArray();
   }
@@ -47,17 +42,18 @@ public record KeySet(int generation, byte[] sharedSecret, SortedMap<Integer, byt
     return keys;
   }
 
-  byte[] sealRecord(byte[] holderKey) {
-    return Siv.seal(deriveRecordKey(holderKey), new byte[0], encode());
+  public static byte[] encodeAll(List<KeySet> keySets) {
+    FieldWriter writer = new FieldWriter();
+    keySets.forEach(keys -> writer.writeLengthPrefixed(keys.encode()));
+    return writer.toByteArray();
   }
 
-  /** Returns null if {@code record} was not sealed under {@code holderKey}. */
-  static @Nullable KeySet openRecord(byte[] holderKey, byte[] record) {
-    byte[] plaintext = Siv.open(deriveRecordKey(holderKey), new byte[0], record);
-    return plaintext == null ? null : decode(plaintext);
-  }
-
-  private static byte[] deriveRecordKey(byte[] holderKey) {
-    return Kdf.derive(holderKey, "key record");
+  /** Reads the result of {@link #encodeAll}, which ends with the data of {@code reader}. */
+  public static List<KeySet> decodeAll(FieldReader reader) {
+    List<KeySet> keySets = new ArrayList<>();
+    while (reader.getRemainingBytes() > 0) {
+      keySets.add(decode(reader.readLengthPrefixed()));
+    }
+    return keySets;
   }
 }

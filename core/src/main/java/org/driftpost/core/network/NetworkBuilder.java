@@ -32,7 +32,7 @@ public final class NetworkBuilder {
   /** Starts a new network. {@code signingKey} is an Ed25519 seed; both keys have 32 bytes. */
   public NetworkBuilder(byte[] signingKey, byte[] networkKey) {
     this.signingKey = signingKey.clone();
-    keys = new NetworkKeys(networkKey);
+    keys = new NetworkKeys(networkKey.clone(), null, 0);
   }
 
   /**
@@ -99,22 +99,16 @@ public final class NetworkBuilder {
     return this;
   }
 
-  /** Replaces the network key. Nodes switch to {@code newKey} at Unix time switchSeconds. */
-  public NetworkBuilder rotateKey(byte[] newKey, long switchSeconds) {
-    keys = keys.rotateTo(newKey, switchSeconds);
-    return this;
-  }
-
   /**
-   * Adds a generation of the network, worker and zone keys, which starts at Unix time {@code
-   * startSeconds}. Only the holders given to {@link #addKeyHolder} receive it.
+   * Adds a generation of the worker and zone keys, which starts at Unix time {@code startSeconds}.
+   * Only the holders given to {@link #addKeyHolder} receive it.
    */
   public NetworkBuilder addKeyGeneration(long startSeconds) {
     keySchedule = keySchedule.addGeneration(startSeconds);
     return this;
   }
 
-  /** Omits the generations that no node uses at or after {@code nowSeconds}. */
+  /** Keeps the generation in use at {@code nowSeconds}, and merges the later ones into one. */
   public NetworkBuilder removeExpiredKeyGenerations(long nowSeconds) {
     keySchedule = keySchedule.removeExpired(nowSeconds);
     return this;
@@ -135,19 +129,33 @@ public final class NetworkBuilder {
     ZoneMap zoneMap = zones.build();
     NetworkContent content =
         new NetworkContent(
-            keys, design, projection, zoneMap, settings, revokedCertificates, issueKeys(zoneMap));
+            keys,
+            design,
+            projection,
+            zoneMap,
+            settings,
+            revokedCertificates,
+            issueKeys(zoneMap),
+            new TreeMap<>(),
+            false);
     int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
+    if (!areKeysDerived()) {
+      content
+          .editions()
+          .putAll(RelayEditions.signEditions(signingKey, serialNumber, content, previous));
+    }
     return NetworkFile.signContent(signingKey, serialNumber, content);
   }
 
+  private boolean areKeysDerived() {
+    return NetworkFile.areKeysDerived(
+        design, Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS)));
+  }
+
   private KeySchedule issueKeys(ZoneMap zoneMap) {
-    long privacyDelaySeconds = Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS));
-    if (keySchedule.isEmpty() && NetworkFile.areKeysDerived(design, privacyDelaySeconds)) {
-      return keySchedule;
-    }
-    return new OperatorSecrets(signingKey)
-        .issueSchedule(
-            keySchedule, previous == null ? zoneMap : previous.getZoneMap(), zoneMap, keyHolders);
+    return keySchedule.isEmpty() && areKeysDerived()
+        ? keySchedule
+        : new OperatorSecrets(signingKey).issueSchedule(keySchedule, previous, zoneMap, keyHolders);
   }
 
   public double getSetting(Setting setting) {

@@ -3,6 +3,7 @@ package org.driftpost.core.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -21,7 +22,9 @@ record NetworkContent(
     ZoneMap zoneMap,
     SortedMap<String, Double> settings,
     SortedSet<Integer> revokedCertificates,
-    KeySchedule keySchedule) {
+    KeySchedule keySchedule,
+    SortedMap<Integer, byte[]> editions,
+    boolean relayEdition) {
   private static final int KEYS_TAG = 1;
   private static final int DESIGN_TAG = 2;
   private static final int ORIGIN_TAG = 3;
@@ -31,6 +34,23 @@ record NetworkContent(
   private static final int KEY_SCHEDULE_TAG = 7;
   private static final int NAMES_TAG = 8;
   private static final int GATEWAYS_TAG = 9;
+  private static final int EDITIONS_TAG = 10;
+  private static final int RELAY_EDITION_TAG = 11;
+
+  /** Returns the content of the {@linkplain RelayEditions edition} for {@code generation}. */
+  NetworkContent toRelayEdition(KeyGeneration generation) {
+    KeySchedule schedule = new KeySchedule(Collections.singletonList(generation.removeRecords()));
+    return new NetworkContent(
+        keys,
+        design,
+        projection,
+        zoneMap,
+        settings,
+        new TreeSet<>(),
+        schedule,
+        new TreeMap<>(),
+        true);
+  }
 
   void encode(FieldWriter writer) {
     FieldWriter origin =
@@ -57,6 +77,11 @@ record NetworkContent(
     writeOptionalSection(writer, KEY_SCHEDULE_TAG, keySchedule.encode());
     writeOptionalSection(writer, NAMES_TAG, zoneMap.encodeNames());
     writeOptionalSection(writer, GATEWAYS_TAG, zoneMap.encodeGateways());
+    if (!editions.isEmpty()) {
+      writeOptionalSection(
+          writer, EDITIONS_TAG, new FieldWriter().writeMap(editions).toByteArray());
+    }
+    writeOptionalSection(writer, RELAY_EDITION_TAG, new byte[relayEdition ? 1 : 0]);
   }
 
   private static void writeOptionalSection(FieldWriter writer, int tag, byte[] content) {
@@ -88,7 +113,11 @@ record NetworkContent(
             openSection(sections, GATEWAYS_TAG)),
         decodeSettings(openSection(sections, SETTINGS_TAG)),
         decodeRevocations(openSection(sections, REVOCATIONS_TAG)),
-        KeySchedule.decode(openSection(sections, KEY_SCHEDULE_TAG)));
+        KeySchedule.decode(openSection(sections, KEY_SCHEDULE_TAG)),
+        sections.containsKey(EDITIONS_TAG)
+            ? openSection(sections, EDITIONS_TAG).readMap("generation")
+            : new TreeMap<>(),
+        sections.containsKey(RELAY_EDITION_TAG));
   }
 
   /** An absent section reads as an empty one. */

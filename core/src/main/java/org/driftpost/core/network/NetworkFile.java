@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
@@ -29,6 +30,7 @@ public final class NetworkFile {
   private final int serialNumber;
   private final NetworkContent content;
   private final double[] settingValues;
+  private final Map<KeyGeneration, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
   /** Holds the ad hoc network, so that it is built on first use. Both of its keys are public. */
   private static final class AdHoc {
@@ -109,11 +111,16 @@ public final class NetworkFile {
   }
 
   static NetworkFile signContent(byte[] signingKey, int serialNumber, NetworkContent content) {
-    FieldWriter writer = new FieldWriter().writeBytes(MAGIC).writeUnsigned(VERSION);
-    writer.writeBytes(Ed25519.generatePublicKey(signingKey)).writeUnsigned(serialNumber);
-    content.encode(writer);
+    FieldWriter writer =
+        encodeSignedPart(Ed25519.generatePublicKey(signingKey), serialNumber, content);
     writer.writeBytes(SignaturePurpose.NETWORK_FILE.sign(signingKey, writer.toByteArray()));
     return decode(writer.toByteArray());
+  }
+
+  static FieldWriter encodeSignedPart(byte[] signerKey, int serialNumber, NetworkContent content) {
+    FieldWriter writer = new FieldWriter().writeBytes(MAGIC).writeUnsigned(VERSION);
+    content.encode(writer.writeBytes(signerKey).writeUnsigned(serialNumber));
+    return writer;
   }
 
   public byte[] encode() {
@@ -149,27 +156,43 @@ public final class NetworkFile {
   }
 
   /**
-   * Returns whether {@code update} has this file's signer and a higher serial number. Nothing
-   * supersedes the ad hoc or the placeholder network, because anyone can sign for them.
+   * Returns whether {@code update} has this file's signer and is newer. Nothing supersedes the ad
+   * hoc or the placeholder network, because anyone can sign for them.
    */
   public boolean isSupersededBy(NetworkFile update) {
     return Arrays.equals(signerKey, update.signerKey)
-        && update.serialNumber > serialNumber
+        && isOlderThan(update.serialNumber, update.getKeySchedule().getNewestNumber())
         && !isAdHoc()
         && !isPlaceholder();
   }
 
-  /**
-   * Returns the network keys of generation 0 that are valid at {@code nowSeconds}. Nodes use {@code
-   * Keyring.getNetworkKeys}, since the file does not show later generations.
-   */
-  public List<byte[]> getNetworkKeys(long nowSeconds) {
-    return content.keys().getValidKeys(nowSeconds);
+  /** The relay editions of one file can share its serial number, so the generation breaks a tie. */
+  public boolean isOlderThan(int otherSerialNumber, int otherNewestGeneration) {
+    return otherSerialNumber == serialNumber
+        ? otherNewestGeneration > getKeySchedule().getNewestNumber()
+        : otherSerialNumber > serialNumber;
   }
 
-  /** Returns the Unix time of the latest switch of network keys, or 0 if there was none. */
-  public long getKeySwitchSeconds() {
-    return content.keys().getSwitchSeconds();
+  /** Returns whether this is a file for relays only, which has no key records. */
+  public boolean isRelayEdition() {
+    return content.relayEdition();
+  }
+
+  /**
+   * Returns the file that a phone gives a relay at {@code nowSeconds}. It is the same for all files
+   * with one current generation, zone map and set of settings.
+   */
+  public NetworkFile getRelayEdition(long nowSeconds) {
+    return getKeySchedule().isEmpty()
+        ? this
+        : relayEditions.computeIfAbsent(
+            getKeySchedule().getCurrentGeneration(nowSeconds),
+            generation -> RelayEditions.rebuildEdition(this, generation));
+  }
+
+  /** Returns the keys that hide frames; the first starts handshakes. */
+  public List<byte[]> getNetworkKeys(long nowSeconds) {
+    return content.keys().getValidKeys(nowSeconds);
   }
 
   /** Returns the generations of worker and zone keys. It is empty in a file of release 0.1.0. */

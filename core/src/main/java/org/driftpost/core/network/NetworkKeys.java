@@ -5,42 +5,23 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The network key and, during a rotation, the key that it replaces. Immutable. */
-final class NetworkKeys {
+/**
+ * The network key, which no update changes. Releases up to 0.2.0 could replace it in a network with
+ * derived keys; the key that they replaced stays valid, so that its holders catch up.
+ */
+record NetworkKeys(byte[] key, byte @Nullable [] oldKey, long switchSeconds) {
   static final int KEY_BYTES = 32;
 
-  /** How long the old key is still accepted after the switch, for nodes whose clock is behind. */
-  static final int GRACE_SECONDS = 24 * 3600;
-
-  private final byte[] key;
-  private final byte @Nullable [] oldKey;
-  private final long switchSeconds;
-
-  NetworkKeys(byte[] key) {
-    this(key, null, 0);
-  }
-
-  private NetworkKeys(byte[] key, byte @Nullable [] oldKey, long switchSeconds) {
+  NetworkKeys {
     if (key.length != KEY_BYTES) {
       throw new IllegalArgumentException(
           "networkKey has " + key.length + " bytes, expected " + KEY_BYTES);
     }
-    this.key = key.clone();
-    this.oldKey = oldKey;
-    this.switchSeconds = switchSeconds;
   }
 
-  NetworkKeys rotateTo(byte[] newKey, long newSwitchSeconds) {
-    return new NetworkKeys(newKey, key, newSwitchSeconds);
-  }
-
-  long getSwitchSeconds() {
-    return switchSeconds;
-  }
-
-  /** The old key starts handshakes until the switch, because every node still accepts it. */
+  /** The first key starts handshakes. */
   List<byte[]> getValidKeys(long nowSeconds) {
-    if (oldKey == null || nowSeconds - GRACE_SECONDS >= switchSeconds) {
+    if (oldKey == null) {
       return Collections.singletonList(key);
     }
     return nowSeconds < switchSeconds ? Arrays.asList(oldKey, key) : Arrays.asList(key, oldKey);
@@ -57,7 +38,7 @@ final class NetworkKeys {
   static NetworkKeys decode(FieldReader reader) {
     byte[] key = reader.readBytes(KEY_BYTES);
     return reader.getRemainingBytes() == 0
-        ? new NetworkKeys(key)
+        ? new NetworkKeys(key, null, 0)
         : new NetworkKeys(key, reader.readBytes(KEY_BYTES), reader.readLong());
   }
 }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
+import org.jspecify.annotations.Nullable;
 
 /** Derives every holder's key and every generation's secrets from the operator's signing key. */
 public final class OperatorSecrets {
@@ -23,14 +24,14 @@ public final class OperatorSecrets {
   }
 
   public KeySet deriveKeySet(KeyHolder holder, KeyGeneration generation, ZoneMap map) {
-    byte[] workerSecret = KeySet.deriveSecret(deriveGenerationKey(generation), "worker secret");
-    SortedMap<Integer, byte[]> zoneSecrets = new TreeMap<>();
-    holder.findZones(map).forEach(z -> zoneSecrets.put(z, deriveZoneSecret(generation, z)));
-    boolean relay = holder.kind() == KeyHolder.Kind.RELAY;
-    return new KeySet(
-        generation.getNumber(),
-        relay ? KeySet.deriveNetworkSecret(workerSecret) : workerSecret,
-        zoneSecrets);
+    KeySet keys = deriveWorkerKeySet(generation);
+    holder.findZones(map).forEach(z -> keys.zoneSecrets().put(z, deriveZoneSecret(generation, z)));
+    return keys;
+  }
+
+  private KeySet deriveWorkerKeySet(KeyGeneration generation) {
+    byte[] secret = KeySet.deriveSecret(deriveGenerationKey(generation), "worker secret");
+    return new KeySet(generation.getNumber(), secret, new TreeMap<>());
   }
 
   /**
@@ -38,17 +39,29 @@ public final class OperatorSecrets {
    * holders}. A revoked holder keeps the records that it has, which expire with their generation.
    */
   KeySchedule issueSchedule(
-      KeySchedule schedule, ZoneMap previousMap, ZoneMap map, List<KeyHolder> holders) {
+      KeySchedule schedule, @Nullable NetworkFile previous, ZoneMap map, List<KeyHolder> holders) {
+    ZoneMap previousMap = previous == null ? map : previous.getZoneMap();
+    byte[] catchUpSecrets =
+        KeySet.encodeAll(
+            listCatchUpSecrets(previous == null ? KeySchedule.EMPTY : previous.getKeySchedule()));
     List<KeyGeneration> generations = new ArrayList<>();
     for (KeyGeneration generation : schedule.addFirstGeneration().getGenerations()) {
       SortedMap<Integer, byte[]> records = new TreeMap<>(generation.records);
+      records.put(
+          KeyGeneration.CATCH_UP_HOLDER,
+          KeyGeneration.sealRecord(deriveWorkerKeySet(generation).workerSecret(), catchUpSecrets));
       for (KeyHolder holder : holders) {
+        if (holder.kind() == KeyHolder.Kind.RELAY) {
+          // Release 0.2.0 gave relays a record too.
+          records.remove(holder.number());
+          continue;
+        }
         // Every code holds generation 0, so the file stays small until the first rotation.
         if (generation.getNumber() > 0
             || records.containsKey(holder.number())
             || !holder.findZones(previousMap).equals(holder.findZones(map))) {
-          KeySet keys = deriveKeySet(holder, generation, map);
-          records.put(holder.number(), keys.sealRecord(deriveHolderKey(holder)));
+          byte[] keys = deriveKeySet(holder, generation, map).encode();
+          records.put(holder.number(), KeyGeneration.sealRecord(deriveHolderKey(holder), keys));
         }
       }
       FieldWriter publicKeys = new FieldWriter();
@@ -64,6 +77,20 @@ public final class OperatorSecrets {
               records));
     }
     return new KeySchedule(generations);
+  }
+
+  /** The list is fixed by the first file that has it, so it never grows. */
+  private List<KeySet> listCatchUpSecrets(KeySchedule previous) {
+    SortedMap<Integer, KeySet> secrets = new TreeMap<>();
+    secrets.put(0, deriveWorkerKeySet(new KeyGeneration(0, 0)));
+    for (KeyGeneration generation : previous.getGenerations()) {
+      KeySet keys = deriveWorkerKeySet(generation);
+      if (generation.records.containsKey(KeyGeneration.CATCH_UP_HOLDER)) {
+        return generation.openCatchUpRecord(keys.workerSecret());
+      }
+      secrets.put(generation.getNumber(), keys);
+    }
+    return new ArrayList<>(secrets.values());
   }
 
   private byte[] deriveZoneSecret(KeyGeneration generation, int zone) {

@@ -8,6 +8,9 @@ import org.driftpost.core.model.RefusedException;
 
 /** The tunable values of a network. The network file overrides a default by lower-case name. */
 public enum Setting {
+  /** The protocol version of the current release. A device with a lower one warns its owner. */
+  PROTOCOL_VERSION(3, 3, 255),
+
   // Zones.
 
   /** The fewest workers in a zone, among whom a recipient hides. */

@@ -12,6 +12,7 @@ import static org.driftpost.core.network.NetworkFixtures.createRandomSites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
@@ -32,18 +33,18 @@ class NetworkTransferTest {
   private final NetworkTransfer receiver = createTransfer(first, Role.PHONE, 0);
 
   @Test
-  void nodesWithTheFirstFileSendNothing() {
-    assertThat(exchangeRecords(startSession(receiver), startPeer(first), 100)).isEmpty();
-    assertThat(startPeer(first).pollRecord()).isNull();
+  void phonesWithOneFileSendOnlyTheirOffers() {
+    assertThat(exchangeRecords(startSession(receiver), startPeer(first), 100)).hasSize(1);
   }
 
   @Test
   void transferResumesAcrossPeersWithIdenticalRequests() {
-    byte[] firstRequest = exchangeRecords(startSession(receiver), startPeer(second), 2).get(0);
+    byte[] firstRequest = exchangeRecords(startSession(receiver), startPeer(second), 2).get(1);
     int encounterCount = 0;
     for (; installed.isEmpty() && encounterCount < 200; encounterCount++) {
       assertThat(exchangeRecords(startSession(receiver), startPeer(second), 1 + 3))
-          .singleElement()
+          .hasSize(2)
+          .last()
           .satisfies(request -> assertThat(request).isEqualTo(firstRequest));
     }
     assertThat(installed).containsExactly(second);
@@ -73,13 +74,13 @@ class NetworkTransferTest {
             .build();
     Extension relay = createTransfer(first, Role.RELAY, 0).create(new byte[32], true, Role.RELAY);
     Extension peer = createTransfer(foreign, Role.RELAY, 0).create(new byte[32], false, Role.RELAY);
-    assertThat(exchangeRecords(relay, peer, 1000)).hasSize(3);
+    assertThat(exchangeRecords(relay, peer, 1000)).as("its offer and requests").hasSize(1 + 3);
     assertThat(installed).isEmpty();
   }
 
   @Test
   void oversizedOfferIsRefused() {
-    byte[] offer = {1, 0, 0, 0, 9, 0x7f, 0, 0, 0};
+    byte[] offer = {1, 0, 0, 0, 9, 0, 0, 0, 0, 0x7f, 0, 0, 0};
     assertThatThrownBy(
             () ->
                 startSession(createTransfer(first, Role.RELAY, 0))
@@ -90,7 +91,7 @@ class NetworkTransferTest {
   @Test
   void phoneTakesNoFileFromARelayAndIgnoresItsRequest() {
     Extension relay = createTransfer(second, Role.RELAY, 0).create(new byte[32], false, Role.RELAY);
-    assertThat(exchangeRecords(startSession(receiver), relay, 1000)).isEmpty();
+    assertThat(exchangeRecords(startSession(receiver), relay, 1000)).as("its offer").hasSize(1);
     assertThat(installed).isEmpty();
 
     Extension phone = startPeer(second);
@@ -102,7 +103,7 @@ class NetworkTransferTest {
   @Test
   void offerFromBeyondTheAdjoiningZonesIsIgnored() {
     Extension far = createTransfer(second, Role.PHONE, 2).create(new byte[32], false, Role.PHONE);
-    assertThat(exchangeRecords(startSession(receiver), far, 1000)).isEmpty();
+    assertThat(exchangeRecords(startSession(receiver), far, 1000)).as("its offer").hasSize(1);
 
     Extension near = createTransfer(second, Role.PHONE, 1).create(new byte[32], false, Role.PHONE);
     exchangeRecords(startSession(receiver), near, 1000);
@@ -110,15 +111,57 @@ class NetworkTransferTest {
   }
 
   @Test
-  void phoneOffersItsFileToARelayInItsEnrolledZoneOnly() {
-    assertThat(
-            createTransfer(second, Role.PHONE, 1)
-                .create(new byte[32], false, Role.RELAY)
-                .pollRecord())
-        .isNull();
-    Extension phone = createTransfer(second, Role.PHONE, 0).create(new byte[32], false, Role.RELAY);
-    exchangeRecords(startSession(createTransfer(first, Role.RELAY, 0)), phone, 1000);
-    assertThat(installed).containsExactly(second);
+  void recordsToAnUnprovedPeerDependNeitherOnTheHomeZoneNorOnTheSerialNumber() {
+    NetworkFile revoking =
+        NetworkBuilder.startUpdate(SIGNING_KEY, second)
+            .revokeCertificate(7)
+            .addKeyGeneration(1000)
+            .build();
+    List<byte[]> expected = probePhone(first, 1, Role.RELAY);
+    assertThat(expected).hasSizeGreaterThan(10);
+    for (NetworkFile file : List.of(first, second, revoking)) {
+      for (int homeZone = 0; homeZone <= 2; homeZone++) {
+        assertThat(probePhone(file, homeZone, Role.RELAY)).containsExactlyElementsOf(expected);
+      }
+      assertThat(probePhone(file, 3, Role.RELAY)).as("without this zone's key").isEmpty();
+    }
+  }
+
+  @Test
+  void sealedOfferHasOneLengthForEveryFileAndWithoutAnyKey() {
+    NetworkFile rotated =
+        NetworkBuilder.startUpdate(SIGNING_KEY, second)
+            .addKeyGeneration(0)
+            .removeExpiredKeyGenerations(0)
+            .build();
+    for (NetworkFile file : List.of(first, second, rotated)) {
+      for (int homeZone = -1; homeZone <= 3; homeZone++) {
+        assertThat(probePhone(file, homeZone, Role.PHONE))
+            .singleElement()
+            .satisfies(offer -> assertThat(offer).startsWith(4).hasSize(37));
+      }
+    }
+  }
+
+  /** Returns what a phone in zone 1 sends to a peer that offers a file and requests one. */
+  private List<byte[]> probePhone(NetworkFile file, int homeZone, Role peerRole) {
+    EnrollmentCode code =
+        homeZone < 0
+            ? null
+            : new KeyAuthority(SIGNING_KEY, file)
+                .issueVillageCode(file.getZoneMap().getSites(homeZone).get(0));
+    Extension phone =
+        new NetworkTransfer(
+                TestEnrollment.loadKeyring(file, code, Role.PHONE),
+                () -> 0,
+                () -> file.getZoneMap().getSites(1).get(0),
+                new SeededRandom(1),
+                installed::add)
+            .create(new byte[32], true, peerRole);
+    for (byte[] record : new byte[][] {{1, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 1, 0}, {2}}) {
+      phone.handleRecord(record, 0, record.length);
+    }
+    return Stream.generate(phone::pollRecord).takeWhile(Objects::nonNull).toList();
   }
 
   /** A phone is enrolled in zone 0. */

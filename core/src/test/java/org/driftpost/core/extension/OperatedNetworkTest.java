@@ -9,11 +9,9 @@ import static org.driftpost.core.network.NetworkFixtures.createSite;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.RelayCredential;
@@ -26,9 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Updates, key rotation and a relay's own messages, between real nodes with the default settings.
- */
+/** Updates and a relay's own messages, between real nodes with the default settings. */
 class OperatedNetworkTest {
   private static final int DAY_SECONDS = 24 * 3600;
   private static final List<RelaySite> SITES =
@@ -58,44 +54,6 @@ class OperatedNetworkTest {
 
     assertThat(encounterCount).isGreaterThan(1);
     assertThat(phone.node.getNetwork()).isSameAs(update);
-  }
-
-  @Test
-  void rotationShutsOutARevokedRelayAndALeakedCodeThatGetTheUpdate() {
-    KeyHolder village = createHolder(1, KeyHolder.Kind.VILLAGE);
-    KeyHolder relayHolder = createHolder(2, KeyHolder.Kind.RELAY);
-    TestDevice source = enrollDevice(network.addPhone(0), village);
-    TestDevice phone = enrollDevice(network.addPhone(0), village);
-    TestDevice absent = enrollDevice(network.addPhone(0), village);
-    TestDevice relay = enrollDevice(network.addRelay(0), relayHolder);
-    TestDevice leaked = enrollDevice(network.addPhone(0), createHolder(3, KeyHolder.Kind.VILLAGE));
-    TestDevice stolen = enrollDevice(network.addRelay(0), createHolder(4, KeyHolder.Kind.RELAY));
-    NetworkFile update =
-        NetworkBuilder.startUpdate(SIGNING_KEY, network.file)
-            .addKeyGeneration(network.clock.getWallMillis() / 1000 + DAY_SECONDS)
-            .addKeyHolder(village)
-            .addKeyHolder(relayHolder)
-            .build();
-    source.node.updateNetwork(update);
-    for (TestDevice device : List.of(phone, relay, leaked, stolen)) {
-      network.meet(source, device);
-      assertThat(device.node.getNetwork()).isSameAs(update);
-    }
-    assertThat(acceptsBeacon(relay, absent)).isTrue();
-
-    network.clock.advanceSeconds(2 * DAY_SECONDS);
-
-    for (TestDevice excluded : List.of(absent, leaked, stolen)) {
-      assertThat(acceptsBeacon(relay, excluded) || acceptsBeacon(excluded, relay)).isFalse();
-      assertThat(acceptsBeacon(phone, excluded) || acceptsBeacon(excluded, phone)).isFalse();
-    }
-    network.connect(source, "source", phone, "phone");
-    source.send("phone", "under the new keys");
-    for (TestDevice visitor : List.of(source, phone)) {
-      visitor.node.setPosition(TestNetwork.getPosition(0));
-      network.meet(visitor, relay);
-    }
-    assertThat(phone.receiveTexts()).containsExactly("under the new keys");
   }
 
   @Test
@@ -192,22 +150,8 @@ class OperatedNetworkTest {
     assertThat(carriedZones).contains(2);
   }
 
-  private static KeyHolder createHolder(int number, KeyHolder.Kind kind) {
-    return new KeyHolder(number, kind, List.of(TestNetwork.getPosition(0)));
-  }
-
-  private TestDevice enrollDevice(TestDevice device, KeyHolder holder) {
-    device.node.enroll(new KeyAuthority(SIGNING_KEY, network.file).issueCode(holder));
-    return device;
-  }
-
   private TestDevice createUnplacedDevice(Role role) {
     return new TestDevice(
         network.file, role, 1_000_000, network.clock, network.random.nextLong(), NodeListener.NONE);
-  }
-
-  private static boolean acceptsBeacon(TestDevice listener, TestDevice sender) {
-    byte[] beacon = sender.node.createBeacon();
-    return listener.node.acceptEncounter(TestLink.WIFI, beacon, beacon.length) != null;
   }
 }

@@ -34,7 +34,7 @@ final class NetworkFuzzTarget implements FuzzTarget {
         NetworkBuilder.startUpdate(SIGNING_KEY, network)
             .addRelay(NetworkFixtures.createSite(0, 0, 200))
             .set(Setting.PRIVACY_DELAY_SECONDS, 60)
-            .rotateKey(NetworkFixtures.createKey(3), 1_800_000_000)
+            .addKeyGeneration(1_800_000_000)
             .revokeCertificate(7)
             .build()
             .encode();

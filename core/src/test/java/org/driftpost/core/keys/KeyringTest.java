@@ -54,7 +54,7 @@ class KeyringTest {
     Keyring keyring = loadKeyring(network, authority.issueCourierCode(7, 4, 0), Role.PHONE);
     assertThat(listZones(keyring, NOW)).containsExactly(0, 4);
     assertThat(keyring.getStatus(NOW))
-        .isEqualTo(new EnrollmentStatus(State.ENROLLED, true, 4, 0, "site4"));
+        .isEqualTo(new EnrollmentStatus(State.ENROLLED, true, 4, 0, "site4", null, null, false));
   }
 
   @Test
@@ -89,25 +89,22 @@ class KeyringTest {
   @Test
   void rotationExcludesRevokedHoldersThatHaveTheUpdate() {
     NetworkFile update =
-        startUpdate().addKeyGeneration(SWITCH).addKeyHolder(VILLAGE).addKeyHolder(RELAY).build();
+        startUpdate()
+            .addKeyGeneration(SWITCH)
+            .addKeyHolder(VILLAGE)
+            .revokeCertificate(STOLEN_RELAY.number())
+            .build();
     Keyring phone = loadKeyring(update, authority.issueCode(VILLAGE), Role.PHONE);
     Keyring relay = loadKeyring(update, authority.issueCode(RELAY), Role.RELAY);
     Keyring leaked = loadKeyring(update, authority.issueCode(LEAKED_VILLAGE), Role.PHONE);
     Keyring stolen = loadKeyring(update, authority.issueCode(STOLEN_RELAY), Role.RELAY);
     assertThat(leaked.getStatus(NOW).state()).isEqualTo(State.REVOKED);
     assertThat(phone.getWorkerKeys(NOW).get(0)).isEqualTo(leaked.getWorkerKeys(NOW).get(0));
-    assertThat(phone.getNetworkKeys(NOW).get(0)).isEqualTo(stolen.getNetworkKeys(NOW).get(0));
-
-    long earlier = SWITCH - KeySchedule.GRACE_SECONDS;
-    assertThat(phone.getNetworkKeys(earlier - 1)).hasSize(1);
-    assertThat(phone.getNetworkKeys(earlier)).hasSize(2);
+    assertThat(stolen.getStatus(NOW).state()).isEqualTo(State.REVOKED);
+    assertThat(relay.getStatus(NOW).state()).isEqualTo(State.ENROLLED);
 
     long later = SWITCH + KeySchedule.GRACE_SECONDS;
-    assertThat(phone.getNetworkKeys(later))
-        .hasSize(1)
-        .containsExactlyElementsOf(relay.getNetworkKeys(later))
-        .doesNotContainAnyElementsOf(stolen.getNetworkKeys(later))
-        .doesNotContainAnyElementsOf(leaked.getNetworkKeys(later));
+    assertThat(phone.getNetworkKeys(later)).containsExactlyElementsOf(network.getNetworkKeys(NOW));
     assertThat(phone.getWorkerKeys(later)).doesNotContainAnyElementsOf(leaked.getWorkerKeys(NOW));
     assertThat(listZones(leaked, SWITCH)).isEmpty();
     byte[] oldSignature = leaked.getZoneKeys(1, NOW).get(0).sign(MESSAGE);
@@ -150,7 +147,7 @@ class KeyringTest {
     assertThat(phone.node.getStatus().enrollment().state()).isEqualTo(State.MISSING);
     String text = createAuthority(update).issueVillageCode(getPosition(3)).toText();
     phone.node.enroll(
-        EnrollmentCode.parse("\uFEFFFord\r\n" + text.replaceAll("(.{72})", "$1\r\n")));
+        EnrollmentCode.parse("\uFEFFFord\r\n" + text.replaceAll("(.{72})", "$1\u200B\r\n")));
     phone.restartAfterPowerLoss();
     assertThat(phone.node.getNetwork()).isSameAs(update);
     assertThat(phone.node.getStatus().homeZone()).isEqualTo(3);

@@ -6,6 +6,7 @@ import static org.driftpost.core.keys.TestEnrollment.enrollCourier;
 import static org.driftpost.core.keys.TestEnrollment.enrollPhone;
 
 import java.util.List;
+import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
@@ -40,7 +41,9 @@ class OneTimeCodeTest {
     assertThat(phone.node.getNetwork()).isSameAs(network.file);
     assertThat(phone.node.getStatus().homeZone()).isEqualTo(2);
     assertThat(phone.node.getStatus().enrollment())
-        .isEqualTo(new EnrollmentStatus(State.ENROLLED, false, 2, 0, "site2"));
+        .isEqualTo(
+            new EnrollmentStatus(
+                State.ENROLLED, false, 2, 0, "site2", CodeState.FINISHED, null, false));
   }
 
   @Test
@@ -57,8 +60,44 @@ class OneTimeCodeTest {
     phone.node.enroll(EnrollmentCode.parse(text));
     network.meet(phone, issuer);
 
-    assertThat(getState(photographer)).isEqualTo(State.PENDING);
+    assertThat(getState(photographer)).isEqualTo(State.MISSING);
     assertThat(getState(phone)).isEqualTo(State.ENROLLED);
+  }
+
+  @Test
+  void codeIsSpentIfTheIssuerLosesPowerBeforeItsEncounterEnds() {
+    TestDevice phone = createPhone(text);
+    new TestLink(phone, issuer, TestLink.WIFI).runFor(1, true);
+    assertThat(getState(phone)).isEqualTo(State.ENROLLED);
+    issuer.restartAfterPowerLoss();
+    TestDevice second = createPhone(text);
+
+    network.meet(second, issuer);
+    second.restartAfterPowerLoss();
+
+    assertThat(getState(second)).isEqualTo(State.MISSING);
+    assertThat(second.node.getStatus().enrollment().acceptedCode()).isEqualTo(CodeState.USED);
+    assertThatThrownBy(() -> second.node.enroll(EnrollmentCode.parse(text)))
+        .hasMessageContaining("has been used");
+  }
+
+  @Test
+  void restoredIssuerHonorsNoEarlierCode() {
+    issuer.node.handleRestore();
+    TestDevice phone = createPhone(text);
+    network.meet(phone, issuer);
+    assertThat(getState(phone)).isEqualTo(State.PENDING);
+  }
+
+  @Test
+  void issuerLearnsThatTheEnrollmentHasFinished() {
+    assertThat(issuer.node.getStatus().enrollment().issuedCode()).isEqualTo(CodeState.WAITING);
+    TestDevice phone = createPhone(text);
+    network.meet(phone, issuer);
+    assertThat(issuer.node.getStatus().enrollment().issuedCode()).isEqualTo(CodeState.CLAIMED);
+    network.meet(phone, issuer);
+    issuer.restartAfterPowerLoss();
+    assertThat(issuer.node.getStatus().enrollment().issuedCode()).isEqualTo(CodeState.FINISHED);
   }
 
   @Test
@@ -66,6 +105,7 @@ class OneTimeCodeTest {
     TestDevice phone = createPhone(text);
     network.clock.advanceSeconds(3600);
     assertThat(getState(phone)).isEqualTo(State.MISSING);
+    assertThat(phone.node.getStatus().enrollment().acceptedCode()).isEqualTo(CodeState.EXPIRED);
     assertThatThrownBy(() -> createPhone(text)).hasMessageContaining("expired");
   }
 
@@ -84,7 +124,9 @@ class OneTimeCodeTest {
     network.meet(phone, issuer);
 
     assertThat(phone.node.getStatus().enrollment())
-        .isEqualTo(new EnrollmentStatus(State.ENROLLED, false, 2, 1, "site2"));
+        .isEqualTo(
+            new EnrollmentStatus(
+                State.ENROLLED, false, 2, 1, "site2", CodeState.FINISHED, null, false));
   }
 
   @Test

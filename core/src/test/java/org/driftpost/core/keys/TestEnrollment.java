@@ -1,5 +1,6 @@
 package org.driftpost.core.keys;
 
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
@@ -30,6 +31,13 @@ public final class TestEnrollment {
     }
     records.commit();
     return new Keyring(records, network, role);
+  }
+
+  /** Returns the keyring in a copy of the disk of {@code phone}. */
+  public static Keyring loadKeyring(TestDevice phone) {
+    RecordStore records =
+        new SharedStorage(phone.storage.copy()).openRecordStore(NodeListener.NONE);
+    return new Keyring(records, phone.node.getNetwork(), Role.PHONE);
   }
 
   /** Gives {@code phone} the code of the village at {@code site}, and returns it. */

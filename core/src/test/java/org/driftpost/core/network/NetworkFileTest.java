@@ -3,10 +3,8 @@ package org.driftpost.core.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
-import static org.driftpost.core.network.NetworkFixtures.NETWORK_KEY;
 import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
-import static org.driftpost.core.network.NetworkFixtures.createKey;
 import static org.driftpost.core.network.NetworkFixtures.createRandomSites;
 
 import java.util.Arrays;
@@ -57,7 +55,9 @@ class NetworkFileTest {
             content.zoneMap(),
             new TreeMap<>(Map.of("later_setting", 7.0, "initial_copies", 8.0)),
             content.revokedCertificates(),
-            content.keySchedule());
+            content.keySchedule(),
+            content.editions(),
+            false);
     byte[] signed = NetworkFile.signContent(SIGNING_KEY, 1, extended).encode();
     FieldWriter writer =
         new FieldWriter()
@@ -68,16 +68,6 @@ class NetworkFileTest {
 
     assertThat(NetworkFile.decode(writer.toByteArray()).getInt(Setting.INITIAL_COPIES))
         .isEqualTo(8);
-  }
-
-  @Test
-  void rotationAcceptsBothKeysAroundTheSwitch() {
-    byte[] newKey = createKey(3);
-    NetworkFile update =
-        NetworkBuilder.startUpdate(SIGNING_KEY, file).rotateKey(newKey, 1000).build();
-    assertThat(update.getNetworkKeys(999)).containsExactly(NETWORK_KEY, newKey);
-    assertThat(update.getNetworkKeys(1000)).containsExactly(newKey, NETWORK_KEY);
-    assertThat(update.getNetworkKeys(1000 + NetworkKeys.GRACE_SECONDS)).containsExactly(newKey);
   }
 
   @Test

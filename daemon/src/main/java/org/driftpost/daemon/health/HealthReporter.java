@@ -94,8 +94,7 @@ public final class HealthReporter {
     figures.put(HealthReport.DISK, status.damagedRegionCount() > 0 ? "damaged" : HealthReport.OK);
     figures.put(HealthReport.NETWORK, Integer.toString(status.networkSerialNumber()));
     figures.put(HealthReport.VERSION, softwareVersion);
-    State keys = status.enrollment().state();
-    boolean hasKeys = keys == State.ENROLLED || keys == State.NOT_REQUIRED;
+    boolean hasKeys = status.enrollment().state() != State.REVOKED;
     figures.put(HealthReport.KEYS, hasKeys ? HealthReport.OK : "missing");
     return new HealthReport(figures);
   }

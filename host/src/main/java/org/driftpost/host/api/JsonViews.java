@@ -89,7 +89,13 @@ public final class JsonViews {
         .put("village", enrollment.village())
         .put("zone", toZone(enrollment.zone()))
         .put("courier", enrollment.courier())
-        .put("can_enroll_others", enrollment.canEnrollOthers());
+        .put("can_enroll_others", enrollment.canEnrollOthers())
+        .put("accepted_code", formatCodeState(enrollment.acceptedCode()))
+        .put("issued_code", formatCodeState(enrollment.issuedCode()));
+  }
+
+  private static @Nullable String formatCodeState(EnrollmentStatus.@Nullable CodeState state) {
+    return state == null ? null : formatName(state);
   }
 
   static ObjectNode toJson(Contact contact) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.Trip;
@@ -135,6 +136,19 @@ final class StatusReport {
   private static void addEnrollmentWarning(ArrayNode warnings, NodeStatus status) {
     EnrollmentStatus enrollment = status.enrollment();
     String join = " Run 'driftpost network join FILE' with ";
+    if (enrollment.softwareOutdated()) {
+      addWarning(
+          warnings, "software_outdated", "The network uses a later version. Update Driftpost.");
+    }
+    if (enrollment.acceptedCode() == CodeState.USED) {
+      addWarning(
+          warnings,
+          "enrollment_used",
+          "Another phone has used the one-time code. Ask for a new one; if no colleague used it, tell the operator.");
+    } else if (enrollment.acceptedCode() == CodeState.EXPIRED) {
+      addWarning(
+          warnings, "enrollment_expired", "The one-time code expired unused. Ask for a new one.");
+    }
     switch (enrollment.state()) {
       case NOT_REQUIRED ->
           addWarning(

@@ -1,13 +1,13 @@
 package org.driftpost.operator.directory;
 
-import static org.driftpost.operator.plan.NameList.formatNames;
-
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.driftpost.core.network.KeyGeneration;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.operator.directory.RelayEntry.Provision;
@@ -100,26 +100,19 @@ public record NetworkChange(
               ? "relays can then learn who writes to whom, and follow workers"
               : "a phone without an enrollment code then carries nothing");
     }
-    if (after.getKeySchedule().getNewestNumber() > before.getKeySchedule().getNewestNumber()) {
-      addRotationRisks(risks);
+    if (fromOldBackup
+        && after.getKeySchedule().getNewestNumber() > before.getKeySchedule().getNewestNumber()) {
+      risks.add(
+          "operator.json is older than your node's network file: the rotation cuts off the"
+              + " villages and couriers that were added since");
     }
     return risks;
   }
 
-  private void addRotationRisks(List<String> risks) {
-    List<String> names =
-        next.relays().stream().filter(RelayEntry::lacksCode).map(RelayEntry::name).toList();
-    if (!names.isEmpty()) {
-      risks.add(
-          "the rotation cuts off these relays, until they join with the codes of 'network enroll"
-              + " --all': "
-              + formatNames(names));
-    }
-    if (fromOldBackup) {
-      risks.add(
-          "operator.json is older than your node's network file: the rotation cuts off the"
-              + " villages, relays and couriers that were added since");
-    }
+  /** Returns the start of the newest key generation. The file must have one. */
+  public Instant getKeySwitchTime() {
+    List<KeyGeneration> generations = next.network().getKeySchedule().getGenerations();
+    return Instant.ofEpochSecond(generations.get(generations.size() - 1).getStartSeconds());
   }
 
   List<Provision> listRevokedProvisions() {

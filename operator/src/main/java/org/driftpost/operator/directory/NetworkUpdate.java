@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.operator.directory.RelayEntry.Provision;
@@ -137,21 +136,9 @@ public final class NetworkUpdate {
     mapChanged |= gateway || (old != null && old.gateway());
   }
 
-  /** Replaces every key after {@code overlap}, and returns the time of the switch. */
-  public Instant rotateKeys(Duration overlap) {
-    NetworkFile network = previous.network();
-    long switchSeconds = now.plus(overlap).getEpochSecond();
-    if (!network.areKeysDerived() || network.getKeySchedule().getNewestNumber() > 0) {
-      builder.addKeyGeneration(switchSeconds);
-    } else if (network.getNetworkKeys(now.getEpochSecond()).size() > 1) {
-      // Such a file holds two keys, so a second rotation would drop one that nodes still use.
-      throw new RefusedException(
-          "the last key rotation lasts until a day after "
-              + Instant.ofEpochSecond(network.getKeySwitchSeconds()));
-    } else {
-      builder.rotateKey(NetworkDirectory.generateKey(), switchSeconds);
-    }
-    return Instant.ofEpochSecond(switchSeconds);
+  /** Replaces the worker and zone keys after {@code overlap}, or at an earlier pending switch. */
+  public void rotateKeys(Duration overlap) {
+    builder.addKeyGeneration(now.plus(overlap).getEpochSecond());
   }
 
   /** Signs the file. Call it once. */

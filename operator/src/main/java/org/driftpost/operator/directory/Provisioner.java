@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.RelayCredential;
@@ -69,8 +68,7 @@ public final class Provisioner {
     try {
       for (RelayEntry old : relays) {
         RelayEntry relay =
-            old.withProvision(
-                new Provision(numbers.drawNumber(), Instant.now().getEpochSecond(), true));
+            old.withProvision(new Provision(numbers.drawNumber(), Instant.now().getEpochSecond()));
         Path file = outputDirectory.resolve(fileStems.get(relay.name()) + ".bundle");
         writeBundle(relay, file);
         provisioned.put(relay.name(), relay);
@@ -78,7 +76,12 @@ public final class Provisioner {
       }
     } finally {
       // After a failure too: every bundle that exists must be revocable.
-      saveRelays(relay -> provisioned.getOrDefault(relay.name(), relay));
+      OperatorState state = directory.getState();
+      directory.saveState(
+          state.withRelays(
+              state.relays().stream()
+                  .map(relay -> provisioned.getOrDefault(relay.name(), relay))
+                  .toList()));
     }
     return files;
   }
@@ -101,10 +104,7 @@ public final class Provisioner {
     RelayBundle.write(file, relay.name(), state.issueRelayCode(relay), credential, invitation);
   }
 
-  /**
-   * Writes each village's code, and that of each relay that release 0.1.0 provisioned. Returns the
-   * files, by a description of their holder.
-   */
+  /** Writes each village's code, and returns the files by village name. */
   public Map<String, Path> writeAllCodes(Path outputDirectory) throws IOException {
     OperatorState state = directory.getState();
     PrivateFiles.createDirectory(outputDirectory);
@@ -113,23 +113,16 @@ public final class Provisioner {
       Path file = outputDirectory.resolve(fileStems.get(relay.name()) + ".code");
       writeCode(file, state.issueVillageCode(relay));
       files.put(relay.name(), file);
-      if (relay.lacksCode()) {
-        Path relayFile = outputDirectory.resolve(fileStems.get(relay.name()) + ".relay-code");
-        writeCode(relayFile, state.issueRelayCode(relay));
-        files.put(relay.name() + " (its relay)", relayFile);
-      }
     }
-    saveRelays(Provisioner::markCodeIssued);
     return files;
   }
 
-  /** Writes the code with which an installed relay gets the current keys. */
+  /** Writes the code with which an installed relay gets the current network file. */
   public void writeRelayCode(RelayEntry relay, Path file) throws IOException {
     if (!relay.hasProvision()) {
       throw new RefusedException(relay.name() + " is not provisioned; use 'relay provision'");
     }
     writeCode(file, directory.getState().issueRelayCode(relay));
-    directory.saveState(directory.getState().withRelay(markCodeIssued(relay)));
   }
 
   /** Writes a file that only its owner can read. It replaces nothing but another code. */
@@ -145,16 +138,5 @@ public final class Provisioner {
       String start = new String(input.readNBytes(EnrollmentCode.PREFIX.length()), US_ASCII);
       return start.isEmpty() || start.equals(EnrollmentCode.PREFIX);
     }
-  }
-
-  private static RelayEntry markCodeIssued(RelayEntry relay) {
-    Provision old = relay.provision();
-    return relay.withProvision(
-        new Provision(old.certificateNumber(), old.issuedSeconds(), relay.hasProvision()));
-  }
-
-  private void saveRelays(UnaryOperator<RelayEntry> change) throws IOException {
-    OperatorState state = directory.getState();
-    directory.saveState(state.withRelays(state.relays().stream().map(change).toList()));
   }
 }

@@ -11,13 +11,9 @@ import org.driftpost.operator.plan.RelayRow;
 public record RelayEntry(RelayRow row, int villageHolder, int retiredZone, Provision provision) {
   static final int NO_ZONE = -1;
 
-  /**
-   * The valid certificate of a relay. Its number is also the relay's holder number.
-   *
-   * @param codeIssued false for a relay provisioned by release 0.1.0, until it gets a code
-   */
-  public record Provision(int certificateNumber, long issuedSeconds, boolean codeIssued) {
-    static final Provision NONE = new Provision(-1, 0, false);
+  /** The valid certificate of a relay. Its number is also the relay's holder number. */
+  public record Provision(int certificateNumber, long issuedSeconds) {
+    static final Provision NONE = new Provision(-1, 0);
 
     /**
      * Returns the name of the relay's channel on the operator's node, as release 0.1.0 chose it.
@@ -33,11 +29,6 @@ public record RelayEntry(RelayRow row, int villageHolder, int retiredZone, Provi
 
   public boolean hasProvision() {
     return provision.certificateNumber() >= 0;
-  }
-
-  /** Returns whether the relay is provisioned but could not open a key record. */
-  public boolean lacksCode() {
-    return hasProvision() && !provision.codeIssued();
   }
 
   RelayEntry withProvision(Provision newProvision) {

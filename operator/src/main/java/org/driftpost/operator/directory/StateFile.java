@@ -35,13 +35,11 @@ final class StateFile {
 
   private record SealedContent(int version, byte[] sealed) {}
 
-  private record Version1Provision(int certificateNumber, long issuedSeconds) {}
-
   private record Version1Content(
       byte[] signingKey,
       byte[] networkFile,
       List<RelayRow> boxes,
-      Map<String, Version1Provision> provisions) {}
+      Map<String, Provision> provisions) {}
 
   private final Path directory;
   private final Path file;
@@ -98,17 +96,12 @@ final class StateFile {
     List<RelayEntry> relays =
         old.boxes().stream()
             .map(
-                row -> {
-                  Version1Provision issued = old.provisions().get(row.name());
-                  return new RelayEntry(
-                      row,
-                      -1,
-                      RelayEntry.NO_ZONE,
-                      issued == null
-                          ? Provision.NONE
-                          : new Provision(
-                              issued.certificateNumber(), issued.issuedSeconds(), false));
-                })
+                row ->
+                    new RelayEntry(
+                        row,
+                        -1,
+                        RelayEntry.NO_ZONE,
+                        old.provisions().getOrDefault(row.name(), Provision.NONE)))
             .toList();
     return new Content(VERSION, old.signingKey(), old.networkFile(), "", relays, List.of());
   }

@@ -1,5 +1,6 @@
 package org.driftpost.operator.health;
 
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,9 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
     return states
         + ". The current network file is "
         + network.getSerialNumber()
+        + ", and relays need "
+        + network.getRelayEdition(Instant.now().getEpochSecond()).getSerialNumber()
+        + " or later"
         + (versions.isEmpty() ? "." : ". Releases: " + versions + ".");
   }
 

@@ -1,0 +1,292 @@
+package org.driftpost.core.keys;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.driftpost.core.keys.TestEnrollment.SIGNING_KEY;
+import static org.driftpost.core.keys.TestEnrollment.createAuthority;
+import static org.driftpost.core.testing.TestNetwork.getPosition;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.driftpost.core.keys.EnrollmentStatus.State;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.KeyGeneration;
+import org.driftpost.core.network.KeyHolder;
+import org.driftpost.core.network.KeyHolder.Kind;
+import org.driftpost.core.network.KeySchedule;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelayCredential;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** Rotations between real nodes, which may have missed any number of them. */
+class KeyRotationTest {
+  private static final int DAY_SECONDS = 24 * 3600;
+  private static final KeyHolder VILLAGE = createHolder(1, Kind.VILLAGE, 0);
+
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final List<KeyHolder> holders = new ArrayList<>(List.of(VILLAGE));
+  private NetworkFile file = network.file;
+  private int messageCount;
+
+  @Test
+  void hundredRevocationsIn30DaysOn300VillagesLeaveASmallFileAndStrandNoDevice() {
+    file = TestNetwork.createBuilder(300).build();
+    IntStream.range(1, 300)
+        .forEach(site -> holders.add(createHolder(1 + site, Kind.VILLAGE, site)));
+    KeyHolder courier = createHolder(1000, Kind.COURIER, 0);
+    holders.add(courier);
+    List<TestDevice> absentDevices = new ArrayList<>();
+    List<TestDevice> absentRelays = new ArrayList<>();
+    TestDevice revoked = createDevice(holders.get(1));
+
+    for (int index = 0; index < 100; index++) {
+      if (index % 11 == 0) {
+        absentDevices.add(createDevice(index % 2 == 0 ? VILLAGE : courier));
+        absentRelays.add(createDevice(file, Role.RELAY));
+      }
+      KeyHolder old = holders.set(1 + index, createHolder(2000 + index, Kind.VILLAGE, 1 + index));
+      publishRotation(startUpdate().revokeCertificate(old.number()), 14 * DAY_SECONDS);
+      assertThat(file.getKeySchedule().getGenerations()).hasSize(2);
+      assertThat(file.getEncodedLength()).isLessThan(90_000);
+      network.clock.advanceSeconds(30 * DAY_SECONDS / 100);
+    }
+
+    assertThat(file.getKeySchedule().getCurrentGeneration(getNowSeconds()).getNumber())
+        .as("frequent revocations do not postpone the switches")
+        .isGreaterThan(90);
+    network.clock.advanceSeconds(DAY_SECONDS);
+    for (int index = 0; index < absentDevices.size(); index++) {
+      TestDevice absent = absentDevices.get(index);
+      TestDevice current = createDevice(VILLAGE);
+      network.meet(absent, current);
+      assertThat(absent.node.getNetwork()).isSameAs(file);
+      network.meet(current, absentRelays.get(index));
+      assertThat(tryDeliver(current, absent, absentRelays.get(index))).isTrue();
+    }
+    TestDevice current = createDevice(VILLAGE);
+    network.meet(revoked, current);
+    assertThat(revoked.node.getStatus().enrollment().state()).isEqualTo(State.REVOKED);
+    assertThat(tryDeliver(current, revoked)).isFalse();
+  }
+
+  @Test
+  void oldProofObtainsOnlyTheFile() {
+    TestDevice revoked = createDevice(createHolder(9, Kind.VILLAGE, 0));
+    TestDevice absent = createDevice(VILLAGE);
+    publishRotation(startUpdate(), 0);
+    TestDevice current = createDevice(VILLAGE);
+    network.meet(absent, current);
+
+    assertThat(tryDeliver(absent, revoked)).isFalse();
+    assertThat(revoked.node.getNetwork()).isSameAs(file);
+    assertThat(revoked.getCounts()).isEmpty();
+    assertThat(tryDeliver(revoked, current)).isFalse();
+    assertThat(tryDeliver(current, absent)).isTrue();
+  }
+
+  @Test
+  void replacedZoneKeyDecryptsFor100HoursAfterLaterFilesOmitIt() {
+    TestDevice phone = createDevice(VILLAGE);
+    TestDevice relay = createDevice(file, Role.RELAY);
+    String text = uploadMessage(createDevice(VILLAGE), phone, relay);
+    for (int rotation = 0; rotation < 3; rotation++) {
+      publishRotation(startUpdate(), 0);
+      phone.node.updateNetwork(file);
+      phone.restartAfterPowerLoss();
+    }
+
+    network.meet(phone, relay);
+    network.meet(phone, relay);
+
+    assertThat(file.getKeySchedule().getGenerations())
+        .map(KeyGeneration::getNumber)
+        .containsExactly(3);
+    assertThat(phone.receiveTexts()).containsExactly(text);
+    Keyring keyring = TestEnrollment.loadKeyring(phone);
+    long endSeconds =
+        file.getKeySchedule().getGenerations().get(0).getStartSeconds()
+            + KeySchedule.UNWRAP_SECONDS;
+    assertThat(keyring.getZoneKeys(0, endSeconds - 60))
+        .map(ZoneKey::getGeneration)
+        .containsExactly(3, 2, 1, 0);
+    assertThat(keyring.getZoneKeys(0, endSeconds)).map(ZoneKey::getGeneration).containsExactly(3);
+  }
+
+  @Test
+  void phoneWhoseClockIsAheadDoesNotMakeARelayRefuseTheCurrentGeneration() {
+    TestDevice relay = createDevice(file, Role.RELAY);
+    publishRotation(startUpdate(), DAY_SECONDS);
+    relay.node.updateNetwork(file.getRelayEdition(getNowSeconds() + DAY_SECONDS));
+    relay.restartAfterPowerLoss();
+
+    assertThat(tryDeliver(createDevice(VILLAGE), createDevice(VILLAGE), relay)).isTrue();
+  }
+
+  @Test
+  void changedSettingReachesARelayAndNoPhoneInstallsItsEdition() {
+    TestDevice relay = createDevice(file, Role.RELAY);
+    TestDevice phone = createDevice(VILLAGE);
+    publishRotation(startUpdate().set(Setting.PROTOCOL_VERSION, 4), DAY_SECONDS);
+    TestDevice current = createDevice(VILLAGE);
+
+    network.meet(current, relay);
+
+    assertThat(relay.node.getNetwork().getInt(Setting.PROTOCOL_VERSION)).isEqualTo(4);
+    assertThatThrownBy(() -> phone.node.updateNetwork(relay.node.getNetwork()))
+        .hasMessageContaining("relay's edition");
+    assertThat(phone.node.getStatus().enrollment().softwareOutdated()).isFalse();
+    network.meet(current, phone);
+    assertThat(phone.node.getStatus().enrollment().softwareOutdated()).isTrue();
+
+    network.clock.advanceSeconds(DAY_SECONDS);
+    network.meet(phone, relay);
+    assertThat(relay.node.getNetwork().getKeySchedule().getNewestNumber()).isEqualTo(1);
+  }
+
+  /** The codes hold generation 0; only generation 1; and generation 1 with three pending ones. */
+  @Test
+  void devicesOfRelease020CatchUpBeforeAndAfterTheFirstUpdate() throws IOException {
+    EnrollmentCode first = readCode("first-village");
+    EnrollmentCode rotated = readCode("rotated-village");
+    EnrollmentCode pending = readCode("pending-village");
+    file = pending.getNetwork();
+    assertThat(file.getKeySchedule().getGenerations()).hasSize(4);
+    TestDevice phone = createDevice(rotated);
+    TestDevice relay = createDevice(readCode("rotated-relay"));
+    TestDevice current = createDevice(pending);
+    network.meet(phone, current);
+    network.meet(phone, relay);
+    assertThat(List.of(phone.node.getNetwork(), relay.node.getNetwork())).containsOnly(file);
+    network.clock.advanceSeconds(DAY_SECONDS);
+    assertThat(tryDeliver(phone, current, relay)).isTrue();
+
+    file = startUpdate().removeExpiredKeyGenerations(getNowSeconds()).build();
+    assertThat(file.getKeySchedule().getGenerations())
+        .map(KeyGeneration::getNumber)
+        .containsExactly(2, 5);
+    for (int rotation = 0; rotation < 3; rotation++) {
+      network.clock.advanceSeconds(10 * DAY_SECONDS);
+      publishRotation(startUpdate(), 0);
+    }
+
+    for (EnrollmentCode code : List.of(first, rotated, pending)) {
+      phone = createDevice(code);
+      current = createDevice(VILLAGE);
+      network.meet(phone, current);
+      network.meet(phone, relay);
+      assertThat(tryDeliver(current, phone, relay)).isTrue();
+    }
+  }
+
+  @Test
+  void deviceThatMissedARotationOfDerivedKeysInRelease020CatchesUp() throws IOException {
+    NetworkFile rotated = NetworkFile.decode(readResource("derived-rotated.dpn"));
+    NetworkFile first =
+        new NetworkBuilder(SIGNING_KEY, rotated.getNetworkKeys(0).get(0))
+            .set(Setting.PRIVACY_DELAY_SECONDS, 0)
+            .build();
+    byte[] beacon = createDevice(first, Role.PHONE).node.createBeacon();
+
+    assertThat(
+            createDevice(rotated, Role.PHONE)
+                .node
+                .acceptEncounter(TestLink.WIFI, beacon, beacon.length))
+        .isNotNull();
+  }
+
+  private NetworkBuilder startUpdate() {
+    NetworkBuilder builder = NetworkBuilder.startUpdate(SIGNING_KEY, file);
+    holders.forEach(builder::addKeyHolder);
+    return builder;
+  }
+
+  /** Signs the update with a rotation, as the operator's commands do. */
+  private void publishRotation(NetworkBuilder builder, int overlapSeconds) {
+    long now = getNowSeconds();
+    file = builder.addKeyGeneration(now + overlapSeconds).removeExpiredKeyGenerations(now).build();
+  }
+
+  private boolean tryDeliver(TestDevice sender, TestDevice recipient) {
+    String text = sendMessage(sender, recipient);
+    network.meet(sender, recipient);
+    return recipient.receiveTexts().contains(text);
+  }
+
+  private boolean tryDeliver(TestDevice uploader, TestDevice recipient, TestDevice relay) {
+    String text = uploadMessage(uploader, recipient, relay);
+    network.meet(recipient, relay);
+    return recipient.receiveTexts().contains(text);
+  }
+
+  /** An author keeps a message from the relays of its destination, so another phone uploads it. */
+  private String uploadMessage(TestDevice uploader, TestDevice recipient, TestDevice relay) {
+    TestDevice author = createDevice(VILLAGE);
+    String text = sendMessage(author, recipient);
+    network.meet(author, uploader);
+    network.meet(uploader, relay);
+    return text;
+  }
+
+  private String sendMessage(TestDevice sender, TestDevice recipient) {
+    String name = "contact" + messageCount++;
+    network.connect(sender, name, recipient, name);
+    sender.send(name, name);
+    return name;
+  }
+
+  private TestDevice createDevice(KeyHolder holder) {
+    return createDevice(createAuthority(file).issueCode(holder));
+  }
+
+  private TestDevice createDevice(EnrollmentCode code) {
+    TestDevice device = createDevice(code.getNetwork(), code.getRole());
+    device.node.enroll(code);
+    return device;
+  }
+
+  private TestDevice createDevice(NetworkFile initialFile, Role role) {
+    TestDevice device =
+        new TestDevice(
+            initialFile,
+            role,
+            8_000_000,
+            network.clock,
+            network.random.nextLong(),
+            NodeListener.NONE);
+    if (role == Role.RELAY) {
+      device.node.setRelayCredential(
+          RelayCredential.issue(SIGNING_KEY, 5000, getPosition(0), SIGNING_KEY));
+    }
+    device.moveTo(0);
+    return device;
+  }
+
+  private long getNowSeconds() {
+    return network.clock.getWallMillis() / 1000;
+  }
+
+  private static KeyHolder createHolder(int number, Kind kind, int site) {
+    return new KeyHolder(number, kind, List.of(getPosition(site)));
+  }
+
+  private static EnrollmentCode readCode(String name) throws IOException {
+    return EnrollmentCode.parse(new String(readResource(name + ".code"), US_ASCII));
+  }
+
+  /** Release 0.2.0 wrote these files, for the keys and the start time of {@link TestNetwork}. */
+  private static byte[] readResource(String name) throws IOException {
+    try (InputStream input = KeyRotationTest.class.getResourceAsStream("release-0.2.0/" + name)) {
+      return input.readAllBytes();
+    }
+  }
+}
