@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       ContactCommand.ListContacts.class,
       ContactCommand.Rename.class,
       ContactCommand.Remove.class,
+      ContactCommand.Unblock.class,
       ContactCommand.Replace.class,
       ContactCommand.ReportReplacement.class,
       ContactCommand.Introduce.class,
@@ -36,13 +37,47 @@ public final class ContactCommand {
 
   @Command(name = "list", description = "Print each contact's name, state and safety number.")
   static final class ListContacts extends NodeCommand {
+    @Option(
+        names = "--blocked",
+        description = "Print the removed contacts whose phones are blocked.")
+    private boolean blocked;
+
     @Override
     protected void execute(NodeClient client) throws IOException {
-      JsonNode contacts = client.execute(Route.LIST_CONTACTS);
+      JsonNode contacts =
+          client.execute(blocked ? Route.LIST_BLOCKED_CONTACTS : Route.LIST_CONTACTS);
       client.releaseNode();
       for (JsonNode contact : contacts) {
         printRecord(contact, () -> OutputLines.formatContact(contact));
       }
+    }
+  }
+
+  @Command(name = "unblock", description = "Make a removed contact a contact again, and reconnect.")
+  static final class Unblock extends NodeCommand {
+    @Parameters(arity = "0..1", paramLabel = "NAME", description = "The removed contact.")
+    private @Nullable String name;
+
+    @Option(
+        names = "--contact-id",
+        paramLabel = "ID",
+        description = "The same by the ID in 'contact list --blocked'.")
+    private @Nullable String contactId;
+
+    @Override
+    protected void checkUsage() {
+      if ((name == null) == (contactId == null)) {
+        throw createUsageError("give exactly one of NAME and --contact-id");
+      }
+    }
+
+    @Override
+    protected void execute(NodeClient client) throws IOException {
+      JsonNode contact =
+          client.execute(
+              Route.UNBLOCK_CONTACT,
+              Json.createObject().put("name", name).put("contact_id", contactId));
+      printRecord(contact, "Unblocked " + contact.path("name").asText() + ".");
     }
   }
 
@@ -66,7 +101,7 @@ public final class ContactCommand {
   @Command(
       name = "remove",
       description =
-          "Remove a contact or an invitation, erase its keys, and cancel the messages that have not left.")
+          "Remove a contact or an invitation, erase its keys, block its phone, and cancel the messages that have not left.")
   static final class Remove extends NodeCommand {
     @Parameters(paramLabel = "NAME", description = "The contact.")
     private String name;
@@ -105,6 +140,7 @@ public final class ContactCommand {
           "Removed "
               + names
               + "."
+              + " 'driftpost contact unblock' undoes a contact's removal."
               + (deleteMessages
                   ? ""
                   : " Any messages stay until 'driftpost message delete --contact NAME'."));

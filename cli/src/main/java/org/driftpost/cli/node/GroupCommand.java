@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       GroupCommand.Create.class,
       GroupCommand.SetMembers.class,
-      GroupCommand.ListMembers.class
+      GroupCommand.ListMembers.class,
+      GroupCommand.Leave.class
     })
 public final class GroupCommand {
   private GroupCommand() {}
@@ -83,6 +84,19 @@ public final class GroupCommand {
       printRecord(
           client.execute(Route.SET_GROUP_MEMBERS, createParameters()),
           "Changed the members of " + name + ".");
+    }
+  }
+
+  @Command(name = "leave", description = "Leave a team or a list. Its messages stay.")
+  static final class Leave extends NodeCommand {
+    @Parameters(paramLabel = "NAME", description = "The group.")
+    private String name;
+
+    @Override
+    protected void execute(NodeClient client) throws IOException {
+      printRecord(
+          client.execute(Route.LEAVE_GROUP, Json.createObject().put("name", name)),
+          "Left " + name + ".");
     }
   }
 

@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       MessageCommand.Delete.class,
       MessageCommand.Cancel.class,
-      MessageCommand.Resend.class
+      MessageCommand.Resend.class,
+      MessageCommand.ListRecipients.class
     })
 public final class MessageCommand {
   private static final String ID_HELP = "The message's ID, as 'inbox' and 'outbox' show it.";
@@ -65,6 +66,21 @@ public final class MessageCommand {
             Json.createObject().put("contact", contactName).put("contact_id", contactId);
         printRecord(
             client.execute(Route.DELETE_CONVERSATION, parameters), "Erased the conversation.");
+      }
+    }
+  }
+
+  @Command(name = "recipients", description = "Print a sent message's state for each member.")
+  static final class ListRecipients extends NodeCommand {
+    @Parameters(paramLabel = "ID", description = ID_HELP)
+    private String id;
+
+    @Override
+    protected void execute(NodeClient client) throws IOException {
+      for (JsonNode recipient :
+          client.execute(Route.LIST_RECIPIENTS, Json.createObject().put("id", id))) {
+        printRecord(
+            recipient, recipient.path("name").asText() + "  " + recipient.path("state").asText());
       }
     }
   }

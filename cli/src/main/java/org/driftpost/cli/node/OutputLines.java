@@ -22,6 +22,12 @@ final class OutputLines {
             contact.path("state").asText()));
     if (contact.hasNonNull("group")) {
       fields.add(contact.at("/group/announce_only").asBoolean() ? "announcement list" : "team");
+      String membership = contact.at("/group/membership").asText();
+      if (!membership.equals("active")) {
+        fields.add(membership.equals("left") ? "you have left" : "its creator has removed you");
+      }
+    } else if (contact.path("state").asText().equals("removed")) {
+      fields.add(contact.path("contact_id").asText());
     } else {
       fields.add(contact.path("safety_number").asText("-"));
     }
@@ -85,6 +91,9 @@ final class OutputLines {
           + message.path("delivered_count")
           + " of "
           + message.path("recipient_count")
+          + (message.path("refused_count").asInt() > 0
+              ? ", refused by " + message.path("refused_count")
+              : "")
           + ")";
     }
     return switch (message.path("queued_reason").asText()) {
@@ -108,6 +117,8 @@ final class OutputLines {
           reporter + " has introduced a new phone, so messages wait" + DECIDE;
       case "restore_unconfirmed" ->
           "a phone restored an old backup of this contact; ask whose it is" + DECIDE;
+      case "reconnect_requested" ->
+          "its phone has lost this contact, and asks to connect again; ask who has it" + DECIDE;
       case "superseded" ->
           "writes to a phone that restored your backup; 'contact accept' takes the contact back";
       case "invitation_used" ->

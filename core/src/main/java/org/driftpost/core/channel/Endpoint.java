@@ -4,14 +4,23 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.contact.ContactDevices;
 import org.driftpost.core.channel.contact.ContactManager;
 import org.driftpost.core.channel.contact.GroupManager;
-import org.driftpost.core.channel.contact.GroupNoticeHandler;
+import org.driftpost.core.channel.contact.GroupNotices;
+import org.driftpost.core.channel.contact.GroupSender;
+import org.driftpost.core.channel.contact.HeldPackets;
 import org.driftpost.core.channel.contact.ListHandler;
+import org.driftpost.core.channel.contact.ListOwner;
 import org.driftpost.core.channel.contact.ListSender;
-import org.driftpost.core.channel.contact.NoticeHandler;
+import org.driftpost.core.channel.contact.ListSubscriber;
+import org.driftpost.core.channel.contact.MessageRouter;
+import org.driftpost.core.channel.contact.PairHandshakes;
 import org.driftpost.core.channel.contact.Referrals;
 import org.driftpost.core.channel.contact.StoredMessenger;
+import org.driftpost.core.channel.contact.TeamContacts;
+import org.driftpost.core.channel.contact.TeamRosters;
+import org.driftpost.core.channel.contact.TeamSync;
 import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.channel.direct.DirectReceiver;
 import org.driftpost.core.channel.direct.DirectSender;
@@ -38,8 +47,9 @@ import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectSalts;
 import org.driftpost.core.channel.wire.DirectSlots;
@@ -71,6 +81,7 @@ public final class Endpoint {
   final Receiver receiver;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
+  private final Groups groupChannels;
   private final GroupManager groups;
   private final Messenger messenger;
 
@@ -94,9 +105,9 @@ public final class Endpoint {
 
     channels = new Channels(store, random, listener);
     Identity identity = new Identity(store, random, create, channels);
-    Group.loadAll(store, channels);
+    groupChannels = new Groups(store, channels);
     Inbox inbox = new Inbox(store, clock, identity, channels);
-    outbox = new Outbox(store, clock, carrier, identity, channels);
+    outbox = new Outbox(store, clock, carrier, identity, channels, groupChannels);
     Drafts drafts = new Drafts(store, identity, channels);
 
     Handshaker handshaker = new Handshaker(clock, random, identity, channels);
@@ -116,25 +127,12 @@ public final class Endpoint {
             store, clock, carrier, channels, addresses, outbox, receipts, zoneUpdater, keyUpdater);
     MessageHandler messages =
         new MessageHandler(clock, listener, identity, channels, inbox, receipts, transmitter);
-    Referrals referrals = new Referrals(identity, channels, outbox);
-    receiver.setListHandler(new ListHandler(channels, messages));
     // A receipt has only options, which the receiver applies for every kind.
     receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
-    receiver.setHandler(Packet.Kind.MESSAGE, messages);
-    receiver.setHandler(
-        Packet.Kind.NOTICE,
-        new NoticeHandler(
-            store,
-            counters,
-            inbox,
-            messages,
-            referrals,
-            new GroupNoticeHandler(store, clock, identity, channels, referrals)));
-    receiver.setHandler(
-        Packet.Kind.HANDSHAKE,
+    HandshakeHandler handshakes =
         new HandshakeHandler(
-            clock, random, identity, channels, outbox, handshaker, transmitter, receipts));
-
+            clock, random, identity, channels, outbox, handshaker, transmitter, receipts);
+    receiver.setHandler(Packet.Kind.HANDSHAKE, handshakes);
     Resender resender = new Resender(store, clock, counters, policy, zones, timeouts, transmitter);
     scheduler =
         new Scheduler(
@@ -151,6 +149,9 @@ public final class Endpoint {
     maintenance =
         new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
     MessageComposer composer = new MessageComposer(store, clock, identity, outbox, transmitter);
+    ContactDevices devices = new ContactDevices(channels, groupChannels, outbox);
+    PairHandshakes pairs =
+        new PairHandshakes(store, identity, zones, channels, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(
             store,
@@ -163,11 +164,71 @@ public final class Endpoint {
             handshaker,
             scheduler,
             composer,
-            network);
-    ListSender lists = new ListSender(store, clock, random, zones, channels, outbox, transmitter);
+            network,
+            devices,
+            pairs);
+    Referrals referrals = new Referrals(identity, channels, groupChannels, outbox, devices, pairs);
+    GroupNotices notices = new GroupNotices(store, clock, channels, outbox, transmitter);
+    TeamRosters rosters = new TeamRosters(clock, random, identity, zones, channels);
+    TeamSync teams = new TeamSync(clock, random, identity, channels, referrals, rosters, notices);
+    ListOwner listOwner = new ListOwner(clock, random, channels, outbox, notices);
+    ListSubscriber subscriber = new ListSubscriber(clock, channels, referrals, notices);
+    ListSender lists =
+        new ListSender(store, clock, zones, channels, outbox, transmitter, listOwner);
+    HeldPackets held = new HeldPackets(store, clock, identity, channels);
+    MessageRouter router =
+        new MessageRouter(
+            store,
+            counters,
+            channels,
+            groupChannels,
+            inbox,
+            messages,
+            held,
+            referrals,
+            rosters,
+            teams,
+            listOwner,
+            subscriber,
+            notices);
+    receiver.setHandler(Packet.Kind.MESSAGE, router);
+    receiver.setHandler(Packet.Kind.NOTICE, router);
+    receiver.setChainHandler(ReceiveChain.Kind.LIST, new ListHandler(channels, messages));
+    receiver.setChainHandler(ReceiveChain.Kind.PAIR, pairs);
+    GroupSender sender =
+        new GroupSender(
+            store,
+            clock,
+            random,
+            identity,
+            channels,
+            inbox,
+            outbox,
+            transmitter,
+            resender,
+            lists,
+            notices);
+    TeamContacts teamContacts =
+        new TeamContacts(store, channels, referrals, devices, pairs, contacts);
     groups =
         new GroupManager(
-            store, clock, random, channels, outbox, handshaker, transmitter, lists, contacts);
+            store,
+            clock,
+            random,
+            channels,
+            groupChannels,
+            outbox,
+            composer,
+            contacts,
+            pairs,
+            rosters,
+            teamContacts,
+            teams,
+            listOwner,
+            subscriber,
+            notices,
+            sender,
+            router);
     messenger =
         new StoredMessenger(
             store,
@@ -233,7 +294,7 @@ public final class Endpoint {
       channel.session.handshakes.forEach(handshake -> handshake.dueSeconds = 0);
     }
     channels.setNextDueSeconds(0);
-    groups.requestCheck();
+    groupChannels.requestScan();
     runDueTasks();
   }
 

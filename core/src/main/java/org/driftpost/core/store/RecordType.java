@@ -21,7 +21,8 @@ public enum RecordType {
   INBOX(19),
   OUTBOX(20),
   DRAFT(21),
-  GROUP(22);
+  GROUP(22),
+  HELD_PACKET(23);
 
   final int code;
 

@@ -244,7 +244,10 @@ class ContactTest extends EndpointPairFixture {
     carol.getMessenger().introduceContacts("bob", "alice");
     deliverIntroductions();
     alice.confirmContact("bob");
-    bob.confirmContact("alice");
+    assertThat(bob.getContact("alice").problem()).isNull();
+    if (!acceptedByTheOther) {
+      bob.confirmContact("alice");
+    }
     assertChannelWorks();
   }
 

@@ -6,9 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.channel.contact.GroupNotices;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
@@ -102,20 +101,13 @@ public final class EnvelopeFuzzTarget implements FuzzTarget {
     receiveChunks(input).checkRestart();
   }
 
-  private static List<byte[]> createGroupNotices(Channel member) {
-    Channel channel = new Channel(1, "group");
-    channel.group = new Group(false, 0, 1);
-    List<byte[]> bodies =
-        GroupNotices.encodeAdditions(channel, new byte[32], 20_000, List.of(member));
-    bodies.add(GroupNotices.encodeRemoval(channel, member));
-    channel.group = new Group(true, 0, 2);
-    bodies.add(
-        GroupNotices.encodeListKey(
-            channel,
-            member.session.sendChain,
-            member.session.sendChain.keys.getFirstEpoch(),
-            new byte[32]));
-    return bodies;
+  private List<byte[]> createGroupNotices(Channel member) {
+    if (peer.messenger.findContact("team") == null) {
+      peer.messenger.createGroup("team", List.of(member.name), false);
+      peer.messenger.createGroup("list", List.of(member.name), true);
+    }
+    ChannelStore store = new ChannelStore(peer.store, peer);
+    return member.pendingMessages.stream().map(entry -> entry.readText(store)).toList();
   }
 
   private FuzzedEndpoint receiveChunks(byte[] input) {

@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.RefusedException;
 
@@ -94,18 +95,25 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
     // The introducer goes last, so that a repeat after a crash still finds the others.
     removed.add(contact);
     for (Contact each : removed) {
-      if (deleteMessages && messenger.findContact(each.id()) != null) {
-        messenger.deleteConversation(each.id());
-      }
+      // The second deletion erases the name from the block, and the first survives a crash.
+      deleteIf(deleteMessages, each);
       // Removing an introducer declines its pending introductions.
       if (messenger.findContact(each.name()) != null) {
         messenger.removeContact(each.name());
       }
+      deleteIf(deleteMessages, each);
     }
     ObjectNode result = Json.createObject();
     ArrayNode names = result.putArray("removed");
     removed.forEach(each -> names.add(each.name()));
     return result;
+  }
+
+  JsonNode unblockContact() {
+    parameters.checkExclusive("name", "contact_id");
+    long id = parameters.has("contact_id") ? parameters.getId("contact_id") : findBlocked().id();
+    messenger.unblockContact(id);
+    return describeContact(id);
   }
 
   JsonNode replaceContact() {
@@ -136,6 +144,12 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
   JsonNode setGroupMembers() {
     long id = findContact().id();
     messenger.setGroupMembers(id, listMemberNames());
+    return describeContact(id);
+  }
+
+  JsonNode leaveGroup() {
+    long id = findContact().id();
+    messenger.leaveGroup(id);
     return describeContact(id);
   }
 
@@ -190,6 +204,27 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
 
   private Contact findContact() {
     return parameters.getContact(messenger, "name", "contact_id");
+  }
+
+  private Contact findBlocked() {
+    String name = parameters.getText("name");
+    List<Contact> matches = new ArrayList<>(messenger.listBlockedContacts());
+    matches.removeIf(
+        contact -> !ContactNames.getKey(contact.name()).equals(ContactNames.getKey(name)));
+    if (matches.size() != 1) {
+      throw new RefusedException(
+          "unknown_contact",
+          matches.isEmpty()
+              ? "there is no blocked contact named '" + name + "'"
+              : matches.size() + " blocked contacts are named '" + name + "'; give the contact_id");
+    }
+    return matches.get(0);
+  }
+
+  private void deleteIf(boolean deleteMessages, Contact contact) {
+    if (deleteMessages && messenger.findContact(contact.id()) != null) {
+      messenger.deleteConversation(contact.id());
+    }
   }
 
   private JsonNode describeContact(long id) {

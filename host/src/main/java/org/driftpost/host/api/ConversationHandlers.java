@@ -57,9 +57,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
       page = listFromUnread(id, page, limit);
     }
     ObjectNode result = Json.createObject();
-    result.set(
-        "items",
-        toArray(page.items(), item -> ConversationViews.toJson(item, contact.group() != null)));
+    result.set("items", toArray(page.items(), ConversationViews::toJson));
     result.put("has_earlier", page.hasEarlier()).put("has_later", page.hasLater());
     return result.set("draft", Draft.decode(messenger.getDraft(id)).toJson());
   }

@@ -25,8 +25,7 @@ final class ConversationViews {
         .set("last_message", describeLastMessage(conversation.lastItem()));
   }
 
-  /** A message to a {@code group} cannot be sent again. */
-  static ObjectNode toJson(Conversation.Item item, boolean group) {
+  static ObjectNode toJson(Conversation.Item item) {
     ObjectNode view = Json.createObject().put("type", "message").put("cursor", item.cursor());
     ReceivedMessage received = item.received();
     SentMessage sent = item.sent();
@@ -35,7 +34,10 @@ final class ConversationViews {
     } else if (sent != null) {
       view.put("direction", "out").setAll(JsonViews.toJson(sent));
       return view.put("can_cancel", sent.state() == SentMessage.State.QUEUED)
-          .put("can_resend", RESENDABLE_STATES.contains(sent.state()) && !sent.resent() && !group);
+          .put(
+              "can_resend",
+              (RESENDABLE_STATES.contains(sent.state()) || sent.refusedCount() > 0)
+                  && !sent.resent());
     }
     return view.put("type", "gap").put("missing_count", item.missingCount());
   }

@@ -112,6 +112,8 @@ public final class JsonViews {
         .put("replacement_reported_by", contact.replacementReportedBy())
         .put("restored", formatOptionalTime(contact.restoredSeconds()))
         .put("missing_count", contact.missingCount())
+        .put("has_invitation", contact.hasInvitation())
+        .put("has_replaced_phone", contact.hasReplacedDevice())
         .set("group", describeGroup(contact.group()));
   }
 
@@ -120,7 +122,10 @@ public final class JsonViews {
       return null;
     }
     ObjectNode view =
-        Json.createObject().put("announce_only", group.announceOnly()).put("owned", group.owned());
+        Json.createObject()
+            .put("announce_only", group.announceOnly())
+            .put("owned", group.owned())
+            .put("membership", formatName(group.membership()));
     group.memberIds().stream().map(JsonViews::formatId).forEach(view.putArray("member_ids")::add);
     return view;
   }
@@ -155,6 +160,14 @@ public final class JsonViews {
         .put("queued_reason", formatOptionalName(message.queuedReason()))
         .put("resent", message.resent())
         .put("recipient_count", message.recipientCount())
-        .put("delivered_count", message.deliveredCount());
+        .put("delivered_count", message.deliveredCount())
+        .put("refused_count", message.refusedCount());
+  }
+
+  static ObjectNode toJson(SentMessage.Recipient recipient) {
+    return Json.createObject()
+        .put("contact_id", formatId(recipient.contactId()))
+        .put("name", recipient.name())
+        .put("state", formatName(recipient.state()));
   }
 }

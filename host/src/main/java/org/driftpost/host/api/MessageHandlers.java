@@ -82,8 +82,18 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       boolean all = !parameters.has("contact") && !parameters.has("contact_id");
       String name = all ? null : parameters.getContact(messenger, "contact", "contact_id").name();
       MessageQuery query = MessageQuery.selectNewest(name, Integer.MAX_VALUE);
-      originals.addAll(messenger.listOutbox(query, EnumSet.of(SentMessage.State.REFUSED)));
-      originals.removeIf(message -> message.resent() || (all && !canSendTo(message.contactId())));
+      originals.addAll(
+          messenger.listOutbox(
+              query,
+              EnumSet.of(
+                  SentMessage.State.REFUSED,
+                  SentMessage.State.SENT,
+                  SentMessage.State.UNCONFIRMED)));
+      originals.removeIf(
+          message ->
+              message.refusedCount() == 0
+                  || message.resent()
+                  || (all && !canSendTo(message.contactId())));
     }
     ArrayNode results = Json.createArray();
     messenger.runBatch(
@@ -171,7 +181,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   private boolean canSendTo(long contactId) {
     Contact contact = messenger.findContact(contactId);
     return contact != null
-        && contact.group() == null
+        && (contact.group() == null || contact.group().membership() == Contact.Membership.ACTIVE)
         && contact.state() != Contact.State.REMOVED
         && contact.problem() != Contact.Problem.INVITATION_USED
         && contact.problem() != Contact.Problem.SUPERSEDED;

@@ -54,6 +54,12 @@ public final class NodeApi {
       case LIST_INTRODUCED_CONTACTS -> contacts.listIntroducedContacts();
       case CREATE_GROUP -> contacts.createGroup();
       case SET_GROUP_MEMBERS -> contacts.setGroupMembers();
+      case LEAVE_GROUP -> contacts.leaveGroup();
+      case LIST_BLOCKED_CONTACTS ->
+          JsonViews.toArray(messenger.listBlockedContacts(), JsonViews::toJson);
+      case UNBLOCK_CONTACT -> contacts.unblockContact();
+      case LIST_RECIPIENTS ->
+          JsonViews.toArray(messenger.listRecipients(parameters.getId("id")), JsonViews::toJson);
       case LIST_GROUP_MEMBERS -> contacts.listGroupMembers();
       case SEND_MESSAGE -> messages.sendMessage();
       case DELETE_MESSAGE -> messages.deleteMessage();

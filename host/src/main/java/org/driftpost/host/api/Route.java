@@ -37,6 +37,10 @@ public enum Route {
   CREATE_GROUP(PAGE, "POST", "/v1/groups", "name", "members", "member_ids", "announce_only"),
   SET_GROUP_MEMBERS(PAGE, "PUT", "/v1/groups", "name", "contact_id", "members", "member_ids"),
   LIST_GROUP_MEMBERS(PAGE, "GET", "/v1/groups", "name", "contact_id"),
+  LEAVE_GROUP(PAGE, "POST", "/v1/groups/leave", "name", "contact_id"),
+  LIST_BLOCKED_CONTACTS(PAGE, "GET", "/v1/blocks"),
+  UNBLOCK_CONTACT(PAGE, "DELETE", "/v1/blocks", "name", "contact_id"),
+  LIST_RECIPIENTS(PAGE, "GET", "/v1/messages/recipients", "id"),
   SEND_MESSAGE(
       PAGE,
       "POST",

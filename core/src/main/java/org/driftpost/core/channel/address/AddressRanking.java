@@ -174,6 +174,9 @@ final class AddressRanking {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;
     return window.isComplete()
+        || (chain.kind == ReceiveChain.Kind.PAIR
+            && session.rootKey != null
+            && session.findHandshake(ReceiveChain.Kind.INVITATION) == null)
         || (chain.kind == ReceiveChain.Kind.RECOVERY
             && session.findHandshake(ReceiveChain.Kind.RECOVERY) == null)
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);

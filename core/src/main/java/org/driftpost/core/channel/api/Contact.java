@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param replacementReportedBy the name of the contact behind a replacement problem, or null
  * @param restoredSeconds when this node last learned that the contact restored a backup, or 0
  * @param missingCount how many of the contact's messages are known to exist and have not arrived
+ * @param hasInvitation whether its invitation is unanswered, and can be shown again
+ * @param hasReplacedDevice whether there is a replacement to report to other contacts
  * @param group null unless it is a group
  */
 public record Contact(
@@ -26,6 +28,8 @@ public record Contact(
     @Nullable String replacementReportedBy,
     long restoredSeconds,
     long missingCount,
+    boolean hasInvitation,
+    boolean hasReplacedDevice,
     @Nullable Group group) {
   /**
    * Marks a contact as a team or an announcement list.
@@ -33,7 +37,16 @@ public record Contact(
    * @param owned whether this node created it
    * @param memberIds the contacts that a message goes to; at a list's member, only the creator
    */
-  public record Group(boolean announceOnly, boolean owned, List<Long> memberIds) {}
+  public record Group(
+      boolean announceOnly, boolean owned, List<Long> memberIds, Membership membership) {}
+
+  /** Whether this node is in a group. Unless it is, sends are refused. The ordinal is stored. */
+  public enum Membership {
+    ACTIVE,
+    LEFT,
+    /** By the group's creator. */
+    REMOVED
+  }
 
   /** The progress of the channel's handshake. */
   public enum State {
@@ -64,6 +77,12 @@ public record Contact(
     SUPERSEDED,
     /** Someone else used the invitation first. Sends are refused; a new invitation is needed. */
     INVITATION_USED,
+    /**
+     * The contact's device has lost the channel, and asks for a new one with no proof that it is
+     * not an old, stolen copy. Confirming connects to it.
+     */
+    RECONNECT_REQUESTED,
+
     /** The contact has not answered for a week. */
     UNANSWERED
   }

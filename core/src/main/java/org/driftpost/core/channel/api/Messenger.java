@@ -49,6 +49,9 @@ public interface Messenger {
   /** Replaces the members of a group that this node created. */
   void setGroupMembers(long groupId, List<String> memberNames);
 
+  /** Leaves a team, or another's list, and keeps its history. Removing a group also leaves it. */
+  void leaveGroup(long groupId);
+
   /** As {@link #importChannel}, for a list in a simulation: its members can forge its messages. */
   void importOwnedList(String name, byte[] secret, List<String> memberNames, long agreedSeconds);
 
@@ -67,9 +70,17 @@ public interface Messenger {
 
   /**
    * Erases the contact's keys and draft, cancels its messages that have not left, and declines its
-   * pending introductions. Its history stays under its ID until {@link #deleteConversation}.
+   * pending introductions. Its history stays under its ID until {@link #deleteConversation}. Its
+   * device is blocked: it leaves this node's own groups, and no group or introduction brings it
+   * back.
    */
   void removeContact(String name);
+
+  /** Returns the removed contacts whose devices are blocked. A deleted conversation has no name. */
+  List<Contact> listBlockedContacts();
+
+  /** Makes a removed contact a contact again, and asks its device for a new channel. */
+  void unblockContact(long contactId);
 
   /** Returns the contacts that this one introduced, directly or through others, for removal. */
   List<Contact> listIntroducedContacts(long contactId);
@@ -94,7 +105,8 @@ public interface Messenger {
 
   /**
    * Accepts a contact's pending introduction, or resolves its problem {@code REPLACEMENT_OFFERED},
-   * {@code RESTORE_UNCONFIRMED} or {@code SUPERSEDED} as described there.
+   * {@code RESTORE_UNCONFIRMED}, {@code RECONNECT_REQUESTED} or {@code SUPERSEDED} as described
+   * there.
    */
   void confirmContact(long contactId);
 
@@ -119,6 +131,7 @@ public interface Messenger {
   /**
    * Sends an unconfirmed, refused or cancelled message again, and returns the new message's ID; a
    * repeated call returns the same ID. A recipient that still has the original shows no second one.
+   * A message to a group goes to the members that have not acknowledged it.
    */
   long resendMessage(long messageId);
 
@@ -168,6 +181,9 @@ public interface Messenger {
   @Nullable SentMessage findSentMessage(long messageId);
 
   @Nullable SentMessage findSentMessage(String idempotencyKey);
+
+  /** Returns the state of a sent message for each of its recipients. */
+  List<SentMessage.Recipient> listRecipients(long messageId);
 
   /** Returns the conversations that changed after {@code sinceRevision}; pass 0 for all. */
   Conversation.Listing listConversations(long sinceRevision);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param recipientCount 1, or the members of a group; the state is {@code DELIVERED} once all have
  *     sent a receipt
  * @param deliveredCount how many of them have
+ * @param refusedCount how many of them have refused it
  */
 public record SentMessage(
     long id,
@@ -25,7 +26,11 @@ public record SentMessage(
     boolean resent,
     boolean urgent,
     int recipientCount,
-    int deliveredCount) {
+    int deliveredCount,
+    int refusedCount) {
+  /** The state of a message for one contact. */
+  public record Recipient(long contactId, String name, State state) {}
+
   /** What the sender knows about a message. */
   public enum State {
     /** No other device has taken a copy yet. */

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import org.driftpost.core.channel.mailbox.Drafts;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.protocol.Handshaker;
@@ -10,7 +11,7 @@ import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
@@ -45,6 +46,8 @@ public final class ContactManager {
   private final Scheduler scheduler;
   private final MessageComposer composer;
   private final NetworkFile network;
+  private final ContactDevices devices;
+  private final PairHandshakes pairs;
 
   public ContactManager(
       ChannelStore store,
@@ -57,7 +60,9 @@ public final class ContactManager {
       Handshaker handshaker,
       Scheduler scheduler,
       MessageComposer composer,
-      NetworkFile network) {
+      NetworkFile network,
+      ContactDevices devices,
+      PairHandshakes pairs) {
     this.store = store;
     this.random = random;
     this.zones = zones;
@@ -69,6 +74,8 @@ public final class ContactManager {
     this.scheduler = scheduler;
     this.composer = composer;
     this.network = network;
+    this.devices = devices;
+    this.pairs = pairs;
   }
 
   String createInvitation(String name) {
@@ -76,12 +83,17 @@ public final class ContactManager {
     return inviteDevice(channels.create(name));
   }
 
+  /** An introduced contact's secret came from the introducer, and works only for that contact. */
+  static boolean hasInvitation(Channel channel) {
+    Session session = channel.session;
+    return session.invitationSecret != null
+        && session.invitationEpoch != 0
+        && session.peerStaticKey == null;
+  }
+
   @Nullable String findInvitation(Channel channel) {
     Session session = channel.session;
-    // An introduced contact's secret came from the introducer, and works only for that contact.
-    if (session.invitationSecret == null
-        || session.invitationEpoch == 0
-        || session.peerStaticKey != null) {
+    if (session.invitationSecret == null || !hasInvitation(channel)) {
       return null;
     }
     int zone = Zones.getHome(channel.zones.announced);
@@ -123,7 +135,7 @@ public final class ContactManager {
     channels.markChanged(channel);
   }
 
-  void remove(Channel channel) {
+  void remove(Channel channel, boolean blocks) {
     for (OutboxEntry entry : channel.pendingMessages) {
       if (entry.transmission != null) {
         outbox.finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
@@ -131,24 +143,50 @@ public final class ContactManager {
     }
     channel.pendingMessages.clear();
     drafts.saveDraft(channel, new byte[0]);
-    Group group = channel.group;
-    if (group != null) {
-      store.records.remove(group.recordId);
-      channel.group = null;
-    }
-    channels.remove(channel);
-    stopLists(channel);
+    DeviceRestriction block =
+        ContactDevices.createRestriction(channel, DeviceRestriction.Kind.BLOCKED, 0);
+    boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
+    channels.remove(channel, blocks && hasDevice ? block : null);
+    devices.stopLists(channel);
     for (Channel other : new ArrayList<>(channels.getAll())) {
       if (other.referral != null
           && isIntroduced(other)
-          && (other.referral.introducerId() == channel.id
-              || (group != null
-                  && other.referral.introducerId() == group.ownerId
-                  && group.findMember(other.id) >= 0))) {
+          && other.referral.introducerId() == channel.id
+          && other.group == null) {
         store.commitIfStagingIsFull();
-        remove(other);
+        remove(other, false);
       }
     }
+  }
+
+  static boolean canUnblock(Channel channel, DeviceIndex index) {
+    byte[] key =
+        channel.removed && channel.restriction != null ? channel.restriction.staticKey() : null;
+    return key != null && (key.length == 0 || channel.equals(index.find(key)));
+  }
+
+  void unblock(Channel channel) {
+    DeviceRestriction block = channel.restriction;
+    if (block == null || !canUnblock(channel, new DeviceIndex(channels))) {
+      throw new RefusedException(
+          "nothing_pending", "contact '" + channel.name + "' is not blocked");
+    }
+    prepareHandshake();
+    channel.restriction = null;
+    if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
+      channels.reinstate(channel, "contact");
+      pairs.connect(channel, block.staticKey(), block.zone());
+    }
+    channels.markRekeyed(channel);
+    saveAndSend(channel);
+  }
+
+  /** Accepts an introduced contact that is a member of an accepted team. */
+  void connectIntroduced(Channel channel) {
+    Invitation invitation = Objects.requireNonNull(Referrals.findInvitation(channel));
+    prepareHandshake();
+    pairs.connect(channel, invitation.staticKey(), invitation.zone());
+    saveAndSend(channel);
   }
 
   String replaceDevice(Channel channel) {
@@ -157,7 +195,7 @@ public final class ContactManager {
           "contact_blocked", "'" + channel.name + "' is a group, and has no device");
     }
     prepareHandshake();
-    forgetDevice(channel);
+    devices.forgetDevice(channel);
     return inviteDevice(channel);
   }
 
@@ -196,6 +234,13 @@ public final class ContactManager {
     RestoreState restores = session.restores;
     if (channel.referral != null) {
       acceptReferral(channel, channel.referral);
+    } else if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
+      channel.restriction = null;
+      channels.markRekeyed(channel);
+      channels.requestResendScan(channel);
+    } else if (channel.restriction != null
+        && channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
+      pairs.connect(channel, channel.restriction.staticKey(), channel.restriction.zone());
     } else if (session.getState() == Session.State.SUPERSEDED) {
       handshaker.startInstance(session);
       handshaker.startRecovery(session);
@@ -215,7 +260,13 @@ public final class ContactManager {
 
   void decline(Channel channel) {
     if (isIntroduced(channel)) {
-      remove(channel);
+      remove(channel, false);
+      return;
+    }
+    if (channel.referral == null
+        && channel.restriction != null
+        && !channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)) {
+      declineDevice(channel, channel.restriction);
       return;
     }
     if (channel.referral == null && !channel.session.restores.awaitsConfirmation) {
@@ -251,7 +302,7 @@ public final class ContactManager {
       // A repeated introduction of one device does not replace that device.
       channel.session.peerStaticKey = null;
     }
-    forgetDevice(channel);
+    devices.forgetDevice(channel);
     Channel introducer = channels.find(referral.introducerId());
     channel.referral = null;
     if (introducer != null) {
@@ -259,7 +310,10 @@ public final class ContactManager {
       channel.introducerName = introducer.name;
     }
     channel.zones.announced = zones.getOwnZones();
-    if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
+    // After a restore, the other side may still have a channel, and so ignore the introduction.
+    if (invitation.firstEpoch() == Invitation.PERMANENT || identity.getRestoreSeconds() != 0) {
+      pairs.connect(channel, invitation.staticKey(), invitation.zone());
+    } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
     } else {
       channel.session.peerStaticKey = invitation.staticKey();
@@ -267,40 +321,22 @@ public final class ContactManager {
     }
   }
 
-  /** Cuts the contact's device off, and keeps the pending messages for the next one. */
-  private void forgetDevice(Channel channel) {
-    byte[] key = channel.session.peerStaticKey;
-    if (key != null) {
-      long[] hashes = channel.replacedKeyHashes;
-      channel.replacedKeyHashes = new long[Math.min(Notice.MAX_REPLACED_KEYS, hashes.length + 1)];
-      channel.replacedKeyHashes[0] = Fields.hash64(key);
-      System.arraycopy(
-          hashes, 0, channel.replacedKeyHashes, 1, channel.replacedKeyHashes.length - 1);
+  /** Ignores a request for a new channel, or returns from an unconfirmed device to the earlier. */
+  private void declineDevice(Channel channel, DeviceRestriction restriction) {
+    prepareHandshake();
+    if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED
+        && restriction.zone() != Zones.NONE) {
+      devices.forgetDevice(channel);
+      pairs.connect(channel, restriction.staticKey(), restriction.zone());
+    } else if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED) {
+      remove(channel, true);
+    } else {
+      channel.restriction =
+          new DeviceRestriction(
+              DeviceRestriction.Kind.RECONNECT_DECLINED, restriction.sourceId(), new byte[0], 0);
     }
-    outbox.withdrawEnvelopes(channel);
-    for (OutboxEntry entry : channel.pendingMessages) {
-      // An introduction works only for the device whose key the other contact was given.
-      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0 && !entry.isTeamCopy()) {
-        outbox.finish(entry, OutboxEntry.CANCELLED);
-      }
-    }
-    channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
-    channel.sendOrder.startDevice(channel.pendingMessages);
-    channel.forgetDevice();
-    stopLists(channel);
-  }
-
-  /** A device that is cut off must not go on writing to its lists. */
-  private void stopLists(Channel owner) {
-    for (Channel channel : channels.getAll()) {
-      if (channel.group != null
-          && channel.group.ownerId == owner.id
-          && !channel.session.receiveChains.isEmpty()) {
-        channel.session.receiveChains.clear();
-        channels.save(channel);
-        channels.markRekeyed(channel);
-      }
-    }
+    channels.markChanged(channel);
+    saveAndSend(channel);
   }
 
   private String inviteDevice(Channel channel) {
@@ -371,7 +407,7 @@ public final class ContactManager {
     }
   }
 
-  private void prepareHandshake() {
+  void prepareHandshake() {
     if (Zones.getHome(zones.getOwnZones()) == Zones.NONE) {
       throw new RefusedException(
           "zone_unknown",

@@ -10,7 +10,9 @@ import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes channels as the owner sees them. */
 final class ContactViews {
-  private static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
+  static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
 
   private final NodeClock clock;
   private final Identity identity;
@@ -42,6 +44,12 @@ final class ContactViews {
 
   Contact describe(Channel channel) {
     Referral replacement = ContactManager.isIntroduced(channel) ? null : channel.referral;
+    DeviceRestriction unconfirmed =
+        channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;
+    long reporterId =
+        replacement != null
+            ? replacement.introducerId()
+            : unconfirmed != null ? unconfirmed.sourceId() : 0;
     return new Contact(
         channel.id,
         channel.name,
@@ -52,16 +60,31 @@ final class ContactViews {
             : findName(channel.introducerId, channel.introducerName),
         channel.introducerId,
         findProblem(channel),
-        replacement == null ? null : findName(replacement.introducerId(), ""),
+        reporterId == 0 ? null : findName(reporterId, ""),
         channel.session.restores.peerRestoreNoticeSeconds,
         channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
+        ContactManager.hasInvitation(channel),
+        channel.replacedKeyHashes.length > 0 && !channel.removed,
         channel.group == null ? null : describeGroup(channel.group));
   }
 
   private Contact.Group describeGroup(Group group) {
     List<Long> memberIds = new ArrayList<>();
-    group.listMembers(channels).forEach(member -> memberIds.add(member.id));
-    return new Contact.Group(group.announceOnly, group.isOwned(), memberIds);
+    for (GroupMember member : group.members) {
+      Channel contact = channels.find(member.contactId);
+      if (group.isActive() && member.isCurrent() && contact != null && !contact.removed) {
+        memberIds.add(contact.id);
+      }
+    }
+    return new Contact.Group(group.announceOnly, group.isOwned(), memberIds, group.membership);
+  }
+
+  /** Leaves out a block that the owner has overridden by inviting the device again. */
+  List<Contact> listBlocked() {
+    DeviceIndex devices = new DeviceIndex(channels);
+    List<Channel> blocked = new ArrayList<>(channels.getRemoved());
+    blocked.removeIf(channel -> !ContactManager.canUnblock(channel, devices));
+    return describeAll(blocked);
   }
 
   /** Returns the contacts that {@code introducerId} introduced, directly or through others. */
@@ -102,6 +125,12 @@ final class ContactViews {
       return channel.referral.hasIntroduction()
           ? Contact.Problem.REPLACEMENT_OFFERED
           : Contact.Problem.REPLACEMENT_REPORTED;
+    }
+    if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
+      return Contact.Problem.REPLACEMENT_OFFERED;
+    }
+    if (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
+      return Contact.Problem.RECONNECT_REQUESTED;
     }
     if (session.isStopped()) {
       return session.getState() == Session.State.SUPERSEDED

@@ -39,6 +39,13 @@ final class Conversations {
         Comparator.comparingLong(Row::position).thenComparingLong(Row::tieBreaker);
 
     static Row create(MessageEntry entry) {
+      if (entry.getConversation().isTeam()) {
+        long orderKey =
+            entry instanceof InboxEntry received
+                ? received.orderKey
+                : ((OutboxEntry) entry).getProgress().orderKey;
+        return new Row(orderKey, entry.messageId, entry, 0);
+      }
       return new Row(
           getPosition(entry),
           entry instanceof InboxEntry received
@@ -78,7 +85,8 @@ final class Conversations {
 
     @Nullable MessageEntry getLastEntry() {
       return lastSent == null
-              || (lastReceived != null && getPosition(lastReceived) >= getPosition(lastSent))
+              || (lastReceived != null
+                  && Row.ORDER.compare(Row.create(lastReceived), Row.create(lastSent)) > 0)
           ? lastReceived
           : lastSent;
     }
@@ -179,7 +187,7 @@ final class Conversations {
       if (entry != null) {
         position = Math.min(position, getPosition(entry));
         nextKey = entry.orderKey;
-        rows.add(new Row(position, nextKey, entry, 0));
+        rows.add(channel.isTeam() ? Row.create(entry) : new Row(position, nextKey, entry, 0));
       }
     }
     Collections.reverse(rows);
@@ -212,7 +220,10 @@ final class Conversations {
       if (summary != null) {
         summary.refusedCount += entry.isRefused() ? 1 : 0;
         summary.activity = Math.max(summary.activity, getPosition(entry));
-        summary.lastSent = entry;
+        if (summary.lastSent == null
+            || Row.ORDER.compare(Row.create(entry), Row.create(summary.lastSent)) > 0) {
+          summary.lastSent = entry;
+        }
       }
     }
     return summaries;
@@ -237,7 +248,7 @@ final class Conversations {
   private Conversation.Item readItem(Row row) {
     return new Conversation.Item(
         row.formatCursor(),
-        row.entry() instanceof InboxEntry received ? received.readMessage(store, channels) : null,
+        row.entry() instanceof InboxEntry received ? received.readMessage(store) : null,
         row.entry() instanceof OutboxEntry sent ? outbox.readMessage(sent) : null,
         row.missingCount());
   }

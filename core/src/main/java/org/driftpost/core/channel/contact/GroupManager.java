@@ -1,30 +1,28 @@
 package org.driftpost.core.channel.contact;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.MessageComposer;
-import org.driftpost.core.channel.protocol.Transmitter;
+import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
@@ -33,7 +31,9 @@ import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** The owner's changes to groups, and its messages to them. Every method only stages. */
+/**
+ * The owner's commands on groups, and the scan that sends what is due. Every method only stages.
+ */
 public final class GroupManager {
   /** Each pair of a team has a channel, and each message goes to every member by itself. */
   private static final int MAX_TEAM_MEMBERS = 64;
@@ -44,74 +44,88 @@ public final class GroupManager {
   private final NodeClock clock;
   private final RandomSource random;
   private final Channels channels;
+  private final Groups groups;
   private final Outbox outbox;
-  private final Handshaker handshaker;
-  private final Transmitter transmitter;
-  private final ListSender lists;
+  private final MessageComposer composer;
   private final ContactManager contacts;
-  private int checkedKeyVersion = -1;
+  private final PairHandshakes pairs;
+  private final TeamRosters rosters;
+  private final TeamContacts teamContacts;
+  private final TeamSync teams;
+  private final ListOwner listOwner;
+  private final ListSubscriber subscriber;
+  private final GroupNotices notices;
+  private final GroupSender sender;
+  private final MessageRouter router;
+  private int scannedKeyVersion;
+  private long scanSeconds;
+  private int scanIntervalSeconds;
 
   public GroupManager(
       ChannelStore store,
       NodeClock clock,
       RandomSource random,
       Channels channels,
+      Groups groups,
       Outbox outbox,
-      Handshaker handshaker,
-      Transmitter transmitter,
-      ListSender lists,
-      ContactManager contacts) {
+      MessageComposer composer,
+      ContactManager contacts,
+      PairHandshakes pairs,
+      TeamRosters rosters,
+      TeamContacts teamContacts,
+      TeamSync teams,
+      ListOwner listOwner,
+      ListSubscriber subscriber,
+      GroupNotices notices,
+      GroupSender sender,
+      MessageRouter router) {
     this.store = store;
     this.clock = clock;
     this.random = random;
     this.channels = channels;
+    this.groups = groups;
     this.outbox = outbox;
-    this.handshaker = handshaker;
-    this.transmitter = transmitter;
-    this.lists = lists;
+    this.composer = composer;
     this.contacts = contacts;
+    this.pairs = pairs;
+    this.rosters = rosters;
+    this.teamContacts = teamContacts;
+    this.teams = teams;
+    this.listOwner = listOwner;
+    this.subscriber = subscriber;
+    this.notices = notices;
+    this.sender = sender;
+    this.router = router;
   }
 
   long create(String name, List<String> memberNames, boolean announceOnly) {
     Channel channel = channels.create(name);
-    channel.group = new Group(announceOnly, 0, 1 + random.nextInt(Integer.MAX_VALUE));
-    channel.group.signatureKey = announceOnly ? random.nextBytes(Ed25519.KEY_BYTES) : new byte[0];
-    setMembers(channel, memberNames);
+    Group group =
+        announceOnly ? new Group(true, 0, random.nextLong() | 1, 0) : rosters.createTeam();
+    Set<Channel> members = resolveMembers(group, memberNames);
+    channel.group = group;
+    if (announceOnly) {
+      group.signatureKey = random.nextBytes(Ed25519.KEY_BYTES);
+      listOwner.requireKey(channel);
+    } else {
+      contacts.prepareHandshake();
+      rosters.startRoster(channel);
+    }
+    channels.save(channel);
+    groups.add(channel);
+    applyMembers(channel, members);
     return channel.id;
   }
 
   void setMembers(Channel channel, List<String> memberNames) {
     Group group = channel.group;
-    if (group == null || !group.isOwned()) {
+    if (group == null || !group.isOwned() || !group.isActive()) {
       throw new RefusedException(
-          "contact_blocked", "'" + channel.name + "' is not a group that this node created");
+          "contact_blocked",
+          "'" + channel.name + "' is not a group that this node created and is in");
     }
-    Set<Channel> members = resolveMembers(memberNames, group.announceOnly);
-    List<Channel> previous = group.listMembers(channels);
-    Map<Channel, List<byte[]>> notices =
-        group.announceOnly ? Collections.emptyMap() : createTeamNotices(channel, previous, members);
-    int noticeCount = notices.values().stream().mapToInt(List::size).sum();
-    outbox.requireSpace(noticeCount, noticeCount * Messenger.MAX_MESSAGE_BYTES);
-    store.requireSpace(group.getMaxEncodedBytes() + members.size() * Group.MEMBER_BYTES);
-    for (Group.Member member : group.members) {
-      member.contactId = members.contains(channels.find(member.contactId)) ? member.contactId : 0;
-    }
-    members.forEach(member -> group.addMember(member.id));
-    channels.save(channel);
-    group.save(store, channel);
-    channels.markChanged(channel);
-    notices.forEach(
-        (recipient, bodies) ->
-            bodies.forEach(
-                body ->
-                    transmitter.submit(
-                        OutboxEntry.createNotice(recipient), body, Envelope.MAX_TTL_SECONDS)));
-    if (group.announceOnly) {
-      lists.distributeKey(channel);
-      if (store.reserveSpace(group.getMaxEncodedBytes())) {
-        group.save(store, channel);
-      }
-    }
+    runDueTasks();
+    applyMembers(channel, resolveMembers(group, memberNames));
   }
 
   /**
@@ -123,32 +137,27 @@ public final class GroupManager {
       List<String> memberNames,
       byte[] secret,
       long agreedSeconds) {
-    Group list =
-        new Group(
-            true,
-            owner == null ? 0 : owner.id,
-            (int) Fields.hash64(Kdf.derive(secret, "driftpost import list tag")) | 1);
+    long id = Fields.hash64(Kdf.derive(secret, "driftpost import list tag")) | 1;
+    Group list = new Group(true, owner == null ? 0 : owner.id, id, 0);
     KeyChain keys =
         KeyChain.createRatcheted(secret, "driftpost list", Epochs.getEpoch(agreedSeconds) - 1);
-    byte[] privateKey = GroupNotices.deriveImportedSignatureKey(secret);
+    byte[] privateKey = Kdf.derive(secret, "driftpost import list signature");
     Channel channel = channels.create(name);
     channel.group = list;
     if (owner == null) {
       list.signatureKey = privateKey;
       list.sendChain = new SendChain(keys);
-      for (Channel contact : resolveMembers(memberNames, true)) {
-        Group.Member member = new Group.Member(contact.id);
-        member.deviceHash = ListSender.computeDeviceHash(contact);
-        member.keySentSeconds = Epochs.NEVER;
-        list.members.add(member);
+      for (Channel contact : resolveMembers(list, memberNames)) {
+        list.addMember(contact.id).deviceHash = ListOwner.computeDeviceHash(contact);
       }
     } else {
       list.signatureKey = Ed25519.generatePublicKey(privateKey);
       list.addMember(owner.id);
       channel.session.addReceiveChain(ReceiveChain.Kind.LIST, 0, keys);
     }
-    store.requireSpace(list.getMaxEncodedBytes());
+    store.requireSpace(list.getMaxEncodedBytes(0));
     channels.save(channel);
+    groups.add(channel);
     list.save(store, channel);
     channels.markRekeyed(channel);
   }
@@ -164,129 +173,221 @@ public final class GroupManager {
     runDueTasks();
   }
 
-  long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
-    Group group = channel.getGroup();
-    List<Channel> recipients = group.listMembers(channels);
-    if (channel.referral != null
-        || (group.announceOnly && !group.isOwned())
-        || recipients.isEmpty()) {
-      throw MessageComposer.createBlocked(
-          channel,
-          channel.referral != null
-              ? "accept its invitation first"
-              : recipients.isEmpty() ? "it has no other members" : "only its creator writes to it");
+  void leave(Channel channel) {
+    Group group = channel.group;
+    if (group == null || (group.announceOnly && group.isOwned())) {
+      throw new RefusedException(
+          "contact_blocked", "'" + channel.name + "' is not a team, or a list of another node");
     }
-    channel.pendingMessages.removeIf(pending -> !outbox.isPending(pending));
-    OutboxEntry entry = new OutboxEntry(channel);
-    entry.idempotencyHash = idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey);
-    entry.progress = new OutboxEntry.GroupProgress(recipients.size(), new BitSet());
-    return group.announceOnly
-        ? lists.send(entry, text, ttlSeconds)
-        : sendToTeam(entry, recipients, text, ttlSeconds);
+    store.requireSpace(group.getMaxEncodedBytes(1));
+    endMembership(channel);
+    channels.save(channel);
+    group.save(store, channel);
+    runDueTasks();
   }
 
-  /** Connects the new members of accepted teams, and reseals lists. Cheap if no key has changed. */
+  /** Leaves the group, and erases all of it but what tells a late packet from a new invitation. */
+  void remove(Channel channel) {
+    Group group = channel.getGroup();
+    endMembership(channel);
+    for (GroupMember member : group.members) {
+      if (channel.isTeam() && member.contactId != GroupMember.SELF_ID) {
+        member.setEntry(null);
+        member.deviceHash = 0;
+      }
+    }
+    contacts.remove(channel, false);
+    group.save(store, channel);
+  }
+
+  long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
+    runDueTasks();
+    return submit(sender.createMessage(channel, ttlSeconds), text, idempotencyKey);
+  }
+
+  long resend(OutboxEntry original) {
+    OutboxEntry repeated = composer.findResend(original);
+    if (repeated != null) {
+      return repeated.messageId;
+    }
+    byte[] text = original.readText(store);
+    runDueTasks();
+    long messageId =
+        submit(sender.createResend(original), text, MessageComposer.getResendKey(original));
+    outbox.finish(original, OutboxEntry.RESENT);
+    return messageId;
+  }
+
+  /** Tells a list's members not to miss the number of a message that was withdrawn. */
+  void handleWithdrawal(OutboxEntry entry) {
+    Group group = entry.channel.group;
+    if (group != null && group.announceOnly && clock.isTrusted()) {
+      try {
+        OutboxEntry notice = sender.createMessage(entry.channel, Envelope.MAX_TTL_SECONDS);
+        notice.state = OutboxEntry.NOTICE;
+        notice.stream = entry.stream;
+        notice.sequence = entry.sequence;
+        submit(notice, new byte[0], null);
+      } catch (RefusedException noSpaceOrMembers) {
+        // The members see a gap, which must not prevent the withdrawal.
+      }
+    }
+  }
+
+  List<SentMessage.Recipient> listRecipients(OutboxEntry entry) {
+    return sender.listRecipients(entry);
+  }
+
+  /** Stages what follows from new entries, keys and contacts. Cheap if there are none. */
   public void runDueTasks() {
-    if (checkedKeyVersion == channels.getKeyVersion()) {
+    long nowSeconds = clock.getNowSeconds();
+    if (!groups.takeScanRequest()
+        && scannedKeyVersion == channels.getKeyVersion()
+        && Math.abs(nowSeconds - scanSeconds) < scanIntervalSeconds) {
       return;
     }
+    router.releaseHeld();
+    notices.takeBacklog();
     boolean done = true;
-    for (Channel channel : new ArrayList<>(channels.getAll())) {
-      Group group = channel.group;
+    DeviceIndex devices = null;
+    for (Channel channel : groups.getAll()) {
+      devices = devices == null && channel.isTeam() ? new DeviceIndex(channels) : devices;
       try {
-        if (group != null && group.announceOnly && group.isOwned()) {
-          done &= lists.resealPending(channel);
-        } else if (group != null && !group.announceOnly && channel.referral == null) {
-          connectMembers(group);
-        }
+        scanGroup(channel, devices);
       } catch (RefusedException noSpaceOrHomeZone) {
         done = false;
       }
     }
-    checkedKeyVersion = done ? channels.getKeyVersion() : -1;
+    pairs.listenToAll();
+    scannedKeyVersion = channels.getKeyVersion();
+    scanSeconds = nowSeconds;
+    scanIntervalSeconds =
+        done && !notices.takeBacklog() ? Epochs.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
   }
 
-  public void requestCheck() {
-    checkedKeyVersion = -1;
-  }
-
-  private void connectMembers(Group team) {
-    for (Channel member : team.listMembers(channels)) {
-      if (member.referral != null
-          && member.referral.introducerId() == team.ownerId
-          && ContactManager.isIntroduced(member)) {
-        store.commitIfStagingIsFull();
-        contacts.confirm(member);
+  private void scanGroup(Channel channel, @Nullable DeviceIndex devices) {
+    Group group = channel.getGroup();
+    store.commitIfStagingIsFull();
+    group.updateCatchUp(clock.getNowSeconds());
+    channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
+    GroupNotices.Encoder encoder;
+    if (channel.isTeam()) {
+      scanTeam(channel, Objects.requireNonNull(devices));
+      encoder = teams::encodeItem;
+    } else if (group.isOwned()) {
+      listOwner.updateMembers(channel);
+      encoder = listOwner::encodeItem;
+    } else {
+      subscriber.markDueItems(group);
+      encoder = subscriber::encodeItem;
+    }
+    for (OutboxEntry entry : channel.pendingMessages) {
+      if (outbox.isPending(entry)) {
+        sender.advance(entry);
       }
+    }
+    sendNotices(channel, encoder);
+  }
+
+  private void scanTeam(Channel channel, DeviceIndex devices) {
+    Group team = channel.getGroup();
+    if (team.isOwned() && team.isActive()) {
+      if (team.signatureKey.length == 0) {
+        contacts.prepareHandshake();
+        rosters.startRoster(channel);
+      }
+      rosters.followContacts(team);
+    }
+    if (!channel.removed) {
+      teamContacts.updateContacts(channel, devices);
+    }
+    teams.markDueItems(team);
+  }
+
+  /** No notice may leave that says more than the stored record. */
+  private void sendNotices(Channel channel, GroupNotices.Encoder encoder) {
+    if (channel.getGroup().save(store, channel)) {
+      notices.sendDueItems(channel, encoder);
     }
   }
 
-  /** The listed entry only counts receipts; an unlisted one travels on each member's channel. */
-  private long sendToTeam(
-      OutboxEntry entry, List<Channel> recipients, byte[] text, int ttlSeconds) {
-    Channel team = entry.channel;
-    outbox.requireSpace(1 + recipients.size(), (1 + recipients.size()) * text.length);
-    team.sendOrder.assignNext(entry);
-    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
-    do {
-      entry.messageId = random.nextLong();
-    } while (!outbox.isIdAvailable(entry.messageId));
-    outbox.save(entry, text);
-    channels.save(team);
-    channels.markChanged(team);
-    for (Channel recipient : recipients) {
-      OutboxEntry copy = OutboxEntry.createNotice(recipient);
-      copy.getTransmission().groupLink =
-          new Transmission.GroupLink(entry.messageId, team.getGroup().tag, entry.sequence);
-      transmitter.submit(copy, text, ttlSeconds);
+  private long submit(OutboxEntry entry, byte[] text, @Nullable String idempotencyKey) {
+    entry.idempotencyHash = idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey);
+    sender.submit(entry, text);
+    try {
+      sender.advance(entry);
+      if (!entry.channel.isTeam()) {
+        sendNotices(entry.channel, listOwner::encodeItem);
+      }
+    } catch (RefusedException noSpace) {
+      // The message is stored, and a later scan seals it.
+      groups.requestScan();
     }
     return entry.messageId;
   }
 
-  private Set<Channel> resolveMembers(List<String> names, boolean announceOnly) {
+  private void applyMembers(Channel channel, Set<Channel> members) {
+    if (channel.isTeam()) {
+      rosters.setMembers(channel.getGroup(), members);
+    } else {
+      listOwner.setMembers(channel, members);
+    }
+    channel.getGroup().save(store, channel);
+    channels.markRekeyed(channel);
+    runDueTasks();
+  }
+
+  private void endMembership(Channel channel) {
+    Group group = channel.getGroup();
+    boolean wasActive = group.isActive();
+    group.membership = Contact.Membership.LEFT;
+    channel.referral = null;
+    channel.session.receiveChains.clear();
+    channels.markRekeyed(channel);
+    if (channel.isTeam()) {
+      group.leavePending |= wasActive;
+      rosters.updateMembership(group);
+      teamContacts.discardOffered(group);
+    } else if (group.isOwned()) {
+      listOwner.setMembers(channel, Collections.emptySet());
+      group.sendChain = null;
+    } else if (wasActive) {
+      subscriber.reportStatus(group);
+    }
+  }
+
+  /** Refuses invalid members, and a change for which there is no space. */
+  private Set<Channel> resolveMembers(Group group, List<String> names) {
     Set<Channel> members = new LinkedHashSet<>();
     for (String name : names) {
       Channel member = channels.get(name);
       MessageComposer.checkWritable(member);
-      if (!announceOnly
-          && (member.session.peerStaticKey == null
-              || Zones.getHome(member.zones.peer) == Zones.NONE
-              || !member.isOpen())) {
+      if (!group.announceOnly
+          && !TeamRosters.canJoin(member)
+          && !TeamRosters.hasMember(group, member)) {
         throw new RefusedException(
             "contact_blocked",
             "contact '" + member.name + "' cannot join a team before it has connected");
       }
       members.add(member);
     }
-    int limit = announceOnly ? MAX_LIST_MEMBERS : MAX_TEAM_MEMBERS;
+    int limit = group.announceOnly ? MAX_LIST_MEMBERS : MAX_TEAM_MEMBERS;
     if (members.isEmpty() || members.size() > limit) {
       throw new RefusedException(
           "a group of this kind has 1 to " + limit + " members, not " + members.size());
     }
+    Set<Channel> added = new HashSet<>(members);
+    group.members.forEach(member -> added.remove(channels.find(member.contactId)));
+    int indexLimit = group.announceOnly ? Group.MAX_LIST_INDEXES : Group.MAX_TEAM_INDEXES;
+    int indexCount = group.members.size() + added.size();
+    if (indexCount > indexLimit) {
+      throw new RefusedException(
+          "a group of this kind has at most "
+              + indexLimit
+              + " present and former members; create a new one");
+    }
+    int dueItemCount = members.size() * (group.announceOnly ? 1 : indexCount);
+    store.requireSpace(group.getMaxEncodedBytes(added.size() + 1) + dueItemCount * Integer.BYTES);
     return members;
-  }
-
-  /** Each member is told of all others, so repeating a change repairs a lost notice. */
-  private Map<Channel, List<byte[]>> createTeamNotices(
-      Channel team, List<Channel> previous, Set<Channel> members) {
-    Map<Channel, List<byte[]>> notices = new LinkedHashMap<>();
-    byte[] secret = random.nextBytes(Fields.KEY_BYTES);
-    List<byte[]> removals = new ArrayList<>();
-    for (Channel member : previous) {
-      if (!members.contains(member) && member.session.peerStaticKey != null) {
-        byte[] removal = GroupNotices.encodeRemoval(team, member);
-        removals.add(removal);
-        notices.put(member, Collections.singletonList(removal));
-      }
-    }
-    for (Channel recipient : members) {
-      List<Channel> others = new ArrayList<>(members);
-      others.remove(recipient);
-      List<byte[]> bodies =
-          GroupNotices.encodeAdditions(team, secret, handshaker.getFirstEpoch(), others);
-      bodies.addAll(removals);
-      notices.put(recipient, bodies);
-    }
-    return notices;
   }
 }

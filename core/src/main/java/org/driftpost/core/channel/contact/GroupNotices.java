@@ -1,100 +1,190 @@
 package org.driftpost.core.channel.contact;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import org.bouncycastle.util.Pack;
+import java.util.function.Supplier;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
-import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
-/** The bodies of the notices that a group's creator sends, and what a list's owner signs. */
+/**
+ * Sends the notices of groups, in at most a part of the outbox. A notice is its code, the group's
+ * ID and a body; see docs/protocol/groups.md. Every method only stages.
+ */
 public final class GroupNotices {
-  // The first byte, which continues the codes of Notice.Type.
-  static final int LIST_KEY = 4;
-  static final int TEAM_ADDITION = 5;
-  static final int TEAM_REMOVAL = 6;
+  // The first byte, which is apart from the codes of Notice.Type. Without a key or an entry, the
+  // code is also the notice's due item.
+  static final int INVITATION = 16;
+  static final int HEADER = 17;
+  static final int HEADER_REQUEST = 18;
+  static final int ENTRY = 19;
+  static final int INVENTORY = 20;
+  static final int INVENTORY_REPLY = 21;
+  static final int LIST_KEY = 22;
+  static final int LIST_STATUS = 23;
 
-  /** Two names of this size fit in one notice. */
-  private static final int MAX_NAME_BYTES = 72;
+  /** Leaves the rest to the owner's messages. */
+  private static final double OUTBOX_SHARE = 0.5;
 
-  private GroupNotices() {}
+  private static final int MAX_ENTRY_BYTES =
+      RecordStore.getRecordBytes(
+          OutboxEntry.TYPICAL_OVERHEAD_BYTES
+              + Messenger.MAX_MESSAGE_BYTES
+              + ContactNames.MAX_CHARACTERS);
 
-  static boolean isGroupNotice(byte[] body) {
-    return body.length > 0 && body[0] >= LIST_KEY && body[0] <= TEAM_REMOVAL;
+  /** Creates the body of a member's due item; null if it is not to be sent now. */
+  interface Encoder {
+    byte @Nullable [] encode(Channel group, GroupMember member, int item);
   }
 
-  /** The member gets the chain from {@code epoch} on, and so nothing of earlier days. */
-  public static byte[] encodeListKey(Channel list, SendChain chain, int epoch, byte[] publicKey) {
-    ByteBuffer output = startNotice(LIST_KEY, list).putInt(list.getGroup().keyId).put(publicKey);
-    chain.keys.copyFrom(epoch).encode(output);
-    return Fields.toArray(output);
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final Channels channels;
+  private final Outbox outbox;
+  private final Transmitter transmitter;
+  private long spareCount;
+  private boolean counted;
+  private boolean backlog;
+
+  public GroupNotices(
+      ChannelStore store,
+      NodeClock clock,
+      Channels channels,
+      Outbox outbox,
+      Transmitter transmitter) {
+    this.store = store;
+    this.clock = clock;
+    this.channels = channels;
+    this.outbox = outbox;
+    this.transmitter = transmitter;
   }
 
-  /** Returns at least one notice. Each stands alone, so that a lost one costs only its members. */
-  public static List<byte[]> encodeAdditions(
-      Channel team, byte[] secret, int firstEpoch, List<Channel> members) {
-    List<byte[]> bodies = new ArrayList<>();
-    ByteBuffer output = startNotice(TEAM_ADDITION, team).put(secret).putShort((short) firstEpoch);
-    int headerBytes = output.position();
-    for (Channel member : members) {
-      byte[] name = ContactNames.truncate(member.name, MAX_NAME_BYTES).getBytes(UTF_8);
-      if (output.remaining() < Fields.KEY_BYTES + 2 + 1 + name.length) {
-        bodies.add(Fields.toArray(output));
-        output = ByteBuffer.allocate(output.capacity()).put(output.array(), 0, headerBytes);
+  static boolean isGroupNotice(Packet packet) {
+    return packet.kind == Packet.Kind.NOTICE
+        && packet.body.length > Long.BYTES
+        && packet.body[0] >= INVITATION
+        && packet.body[0] <= LIST_STATUS;
+  }
+
+  static ByteBuffer startNotice(int code, long groupId) {
+    return ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES).put((byte) code).putLong(groupId);
+  }
+
+  static void putName(ByteBuffer output, String name) {
+    Fields.putString(output, ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES));
+  }
+
+  /** Returns a name from another node, or {@code defaultName} if that is not a valid one. */
+  static String toValidName(String name, String defaultName) {
+    String normalized = ContactNames.normalize(name);
+    return ContactNames.isValid(normalized) ? normalized : defaultName;
+  }
+
+  /** Returns the member's contact if the group's packets may go to its device now, or null. */
+  @Nullable Channel findRecipient(Channel group, GroupMember member) {
+    Channel contact = channels.find(member.contactId);
+    return contact != null
+            && contact.session.rootKey != null
+            && contact.isOpen()
+            && member.matches(contact)
+            && (group.isTeam() || !contact.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED))
+        ? contact
+        : null;
+  }
+
+  /** Sends each due item that has no pending notice. A silent contact's wait until it is heard. */
+  void sendDueItems(Channel channel, Encoder encoder) {
+    Group group = channel.getGroup();
+    for (GroupMember member : group.members) {
+      Channel contact = member.getDueItems().length == 0 ? null : findRecipient(channel, member);
+      if (contact == null
+          || contact.isUnansweredSince(
+              clock.getConfirmedSeconds() - ContactViews.UNANSWERED_SECONDS)) {
+        continue;
       }
-      output.put(getStaticKey(member)).putShort((short) Zones.getHome(member.zones.peer));
-      Fields.putVariable(output, name);
+      for (int item : member.getDueItems()) {
+        store.commitIfStagingIsFull();
+        send(contact, group.id, item, () -> encoder.encode(channel, member, item));
+      }
     }
-    bodies.add(Fields.toArray(output));
-    return bodies;
   }
 
-  public static byte[] encodeRemoval(Channel team, Channel member) {
-    return Fields.toArray(startNotice(TEAM_REMOVAL, team).put(getStaticKey(member)));
+  /** Sends a notice once, unless the same item is pending. */
+  void send(Channel contact, long groupId, int item, Supplier<byte @Nullable []> encoder) {
+    byte[] body =
+        findPending(contact, groupId, item) == null && hasSpareEntry() ? encoder.get() : null;
+    if (body != null && reserveEntry()) {
+      OutboxEntry notice = OutboxEntry.createNotice(contact);
+      notice.getTransmission().groupLink = new Transmission.GroupLink(groupId, false, item);
+      transmitter.submit(notice, body, Envelope.MAX_TTL_SECONDS);
+    }
   }
 
-  /** Returns what identifies a list's message. It does not change when it is sealed again. */
-  static byte[] encodeContent(Group list, Packet packet) {
-    return ByteBuffer.allocate(4 + 2 + 3 * 4 + packet.body.length)
-        .putInt(list.tag)
-        .putShort((short) packet.stream)
-        .putInt(packet.sequence)
-        .putInt((int) packet.createdSeconds)
-        .putInt((int) packet.expirySeconds)
-        .put(packet.body)
-        .array();
+  /** Makes an item due anew: a receipt for an earlier notice may predate the member's data loss. */
+  void repeat(Group group, GroupMember member, int item) {
+    Channel contact = channels.find(member.contactId);
+    OutboxEntry pending = contact == null ? null : findPending(contact, group.id, item);
+    if (pending != null) {
+      outbox.finish(pending, OutboxEntry.CANCELLED);
+    }
+    member.addDueItem(item);
   }
 
-  /** The signature also covers the address, so that a member cannot use up later addresses. */
-  static byte[] computeSignedDigest(byte[] content, int keyId, int epoch, int index) {
-    return Kdf.derive(
-        content, "driftpost list message", Pack.intToBigEndian(new int[] {keyId, epoch, index}));
+  @Nullable OutboxEntry findPending(Channel contact, long groupId, int item) {
+    Transmission.GroupLink link = new Transmission.GroupLink(groupId, false, item);
+    for (OutboxEntry entry : contact.pendingMessages) {
+      if (outbox.isPending(entry) && link.equals(entry.getTransmission().groupLink)) {
+        return entry;
+      }
+    }
+    return null;
   }
 
-  static byte[] deriveImportedSignatureKey(byte[] secret) {
-    return Kdf.derive(secret, "driftpost import list signature");
+  /** Makes space for one notice or copy of a list's message, and returns whether it may be sent. */
+  boolean reserveEntry() {
+    boolean reserved = hasSpareEntry() && outbox.reserveSpace(1, Messenger.MAX_MESSAGE_BYTES);
+    spareCount = reserved ? spareCount - 1 : 0;
+    backlog |= !reserved;
+    return reserved;
   }
 
-  private static byte[] getStaticKey(Channel member) {
-    return Objects.requireNonNull(member.session.peerStaticKey, "a team member has no static key");
+  /** Returns whether anything had to wait since the last call, and counts the entries anew. */
+  boolean takeBacklog() {
+    boolean hadBacklog = backlog;
+    backlog = false;
+    counted = false;
+    return hadBacklog;
   }
 
-  private static ByteBuffer startNotice(int type, Channel group) {
-    ByteBuffer output =
-        ByteBuffer.allocate(Messenger.MAX_MESSAGE_BYTES)
-            .put((byte) type)
-            .putInt(group.getGroup().tag);
-    Fields.putString(output, ContactNames.truncate(group.name, MAX_NAME_BYTES));
-    return output;
+  private boolean hasSpareEntry() {
+    if (!counted) {
+      counted = true;
+      spareCount =
+          (long) (outbox.getQuotaBytes() * OUTBOX_SHARE / MAX_ENTRY_BYTES)
+              - outbox.entries.select(this::isPaced).size();
+    }
+    backlog |= spareCount <= 0;
+    return spareCount > 0;
+  }
+
+  private boolean isPaced(OutboxEntry entry) {
+    return outbox.isPending(entry)
+        && entry.getTransmission().groupLink != null
+        && (entry.parent == null || !entry.parent.channel.isTeam());
   }
 }

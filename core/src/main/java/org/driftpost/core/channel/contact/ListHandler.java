@@ -28,13 +28,13 @@ public final class ListHandler implements PacketHandler {
     if (list == null
         || owner == null
         || !owner.isOpen()
-        || packet.kind != Packet.Kind.MESSAGE
+        || !packet.kind.hasMessageId()
         || packet.signature == null) {
       return Outcome.DEFERRED;
     }
-    byte[] content = GroupNotices.encodeContent(list, packet);
+    byte[] content = ListSender.encodeContent(list, packet);
     byte[] digest =
-        GroupNotices.computeSignedDigest(
+        ListSender.computeSignedDigest(
             content, (int) chain.sessionId, packet.envelopeEpoch, packet.envelopeIndex);
     if (!Ed25519.verify(list.signatureKey, digest, packet.signature)) {
       return Outcome.DEFERRED;
@@ -44,7 +44,10 @@ public final class ListHandler implements PacketHandler {
     packet.previousEpochCount = Packet.UNKNOWN_COUNT;
     packet.sealedSeconds = packet.createdSeconds;
     packet.recipientInstance = 0;
-    packet.teamTag = 0;
-    return messages.handlePacket(chain, packet);
+    Outcome outcome = messages.deliver(owner, chain.channel, packet);
+    if (outcome != Outcome.DEFERRED) {
+      channels.save(owner);
+    }
+    return outcome;
   }
 }

@@ -1,17 +1,18 @@
 package org.driftpost.core.channel.contact;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
-import org.driftpost.core.channel.api.Messenger;
+import java.util.stream.IntStream;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
@@ -19,204 +20,144 @@ import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Seals a list's message once for each zone with members, under a key that only the current members
- * have. Every method only stages.
- */
+/** Seals a list's message once for each zone with members. Every method only stages. */
 public final class ListSender {
   /** In place of a session ID, which is 0 while an entry needs envelopes. */
-  private static final long SEALED = 1;
+  static final long SEALED = 1;
 
   private final ChannelStore store;
   private final NodeClock clock;
-  private final RandomSource random;
   private final ZoneResolver zones;
   private final Channels channels;
   private final Outbox outbox;
   private final Transmitter transmitter;
+  private final ListOwner owner;
 
   public ListSender(
       ChannelStore store,
       NodeClock clock,
-      RandomSource random,
       ZoneResolver zones,
       Channels channels,
       Outbox outbox,
-      Transmitter transmitter) {
+      Transmitter transmitter,
+      ListOwner owner) {
     this.store = store;
     this.clock = clock;
-    this.random = random;
     this.zones = zones;
     this.channels = channels;
     this.outbox = outbox;
     this.transmitter = transmitter;
+    this.owner = owner;
   }
 
-  /** Identifies the device of a contact; 0 if it must not be given a key now. */
-  static int computeDeviceHash(@Nullable Channel contact) {
-    return contact == null || contact.session.rootKey == null || !contact.isOpen()
-        ? 0
-        : (int) Fields.hash64(contact.session.rootKey) | 1;
+  /** Returns the ID of a message, which its recipients derive from the signed content. */
+  static long computeMessageId(OutboxEntry entry, byte[] text) {
+    return Fields.hash64(encodeContent(entry.channel.getGroup(), createPacket(entry, text)));
   }
 
-  /** Stores and seals a new entry of an owned list, or refuses. */
-  long send(OutboxEntry entry, byte[] text, int ttlSeconds) {
-    Channel channel = entry.channel;
-    distributeKey(channel);
-    outbox.requireSpace(1, text.length);
-    store.requireSpace(getStagedBytes(channel));
-    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
-    do {
-      channel.sendOrder.assignNext(entry);
-      entry.messageId =
-          Fields.hash64(GroupNotices.encodeContent(channel.getGroup(), createPacket(entry, text)));
-    } while (!outbox.isIdAvailable(entry.messageId));
-    seal(entry, text);
-    return entry.messageId;
-  }
-
-  /** Seals the pending messages whose envelopes were erased; returns false if space is lacking. */
-  boolean resealPending(Channel channel) {
-    channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
-    for (OutboxEntry entry : channel.pendingMessages) {
-      if (entry.getTransmission().sessionId == 0 || channel.getGroup().sendChain == null) {
-        if (!store.reserveSpace(getStagedBytes(channel))) {
-          return false;
-        }
-        if (channel.getGroup().sendChain == null) {
-          outbox.withdrawEnvelopes(channel);
-        }
-        distributeKey(channel);
-        if (!store.reserveSpace(getStagedBytes(channel))) {
-          return false;
-        }
-        seal(entry, entry.readText(store));
-      }
+  /** Returns what identifies a list's message. It does not change when it is sealed again. */
+  static byte[] encodeContent(Group list, Packet packet) {
+    ByteBuffer output = ByteBuffer.allocate(4 + 2 + 8 + 4 + 2 + 3 * 4 + packet.body.length);
+    if (packet.kind != Packet.Kind.MESSAGE
+        || packet.isRepeat
+        || Generations.getSeconds(packet.stream) != 0) {
+      // Without this prefix, a message that release 0.2.0 stored keeps its ID.
+      output.putInt(~(int) list.id).put((byte) packet.kind.ordinal());
+      output.put((byte) (packet.isRepeat ? 1 : 0)).putLong(packet.stream);
     }
-    return true;
+    output.putInt((int) list.id).putShort((short) packet.stream).putInt(packet.sequence);
+    output.putInt((int) packet.createdSeconds).putInt((int) packet.expirySeconds).put(packet.body);
+    return Fields.toArray(output);
+  }
+
+  /** The signature also covers the address, so that a member cannot use up later addresses. */
+  static byte[] computeSignedDigest(byte[] content, int keyId, int epoch, int index) {
+    return Kdf.derive(
+        content, "driftpost list message", Pack.intToBigEndian(new int[] {keyId, epoch, index}));
   }
 
   /**
-   * Replaces the key if a device that has it is no longer a member's, and sends it to each member
-   * that may lack it. Notices that find no space are tried again with the next message.
+   * Replaces the entry's envelopes. It gets none if a member has joined since it was written, who
+   * could open them; a recipient that no envelope covers gets a copy on its own channel.
    */
-  void distributeKey(Channel channel) {
-    Group list = channel.getGroup();
-    if (list.sendChain == null
-        || list.members.stream()
-            .anyMatch(
-                member ->
-                    member.deviceHash != 0
-                        && member.deviceHash
-                            != computeDeviceHash(channels.find(member.contactId)))) {
-      store.requireSpace(list.getMaxEncodedBytes());
-      list.sendChain =
-          new SendChain(
-              KeyChain.createRatcheted(
-                  random.nextBytes(Fields.KEY_BYTES),
-                  "driftpost list",
-                  Epochs.getEpoch(clock.getConfirmedSeconds()) - 1));
-      list.keyId = random.nextInt(Integer.MAX_VALUE);
-      list.members.forEach(member -> member.deviceHash = 0);
-    }
-    List<Channel> recipients = selectKeyRecipients(list);
-    if (recipients.isEmpty()) {
-      return;
-    }
-    SendChain chain = list.sendChain;
-    byte[] body =
-        GroupNotices.encodeListKey(
-            channel,
-            chain,
-            chain.getEpoch(clock.getNowSeconds()),
-            Ed25519.generatePublicKey(list.signatureKey));
-    // The record must name each device before that device can have the key.
-    store.requireSpace(list.getMaxEncodedBytes());
-    recipients.forEach(
-        recipient -> {
-          Group.Member member = list.members.get(list.findMember(recipient.id));
-          member.deviceHash = computeDeviceHash(recipient);
-          member.keySentSeconds = 0;
-        });
-    list.save(store, channel);
-    for (Channel recipient : recipients) {
-      store.commitIfStagingIsFull();
-      if (!outbox.reserveSpace(2, body.length + Messenger.MAX_MESSAGE_BYTES)) {
-        break;
-      }
-      OutboxEntry notice = OutboxEntry.createNotice(recipient);
-      notice.getTransmission().groupLink = new Transmission.GroupLink(channel.id, 0, list.keyId);
-      transmitter.submit(notice, body, Envelope.MAX_TTL_SECONDS);
-      list.members.get(list.findMember(recipient.id)).keySentSeconds = clock.getNowSeconds();
-    }
-  }
-
-  private List<Channel> selectKeyRecipients(Group list) {
-    List<Channel> recipients = new ArrayList<>();
-    for (Group.Member member : list.members) {
-      Channel contact = channels.find(member.contactId);
-      if (contact == null || computeDeviceHash(contact) == 0) {
-        continue;
-      }
-      // A member that restored a backup may have lost a key that it had confirmed.
-      boolean restored =
-          member.keySentSeconds == Epochs.NEVER
-              && contact.session.restores.peerRestoreNoticeSeconds >= list.keyIssuedSeconds
-              && contact.session.restores.peerRestoreNoticeSeconds != 0;
-      if (member.deviceHash == 0
-          || restored
-          || member.keySentSeconds + Envelope.MAX_TTL_SECONDS <= clock.getNowSeconds()) {
-        recipients.add(contact);
-      }
-    }
-    list.keyIssuedSeconds = clock.getNowSeconds();
-    return recipients;
-  }
-
-  private void seal(OutboxEntry entry, byte[] text) {
+  void seal(OutboxEntry entry) {
     Channel channel = entry.channel;
     Group list = channel.getGroup();
-    SendChain chain = Objects.requireNonNull(list.sendChain, "the list has no key");
+    GroupProgress progress = entry.getProgress();
+    store.commitIfStagingIsFull();
+    store.requireSpace(getStagedBytes(channel));
+    outbox.forgetEnvelopes(entry);
+    boolean hasLaterMember = false;
+    for (int index = 0; index < list.members.size(); index++) {
+      progress.uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
+      hasLaterMember |= list.members.get(index).isActive() && !progress.isRecipient(index);
+    }
+    byte[] text = entry.readText(store);
+    if (!hasLaterMember) {
+      sendEnvelopes(entry, text, owner.requireKey(channel));
+    }
+    entry.getTransmission().sessionId = SEALED;
+    entry.getTransmission().sealedSeconds = clock.getNowSeconds();
+    outbox.save(entry, text);
+    list.save(store, channel);
+    channels.markChanged(channel);
+  }
+
+  int getStagedBytes(Channel channel) {
+    Group list = channel.getGroup();
+    int[] indexes = IntStream.range(0, list.members.size()).toArray();
+    return list.getMaxEncodedBytes(0)
+        + list.members.size() * (Integer.BYTES + 1)
+        + (2 + listZones(list, indexes).size())
+            * (RecordStore.getRecordBytes(Envelope.MAX_BYTES) + Transmission.ENVELOPE_BYTES);
+  }
+
+  private void sendEnvelopes(OutboxEntry entry, byte[] text, SendChain chain) {
+    Group list = entry.channel.getGroup();
     chain.eraseBefore(Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds()));
     int epoch = chain.getEpoch(clock.getNowSeconds());
-    // Every zone gets every message, so one count serves them all.
+    int[] covered =
+        Arrays.stream(entry.getProgress().listOutstanding())
+            .filter(
+                index ->
+                    list.members.get(index).deviceHash != 0
+                        && list.members.get(index).firstEpoch <= epoch)
+            .toArray();
+    if (covered.length == 0) {
+      return;
+    }
+    Arrays.stream(covered).forEach(entry.getProgress()::cover);
+    // One count serves all zones.
     int index = chain.getCount(AddressSpace.pack(epoch, 0));
     chain.setCount(AddressSpace.pack(epoch, 0), index + 1);
     Packet packet = createPacket(entry, text);
     packet.signature =
         Ed25519.sign(
             list.signatureKey,
-            GroupNotices.computeSignedDigest(
-                GroupNotices.encodeContent(list, packet), list.keyId, epoch, index));
-    outbox.forgetEnvelopes(entry);
-    for (int zone : listZones(list).toArray()) {
+            computeSignedDigest(encodeContent(list, packet), list.keyId, epoch, index));
+    for (int zone : listZones(list, covered).toArray()) {
       outbox.addListEnvelope(
           entry,
           transmitter.sendListPacket(entry.messageId, packet, chain.keys, epoch, zone, index));
     }
-    entry.getTransmission().sessionId = SEALED;
-    outbox.save(entry, text);
-    channels.save(channel);
-    list.save(store, channel);
-    channels.markChanged(channel);
   }
 
-  /** Returns one zone for each address space in which a member receives. */
-  private IntArrayList listZones(Group list) {
+  /** Returns one zone for each address space in which one of these members receives. */
+  private IntArrayList listZones(Group list, int[] indexes) {
     IntArrayList destinations = new IntArrayList();
     BitSet spaceZones = new BitSet();
-    for (Channel member : list.listMembers(channels)) {
-      for (int zone : zones.getDestinations(member)) {
+    for (int index : indexes) {
+      Channel member = channels.find(list.members.get(index).contactId);
+      for (int zone : member == null ? Packet.NO_IDS : zones.getDestinations(member)) {
         if (zone != Zones.NONE && !spaceZones.get(zones.getSpaceZone(zone))) {
           spaceZones.set(zones.getSpaceZone(zone));
           destinations.add(zone);
@@ -226,16 +167,11 @@ public final class ListSender {
     return destinations;
   }
 
-  private int getStagedBytes(Channel channel) {
-    Group list = channel.getGroup();
-    return list.getMaxEncodedBytes()
-        + (1 + listZones(list).size())
-            * (RecordStore.getRecordBytes(Envelope.MAX_BYTES) + Transmission.ENVELOPE_BYTES);
-  }
-
   private static Packet createPacket(OutboxEntry entry, byte[] text) {
-    Packet packet = new Packet(Packet.Kind.MESSAGE);
+    Packet packet =
+        new Packet(entry.hasAnyFlag(OutboxEntry.NOTICE) ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
     packet.stream = entry.stream;
+    packet.isRepeat = entry.isRepeat();
     packet.sequence = entry.sequence;
     packet.createdSeconds = entry.getCreatedSeconds();
     packet.sealedSeconds = packet.createdSeconds;

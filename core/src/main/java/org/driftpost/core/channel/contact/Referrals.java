@@ -2,10 +2,14 @@ package org.driftpost.core.channel.contact;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Referral;
@@ -26,15 +30,24 @@ public final class Referrals {
 
   private final Identity identity;
   private final Channels channels;
-
+  private final Groups groups;
   private final Outbox outbox;
+  private final ContactDevices devices;
+  private final PairHandshakes pairs;
 
-  public Referrals(Identity identity, Channels channels, Outbox outbox) {
-
+  public Referrals(
+      Identity identity,
+      Channels channels,
+      Groups groups,
+      Outbox outbox,
+      ContactDevices devices,
+      PairHandshakes pairs) {
     this.identity = identity;
     this.channels = channels;
-
+    this.groups = groups;
     this.outbox = outbox;
+    this.devices = devices;
+    this.pairs = pairs;
   }
 
   /** Returns false if the notice is invalid. */
@@ -44,35 +57,93 @@ public final class Referrals {
     if (notice == null || (invitation != null && !isValid(invitation, notice.name()))) {
       return false;
     }
-    Channel known = invitation == null ? null : findKnown(invitation.staticKey());
-    if (known != null
-        && !isUnconnectedIntroduction(known, sender, Objects.requireNonNull(invitation))) {
-      return true;
-    }
-    Referral referral = new Referral(sender.id, invitation == null ? new byte[0] : body);
-    Channel replaced = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
-    if (replaced != null) {
-      Referral pending = replaced.referral;
+    Channel known =
+        invitation == null ? null : new DeviceIndex(channels).find(invitation.staticKey());
+    Channel subject = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
+    if (subject == null) {
+      if (invitation != null) {
+        addIntroduced(sender, notice);
+      }
+    } else if (subject.removed) {
+      if (invitation != null) {
+        devices.updateBlock(subject, invitation.staticKey(), invitation.zone(), notice.name());
+      }
+    } else if (known != null && invitation != null && !ContactManager.isIntroduced(known)) {
+      repeatIntroduction(known, invitation);
+    } else {
+      Referral pending = subject.referral;
       // The owner must not confirm an offer other than the one shown.
       if (pending == null || !pending.hasIntroduction() || pending.introducerId() == sender.id) {
-        replaced.referral = referral;
-        outbox.withdrawEnvelopes(replaced);
-        channels.markRekeyed(replaced);
-        channels.save(replaced);
-      }
-    } else if (invitation != null) {
-      Channel channel = addPending(sender, notice.name(), body);
-      if (channel != null) {
-        channel.session.peerStaticKey = invitation.staticKey();
-        channels.save(channel);
-        channels.markChanged(channel);
+        subject.referral = new Referral(sender.id, invitation == null ? new byte[0] : body);
+        outbox.withdrawEnvelopes(subject);
+        channels.markRekeyed(subject);
+        channels.save(subject);
       }
     }
     return true;
   }
 
-  /** Returns a contact that awaits acceptance once it is saved; null at the introducer's limit. */
-  @Nullable Channel addPending(Channel introducer, String name, byte[] introduction) {
+  /** Returns a saved contact that awaits acceptance; null at the introducer's limit. */
+  @Nullable Channel addIntroduced(Channel introducer, Notice introduction) {
+    Channel channel = createPending(introducer, introduction.name(), introduction.encode());
+    if (channel != null) {
+      channel.session.peerStaticKey = Objects.requireNonNull(introduction.invitation()).staticKey();
+      channels.save(channel);
+      channels.markChanged(channel);
+    }
+    return channel;
+  }
+
+  /** The same for a group, whose first member is the contact who offers it. */
+  @Nullable Channel addGroup(Channel introducer, String name, Group group) {
+    Channel channel = createPending(introducer, name, new byte[0]);
+    if (channel != null) {
+      channel.group = group;
+      group.addMember(introducer.id);
+      groups.add(channel);
+      channels.save(channel);
+      channels.markChanged(channel);
+    }
+    return channel;
+  }
+
+  /**
+   * Applies what {@code sender} has shown. A group that the owner has left needs a new acceptance.
+   */
+  void setMembership(
+      Channel channel, Contact.Membership membership, Channel sender, String defaultName) {
+    Group group = channel.getGroup();
+    if (membership == group.membership) {
+      return;
+    }
+    if (group.membership == Contact.Membership.LEFT) {
+      if (channel.removed) {
+        channels.reinstate(channel, defaultName);
+        if (channel.isTeam()) {
+          // The removal erased the roster.
+          int index = group.findIndex(sender.id);
+          GroupMember member = index < 0 ? group.addMember(sender.id) : group.members.get(index);
+          member.setActive(true);
+          member.addDueItem(GroupNotices.INVENTORY);
+        }
+      }
+      channel.introducerId = sender.id;
+      channel.introducerName = sender.name;
+      channel.referral = new Referral(sender.id, new byte[0]);
+    }
+    group.membership = membership;
+    channels.save(channel);
+    channels.markRekeyed(channel);
+  }
+
+  /** Returns the invitation in the contact's pending introduction or replacement, or null. */
+  static @Nullable Invitation findInvitation(Channel channel) {
+    Notice notice =
+        channel.referral == null ? null : Notice.decode(channel.referral.introduction());
+    return notice == null ? null : notice.invitation();
+  }
+
+  private @Nullable Channel createPending(Channel introducer, String name, byte[] introduction) {
     if (countIntroduced(introducer) >= MAX_PER_INTRODUCER) {
       return null;
     }
@@ -83,6 +154,19 @@ public final class Referrals {
     return channel;
   }
 
+  /** The owner has accepted this device, which never took up the earlier introduction. */
+  private void repeatIntroduction(Channel channel, Invitation invitation) {
+    Session session = channel.session;
+    if (Arrays.equals(session.peerStaticKey, invitation.staticKey())
+        && channel.introducerId != 0
+        && channel.isOpen()
+        && (session.rootKey == null
+            || session.findHandshake(ReceiveChain.Kind.INVITATION) != null)) {
+      pairs.connect(channel, invitation.staticKey(), invitation.zone());
+      channels.save(channel);
+    }
+  }
+
   private boolean isValid(Invitation invitation, String name) {
     return ContactNames.isValid(name)
         && invitation.zone() != Zones.NONE
@@ -90,29 +174,7 @@ public final class Referrals {
         && !Arrays.equals(identity.getPublicKey(), invitation.staticKey());
   }
 
-  /** Returns the contact that has this device, or had it until it was replaced; or null. */
-  @Nullable Channel findKnown(byte[] staticKey) {
-    long hash = Fields.hash64(staticKey);
-    return channels.getAll().stream()
-        .filter(
-            channel ->
-                Arrays.equals(channel.session.peerStaticKey, staticKey)
-                    || Arrays.stream(channel.replacedKeyHashes)
-                        .anyMatch(replaced -> replaced == hash))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Returns whether {@code sender} repeats an introduction that the other side never took up. */
-  private static boolean isUnconnectedIntroduction(
-      Channel channel, Channel sender, Invitation invitation) {
-    Session session = channel.session;
-    return channel.introducerId == sender.id
-        && Arrays.equals(session.peerStaticKey, invitation.staticKey())
-        && (session.rootKey == null || session.findHandshake(ReceiveChain.Kind.INVITATION) != null);
-  }
-
-  /** Returns the contact whose latest device is among {@code keyHashes}, or null. */
+  /** Returns the contact, also a blocked one, whose latest device is among {@code keyHashes}. */
   private @Nullable Channel findReplaced(Channel sender, long[] keyHashes) {
     if (keyHashes.length == 0) {
       return null;
@@ -126,7 +188,12 @@ public final class Referrals {
         }
       }
     }
-    return null;
+    DeviceIndex index = new DeviceIndex(channels);
+    return Arrays.stream(keyHashes)
+        .mapToObj(index::find)
+        .filter(channel -> channel != null && channel.removed)
+        .findFirst()
+        .orElse(null);
   }
 
   private long countIntroduced(Channel introducer) {

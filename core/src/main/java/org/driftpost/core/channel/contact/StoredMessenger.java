@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.driftpost.core.channel.api.Contact;
@@ -158,7 +159,30 @@ public final class StoredMessenger implements Messenger {
   @Override
   public void removeContact(String name) {
     clock.update();
-    contacts.remove(channels.get(name));
+    Channel channel = channels.get(name);
+    if (channel.group != null) {
+      groups.remove(channel);
+    } else {
+      contacts.remove(channel, true);
+    }
+    updateGroups();
+    eraseDeleted();
+  }
+
+  @Override
+  public List<Contact> listBlockedContacts() {
+    return views.listBlocked();
+  }
+
+  @Override
+  public void unblockContact(long contactId) {
+    commitChange(() -> contacts.unblock(channels.getIncludingRemoved(contactId)));
+  }
+
+  @Override
+  public void leaveGroup(long groupId) {
+    requireReady();
+    groups.leave(channels.get(groupId));
     eraseDeleted();
   }
 
@@ -171,6 +195,7 @@ public final class StoredMessenger implements Messenger {
   public String replaceContact(String name) {
     requireReady();
     String uri = contacts.replaceDevice(channels.get(name));
+    updateGroups();
     eraseDeleted();
     return uri;
   }
@@ -198,6 +223,7 @@ public final class StoredMessenger implements Messenger {
     } else {
       contacts.confirm(channel);
     }
+    updateGroups();
     if (previous.equals(channel.session)) {
       store.commit();
     } else {
@@ -208,7 +234,13 @@ public final class StoredMessenger implements Messenger {
   @Override
   public void declineContact(long contactId) {
     clock.update();
-    contacts.decline(channels.get(contactId));
+    Channel channel = channels.get(contactId);
+    if (channel.group != null && channel.referral != null) {
+      groups.remove(channel);
+    } else {
+      contacts.decline(channel);
+    }
+    updateGroups();
     maintenance.forgetUnusedChannels();
     store.commit();
   }
@@ -237,7 +269,11 @@ public final class StoredMessenger implements Messenger {
 
   @Override
   public long resendMessage(long messageId) {
-    return commitResult(() -> composer.resend(getSentEntry(messageId)));
+    return commitResult(
+        () -> {
+          OutboxEntry entry = getSentEntry(messageId);
+          return entry.progress != null ? groups.resend(entry) : composer.resend(entry);
+        });
   }
 
   @Override
@@ -261,7 +297,8 @@ public final class StoredMessenger implements Messenger {
   @Override
   public void cancelMessage(long messageId) {
     refresh();
-    composer.cancel(getSentEntry(messageId));
+    OutboxEntry entry = getSentEntry(messageId);
+    withdraw(entry, composer::cancel);
     store.commit();
   }
 
@@ -288,7 +325,9 @@ public final class StoredMessenger implements Messenger {
     inbox.deleteMessages(entry -> entry.getConversation().equals(channel));
     drafts.saveDraft(channel, new byte[0]);
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
-    if (!channel.removed && store.reserveSpace(0)) {
+    // A block, or a group that was left, outlives its history and needs no name.
+    channel.name = channel.removed ? "" : channel.name;
+    if (store.reserveSpace(0)) {
       channels.save(channel);
     }
     eraseDeleted();
@@ -312,9 +351,7 @@ public final class StoredMessenger implements Messenger {
 
     Predicate<Channel> filter = channels.createNameFilter(query.contactName());
     return inbox.entries.listMessages(
-        query,
-        entry -> filter.test(entry.getConversation()),
-        entry -> entry.readMessage(store, channels));
+        query, entry -> filter.test(entry.getConversation()), entry -> entry.readMessage(store));
   }
 
   @Override
@@ -337,6 +374,12 @@ public final class StoredMessenger implements Messenger {
   @Override
   public @Nullable SentMessage findSentMessage(String idempotencyKey) {
     return readSent(outbox.findByKey(idempotencyKey));
+  }
+
+  @Override
+  public List<SentMessage.Recipient> listRecipients(long messageId) {
+    clock.update();
+    return groups.listRecipients(getSentEntry(messageId));
   }
 
   @Override
@@ -383,7 +426,7 @@ public final class StoredMessenger implements Messenger {
         inbox.entries.listMessages(
             MessageQuery.selectNewest(null, 1),
             StoredMessenger::isUnread,
-            entry -> entry.readMessage(store, channels));
+            entry -> entry.readMessage(store));
     return newest.isEmpty() ? null : newest.get(0);
   }
 
@@ -427,8 +470,23 @@ public final class StoredMessenger implements Messenger {
 
   private void deleteSent(OutboxEntry entry) {
     store.commitIfStagingIsFull();
-    composer.withdraw(entry);
+    withdraw(entry, composer::withdraw);
     outbox.remove(entry);
+  }
+
+  private void withdraw(OutboxEntry entry, Consumer<OutboxEntry> withdrawal) {
+    boolean wasCancelled = entry.hasAnyFlag(OutboxEntry.CANCELLED);
+    withdrawal.accept(entry);
+    if (!wasCancelled && entry.hasAnyFlag(OutboxEntry.CANCELLED)) {
+      groups.handleWithdrawal(entry);
+    }
+  }
+
+  /** Lets the groups follow a change of a contact at once, before an envelope can leave. */
+  private void updateGroups() {
+    if (maintenance.isReady()) {
+      groups.runDueTasks();
+    }
   }
 
   /** Until an old body is erased it is readable, and damage to the new one would bring it back. */

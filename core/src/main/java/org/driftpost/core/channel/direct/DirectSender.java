@@ -221,7 +221,7 @@ public final class DirectSender {
       DirectOffer offer, ArrayDeque<OutboxEntry> unsent, ByteBuffer plaintext) {
     for (; !unsent.isEmpty(); unsent.remove()) {
       OutboxEntry entry = unsent.getFirst();
-      if (!entry.isPending(clock.getWallSeconds())) {
+      if (!entry.isPending(clock.getWallSeconds()) || entry.isWithheld()) {
         continue;
       }
       Transmission transmission = entry.getTransmission();
@@ -252,6 +252,7 @@ public final class DirectSender {
       return false;
     }
     if (offer.isCurrent() && plaintext.position() == 0 && store.reserveSpace(0)) {
+
       Receipts.requeueListReceipts(channel);
       int preferredBytes =
           packets.getPreferredBytes(channel, packet, true)
@@ -259,6 +260,7 @@ public final class DirectSender {
               + (offer.session.keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
       packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
       channel.sealedListReceipts.clear();
+
       if (packet.keyShare != null) {
         channels.save(channel);
       }

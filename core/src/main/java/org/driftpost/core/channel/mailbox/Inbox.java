@@ -73,9 +73,9 @@ public final class Inbox {
     for (InboxEntry entry : loaded) {
       index(entry);
       if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
-        Receipts.addPending(channels, entry);
+        entry.channel.pendingReceipts.add(entry);
       } else if (entry.getExpirySeconds() > clock.getNowSeconds()) {
-        Receipts.addSent(channels, entry);
+        Receipts.addSent(entry);
       }
     }
   }
@@ -89,15 +89,23 @@ public final class Inbox {
     return Arrays.equals(entry.readText(store), text);
   }
 
+  /** Returns whether {@code author}'s message at this position of a team is or was stored. */
+  public boolean hasTeamMessage(Channel author, Channel group, long orderKey) {
+    Predicate<InboxEntry> filter =
+        entry ->
+            entry.orderKey == orderKey && group.equals(entry.group) && author.equals(entry.channel);
+    return !entries.select(filter).isEmpty() || held.stream().anyMatch(filter);
+  }
+
   /**
    * Stages a message, or only its deduplication entry unless {@code visible}. Returns null if the
    * inbox or the contact's share of it is full.
    */
   public @Nullable InboxEntry add(
-      Channel channel, @Nullable Channel team, Packet packet, long orderKey, boolean visible) {
+      Channel channel, @Nullable Channel group, Packet packet, long orderKey, boolean visible) {
     InboxEntry entry = new InboxEntry(channel, packet, clock.getNowSeconds());
     entry.orderKey = orderKey;
-    entry.team = team;
+    entry.group = group;
     byte[] body = entry.encode(visible ? packet.body : null);
     if (!reserveSpace(channel, body.length)) {
       return null;
@@ -158,7 +166,7 @@ public final class Inbox {
       InboxEntry entry = iterator.next();
       if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)
           && entry.getDeadlineSeconds() > clock.getNowSeconds()) {
-        messages.add(entry.readMessage(store, channels));
+        messages.add(entry.readMessage(store));
         iterator.remove();
         markHandedOut(entry);
         entry.getConversation().readOrderKey =
@@ -194,20 +202,20 @@ public final class Inbox {
     List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
     for (InboxEntry entry : selected) {
       store.commitIfStagingIsFull();
-      delete(entry);
+      delete(entry, isOfTeam(entry));
     }
     return !selected.isEmpty();
   }
 
   /** Stages the removal of expired deduplication entries, and of messages past the retention. */
   public void removeOld(long storedBeforeSeconds) {
-    removeExpiredHidden();
+    removeExpiredHidden(storedBeforeSeconds);
     for (InboxEntry entry :
         entries.select(
             candidate ->
                 candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
       store.commitIfStagingIsFull();
-      delete(entry);
+      delete(entry, false);
       entry.getConversation().receiveOrder.hideMissingBefore(entry.orderKey);
       identity.requestErasure();
     }
@@ -219,7 +227,7 @@ public final class Inbox {
     long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
         || usedBytes + recordBytes > quotaBytes) {
-      removeExpiredHidden();
+      removeExpiredHidden(Long.MAX_VALUE);
     }
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
       return false;
@@ -231,7 +239,7 @@ public final class Inbox {
         if (usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
           break;
         }
-        delete(entry);
+        delete(entry, false);
       }
     }
     return usedBytes + recordBytes <= quotaBytes && store.reserveSpace(bodyLength);
@@ -280,10 +288,21 @@ public final class Inbox {
     }
   }
 
-  private void removeExpiredHidden() {
+  /**
+   * A team's entry also keeps a resend of a deleted message from being shown, so it stays longer.
+   */
+  private void removeExpiredHidden(long storedBeforeSeconds) {
     entries
-        .select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isExpired(entry))
+        .select(
+            entry ->
+                entry.hasAnyFlag(InboxEntry.HIDDEN)
+                    && isExpired(entry)
+                    && (!isOfTeam(entry) || entry.getStoredSeconds() < storedBeforeSeconds))
         .forEach(this::remove);
+  }
+
+  private static boolean isOfTeam(InboxEntry entry) {
+    return entry.getConversation().isTeam();
   }
 
   private void markHandedOut(InboxEntry entry) {
@@ -294,9 +313,9 @@ public final class Inbox {
     }
   }
 
-  private void delete(InboxEntry entry) {
+  private void delete(InboxEntry entry, boolean keepsPosition) {
     markHandedOut(entry);
-    if (isExpired(entry)) {
+    if (isExpired(entry) && !keepsPosition) {
       remove(entry);
     } else {
       int oldBytes = store.getRecordBytes(entry.recordId);

@@ -15,6 +15,8 @@ import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.GroupProgress;
+import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Session;
@@ -41,6 +43,7 @@ public final class Outbox {
   private final Carrier carrier;
   private final Identity identity;
   private final Channels channels;
+  private final Groups groups;
   public final MessageIndex<OutboxEntry> entries = new MessageIndex<>();
 
   // None of these maps is iterated.
@@ -52,7 +55,13 @@ public final class Outbox {
   private long usedBytes;
 
   public Outbox(
-      ChannelStore store, NodeClock clock, Carrier carrier, Identity identity, Channels channels) {
+      ChannelStore store,
+      NodeClock clock,
+      Carrier carrier,
+      Identity identity,
+      Channels channels,
+      Groups groups) {
+    this.groups = groups;
     this.store = store;
     this.clock = clock;
     this.carrier = carrier;
@@ -71,7 +80,11 @@ public final class Outbox {
         });
     loaded.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
     for (OutboxEntry entry : loaded) {
-      if (entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT) || entry.channel.removed) {
+      Transmission.GroupLink link = entry.getTransmission().groupLink;
+      entry.parent = link != null && link.isCopy() ? byAcknowledgment.get((int) link.id()) : null;
+      if (entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT)
+          || entry.channel.removed
+          || (link != null && link.isCopy() && entry.parent == null)) {
         entry.transmission = null;
       }
       index(entry);
@@ -231,11 +244,11 @@ public final class Outbox {
 
   /** Stages an authenticated receipt from {@code channel}, also if the message has expired. */
   public void handleAcknowledgment(Channel channel, int acknowledgment) {
-    OutboxEntry entry = byAcknowledgment.get(acknowledgment);
-    if (entry != null && channel.equals(entry.channel)) {
+    OutboxEntry entry = findAnswered(channel, acknowledgment);
+    if (entry != null && entry.progress != null) {
+      recordAnswer(entry, channel, true);
+    } else if (entry != null) {
       markDelivered(entry, 0);
-    } else if (entry != null && entry.channel.group != null && entry.channel.group.announceOnly) {
-      countGroupReceipt(entry, channel);
     }
   }
 
@@ -248,27 +261,68 @@ public final class Outbox {
   }
 
   public void handleRefusal(Channel channel, int refusal) {
-    OutboxEntry entry = byAcknowledgment.get(refusal);
-    if (entry != null && channel.equals(entry.channel) && !entry.hasAnyFlag(OutboxEntry.FINISHED)) {
+    OutboxEntry entry = findAnswered(channel, refusal);
+    if (entry != null && entry.progress != null) {
+      recordAnswer(entry, channel, false);
+    } else if (entry != null && !entry.hasAnyFlag(OutboxEntry.FINISHED)) {
+      // A group's notice is applied also if it may be a duplicate.
+      confirmNotice(entry);
       finish(entry, OutboxEntry.REFUSED);
     }
   }
 
-  /** Stages the end of the entry's sending, with {@code flags} as the reason. */
+  /** Returns {@code channel}'s entry with this ID; for a group, its copy or else the message. */
+  private @Nullable OutboxEntry findAnswered(Channel channel, int acknowledgment) {
+    OutboxEntry entry = byAcknowledgment.get(acknowledgment);
+    if (entry != null && entry.progress != null) {
+      return entry.progress.copies.getOrDefault(channel.id, entry);
+    }
+    return entry != null && channel.equals(entry.channel) ? entry : null;
+  }
+
+  /** Stages the end of the entry's sending, with {@code flags} as the reason. A copy is removed. */
   public void finish(OutboxEntry entry, int flags) {
-    cancelTeamCopies(entry);
+    if (entry.recordId < 0) {
+      return;
+    }
+    if (entry.parent != null) {
+      remove(entry);
+      if ((flags & (OutboxEntry.DELIVERED | OutboxEntry.REFUSED)) != 0) {
+        recordAnswer(entry.parent, entry.channel, flags == OutboxEntry.DELIVERED);
+      }
+      return;
+    }
+    removeCopies(entry);
     withdrawEnvelopes(entry);
     dropTransmission(entry);
     setFlags(entry, flags);
+  }
+
+  /** Stages the members' states, and ends a message to a group for which none is outstanding. */
+  public void saveProgress(OutboxEntry entry) {
+    GroupProgress progress = entry.getProgress();
+    // Without space, they are saved with the next change.
+    if (store.reserveSpace(store.getRecordBytes(entry.recordId) + progress.getMaxEncodedBytes())) {
+      save(entry, entry.readText(store));
+    }
+    channels.markChanged(entry.channel);
+    if (!progress.awaitsRoster && progress.listOutstanding().length == 0) {
+      finish(
+          entry,
+          progress.getRefusedCount() > 0
+              ? OutboxEntry.REFUSED
+              : progress.getDeliveredCount() > 0 ? OutboxEntry.DELIVERED : OutboxEntry.CANCELLED);
+    }
   }
 
   public void setFlags(OutboxEntry entry, int flags) {
     if ((entry.state & flags) != flags) {
       entry.changeFlags(store, flags, 0);
       channels.markChanged(entry.channel);
-      OutboxEntry parent = (flags & OutboxEntry.LEFT) == 0 ? null : findParent(entry);
-      if (parent != null) {
-        setFlags(parent, OutboxEntry.SENT);
+      if ((flags & OutboxEntry.LEFT) != 0 && entry.parent != null) {
+        markCopySent(entry, entry.parent);
+        setFlags(entry.parent, OutboxEntry.SENT);
+        channels.markChanged(entry.parent.channel);
       }
     }
   }
@@ -287,14 +341,22 @@ public final class Outbox {
   }
 
   public void remove(OutboxEntry entry) {
-    cancelTeamCopies(entry);
+    if (entry.recordId < 0) {
+      return;
+    }
+    removeCopies(entry);
+    if (entry.parent != null) {
+      entry.parent.getProgress().copies.remove(entry.channel.id);
+    }
     withdrawEnvelopes(entry);
     dropTransmission(entry);
     usedBytes -= store.getRecordBytes(entry.recordId);
     store.records.remove(entry.recordId);
     entry.recordId = -1;
     entries.handleRemoval();
-    byAcknowledgment.remove((int) entry.messageId);
+    if (hasOwnId(entry)) {
+      byAcknowledgment.remove((int) entry.messageId);
+    }
     byIdempotencyHash.remove(entry.idempotencyHash);
     identity.handleEntryRemoval(entry.getListNumber());
     channels.markChanged(entry.channel);
@@ -324,6 +386,7 @@ public final class Outbox {
 
   public SentMessage readMessage(OutboxEntry entry) {
     SentMessage.State state = entry.getState(clock.getWallSeconds());
+    GroupProgress progress = entry.progress;
     return new SentMessage(
         entry.messageId,
         entry.channel.name,
@@ -336,21 +399,25 @@ public final class Outbox {
         state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
         entry.hasAnyFlag(OutboxEntry.RESENT),
         entry.isUrgent(),
-        entry.progress == null ? 1 : entry.progress.recipientCount(),
-        entry.progress != null
-            ? entry.progress.delivered().cardinality()
-            : state == SentMessage.State.DELIVERED ? 1 : 0);
+        progress == null ? 1 : progress.getRecipientCount(),
+        progress != null
+            ? progress.getDeliveredCount()
+            : state == SentMessage.State.DELIVERED ? 1 : 0,
+        progress != null ? progress.getRefusedCount() : state == SentMessage.State.REFUSED ? 1 : 0);
   }
 
   private SentMessage.QueuedReason getQueuedReason(OutboxEntry entry) {
     Session session = entry.channel.session;
-    if (!entry.channel.isOpen() || entry.transmission == null) {
+    if (!entry.channel.isOpen() || entry.transmission == null || entry.isWithheld()) {
       return SentMessage.QueuedReason.CONTACT_BLOCKED;
     }
     if (!clock.isTrusted()) {
       return SentMessage.QueuedReason.CLOCK_UNTRUSTED;
     }
-    if (session.getState() == Session.State.INVITED) {
+    if (session.getState() == Session.State.INVITED
+        || (entry.progress != null
+            && entry.progress.copies.isEmpty()
+            && getEnvelopeCount(entry) == 0)) {
       return SentMessage.QueuedReason.NOT_CONNECTED;
     }
     return store.records.hasDiskSpaceWithoutCompaction()
@@ -379,47 +446,44 @@ public final class Outbox {
         carrier.removeOwnEnvelope(address);
       }
     }
-    Transmission.GroupLink link = entry.transmission == null ? null : entry.transmission.groupLink;
-    OutboxEntry parent = findParent(entry);
-    Channel list = link == null || entry.isTeamCopy() ? null : channels.find(link.parentId());
-    if (parent != null) {
-      countGroupReceipt(parent, entry.channel);
-    } else if (link != null && list != null && list.group != null) {
-      list.group.confirmKey(entry.channel.id, link.number());
-    }
+    confirmNotice(entry);
     dropTransmission(entry);
-    setFlags(entry, OutboxEntry.DELIVERED);
+    finish(entry, OutboxEntry.DELIVERED);
   }
 
-  /** Returns the listed message of which {@code entry} is a team member's copy, or null. */
-  private @Nullable OutboxEntry findParent(OutboxEntry entry) {
-    Transmission.GroupLink link = entry.isTeamCopy() ? entry.getTransmission().groupLink : null;
-    return link == null ? null : findById(link.parentId());
-  }
-
-  private void cancelTeamCopies(OutboxEntry parent) {
-    if (parent.progress != null && isPending(parent)) {
-      entries
-          .select(entry -> parent.equals(findParent(entry)))
-          .forEach(copy -> finish(copy, OutboxEntry.CANCELLED));
+  private void confirmNotice(OutboxEntry entry) {
+    Transmission.GroupLink link = entry.transmission == null ? null : entry.transmission.groupLink;
+    if (link != null && !link.isCopy()) {
+      groups.confirmNotice(entry.channel, link);
     }
   }
 
-  private void countGroupReceipt(OutboxEntry entry, Channel member) {
-    OutboxEntry.GroupProgress progress = entry.progress;
-    int index = entry.channel.group == null ? -1 : entry.channel.group.findMember(member.id);
-    if (progress == null || index < 0 || progress.delivered().get(index)) {
-      return;
+  private void recordAnswer(OutboxEntry entry, Channel member, boolean accepted) {
+    GroupProgress progress = entry.getProgress();
+    int index = entry.channel.group == null ? -1 : entry.channel.group.findIndex(member.id);
+    if (progress.isRecipient(index) && !progress.isDelivered(index)) {
+      progress.markAnswered(index, accepted);
+      setFlags(entry, OutboxEntry.SENT);
+      saveProgress(entry);
     }
-    progress.delivered().set(index);
-    // Without space, the count is saved with the next receipt.
-    if (store.records.canStage(store.getRecordBytes(entry.recordId) + index)) {
-      save(entry, entry.readText(store));
+  }
+
+  private static void markCopySent(OutboxEntry copy, OutboxEntry parent) {
+    int index = parent.channel.group == null ? -1 : parent.channel.group.findIndex(copy.channel.id);
+    if (index >= 0) {
+      parent.getProgress().markSent(index);
     }
-    channels.markChanged(entry.channel);
-    if (progress.delivered().cardinality() >= progress.recipientCount()) {
-      finish(entry, OutboxEntry.DELIVERED);
+  }
+
+  private void removeCopies(OutboxEntry entry) {
+    if (entry.progress != null) {
+      new ArrayList<>(entry.progress.copies.values()).forEach(this::remove);
     }
+  }
+
+  /** A copy has the ID of its message, unless release 0.2.0 stored it. */
+  private static boolean hasOwnId(OutboxEntry entry) {
+    return entry.parent == null || entry.parent.messageId != entry.messageId;
   }
 
   private void dropTransmission(OutboxEntry entry) {
@@ -433,7 +497,7 @@ public final class Outbox {
     return entry.transmission == null ? 0 : entry.transmission.getEnvelopeCount();
   }
 
-  private long getQuotaBytes() {
+  public long getQuotaBytes() {
     return (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
   }
 
@@ -441,7 +505,15 @@ public final class Outbox {
     identity.raiseListNumber(entry.getListNumber());
     entries.addEntry(entry);
     usedBytes += store.getRecordBytes(entry.recordId);
-    byAcknowledgment.put((int) entry.messageId, entry);
+    if (hasOwnId(entry)) {
+      byAcknowledgment.put((int) entry.messageId, entry);
+    }
+    if (entry.parent != null) {
+      entry.parent.getProgress().copies.put(entry.channel.id, entry);
+      if (entry.hasAnyFlag(OutboxEntry.LEFT)) {
+        markCopySent(entry, entry.parent);
+      }
+    }
     if (entry.idempotencyHash != 0) {
       byIdempotencyHash.put(entry.idempotencyHash, entry);
     }

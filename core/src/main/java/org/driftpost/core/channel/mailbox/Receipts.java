@@ -5,7 +5,6 @@ import java.util.List;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.wire.Packet;
 
@@ -15,7 +14,6 @@ public final class Receipts {
   static final double DELAY_FACTOR = 2;
 
   private static final int MAX_RECENT_COUNT = 16;
-
   private static final int MAX_SEALED_LIST_RECEIPT_COUNT = 63;
 
   /** Bounds the channel record. */
@@ -33,51 +31,36 @@ public final class Receipts {
 
   /** Stages that an acknowledgment of {@code entry} is pending. */
   public void requestAcknowledgment(InboxEntry entry) {
-    if (entry.channel.group == null) {
-      schedule(entry.channel);
-    }
+    schedule(entry.channel);
     if (!entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
       entry.changeFlags(store, InboxEntry.RECEIPT_PENDING, 0);
-      addPending(channels, entry);
+      entry.channel.pendingReceipts.add(entry);
     }
-  }
-
-  /** Queues the acknowledgment of {@code entry} on its author's channel. */
-  static void addPending(Channels channels, InboxEntry entry) {
-    Channel author = findAuthor(channels, entry);
-    (entry.channel.group == null ? author.pendingReceipts : author.pendingListReceipts).add(entry);
   }
 
   /** Makes the sent acknowledgment of a loaded {@code entry} available for repetition. */
-  static void addSent(Channels channels, InboxEntry entry) {
-    Channel author = findAuthor(channels, entry);
-    addRecent(author, new int[] {(int) entry.messageId});
-    addSealedListReceipt(author, entry);
+  static void addSent(InboxEntry entry) {
+    addRecent(entry.channel, new int[] {(int) entry.messageId});
+    addSealedListReceipt(entry);
   }
 
   /**
    * Queues the sealed list receipts again. Direct delivery withdraws the envelope that holds them,
-   * and no re-send of a list's message requests them a second time.
+   * and a list's owner does not offer its message directly, which would request them again.
    */
   public static void requeueListReceipts(Channel channel) {
-    channel.pendingListReceipts.addAll(channel.sealedListReceipts);
+    channel.pendingReceipts.addAll(channel.sealedListReceipts);
     channel.sealedListReceipts.clear();
   }
 
-  private static void addSealedListReceipt(Channel author, InboxEntry entry) {
-    if (entry.channel.group != null) {
-      author.sealedListReceipts.add(entry);
-      if (author.sealedListReceipts.size() > MAX_SEALED_LIST_RECEIPT_COUNT) {
-        author.sealedListReceipts.remove(0);
+  private static void addSealedListReceipt(InboxEntry entry) {
+    List<InboxEntry> sealed = entry.channel.sealedListReceipts;
+    if (entry.group != null && !entry.group.isTeam()) {
+      sealed.add(entry);
+      if (sealed.size() > MAX_SEALED_LIST_RECEIPT_COUNT) {
+        sealed.remove(0);
       }
     }
-  }
-
-  /** Returns the channel of a list's owner, if it exists, and otherwise the entry's channel. */
-  private static Channel findAuthor(Channels channels, InboxEntry entry) {
-    Group list = entry.channel.group;
-    Channel owner = list == null ? null : channels.find(list.ownerId);
-    return owner == null ? entry.channel : owner;
   }
 
   public static boolean hasMaxRefusals(Channel channel) {
@@ -104,8 +87,7 @@ public final class Receipts {
 
   /** Returns the packet bytes that all pending acknowledgments and refusals need. */
   public static int getPendingBytes(Channel channel) {
-    return Packet.getIdListBytes(
-            channel.pendingReceipts.size() + channel.pendingListReceipts.size())
+    return Packet.getIdListBytes(channel.pendingReceipts.size())
         + Packet.getIdListBytes(channel.pendingRefusals.length);
   }
 
@@ -122,21 +104,20 @@ public final class Receipts {
           Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length);
     }
     int capacity = Packet.getIdCapacity(maxBytes - packet.getEncodedBytes());
-    channel.pendingListReceipts.removeIf(entry -> entry.recordId < 0);
-    int[] ids = takePendingIds(channel, channel.pendingReceipts, capacity);
-    int[] listIds = takePendingIds(channel, channel.pendingListReceipts, capacity - ids.length);
     packet.acknowledgments =
-        truncate(
-            addRecent(channel, org.bouncycastle.util.Arrays.concatenate(ids, listIds)), capacity);
+        truncate(addRecent(channel, takePendingIds(channel.pendingReceipts, capacity)), capacity);
   }
 
   /** Removes at most {@code maxCount} entries from {@code pending}, and stages them as sent. */
-  private int[] takePendingIds(Channel channel, List<InboxEntry> pending, int maxCount) {
+  private int[] takePendingIds(List<InboxEntry> pending, int maxCount) {
     int[] ids = new int[Math.min(maxCount, pending.size())];
     for (int i = 0; i < ids.length; i++) {
       InboxEntry entry = pending.remove(pending.size() - 1);
-      entry.changeFlags(store, 0, InboxEntry.RECEIPT_PENDING);
-      addSealedListReceipt(channel, entry);
+      if (entry.recordId >= 0) {
+        entry.changeFlags(store, 0, InboxEntry.RECEIPT_PENDING);
+        addSealedListReceipt(entry);
+      }
+
       ids[i] = (int) entry.messageId;
     }
     return ids;

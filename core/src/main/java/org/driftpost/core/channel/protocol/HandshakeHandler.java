@@ -84,7 +84,7 @@ public final class HandshakeHandler implements PacketHandler {
           case INVITATION, RECOVERY -> handleInitiation(chain, packet);
           case REPLY -> handleReply(chain, packet);
           case REJECTION -> handleRejection(session, packet);
-          case EARLY, FINAL, LIST -> false;
+          case EARLY, FINAL, LIST, PAIR -> false;
         };
     return applied ? Outcome.APPLIED : Outcome.REFUSED;
   }

@@ -140,7 +140,7 @@ public final class Handshaker {
   }
 
   /** Makes {@code handshake} pending and due now. */
-  void queueHandshake(Session session, PendingHandshake handshake) {
+  public void queueHandshake(Session session, PendingHandshake handshake) {
     if (!session.handshakes.contains(handshake)) {
       session.handshakes.add(handshake);
     }

@@ -98,9 +98,8 @@ public final class Maintenance {
       Session session = channel.session;
       store.commitIfStagingIsFull();
       handshaker.startInstance(session);
-      if (channel.group != null && channel.group.sendChain != null) {
-        // The chain's next addresses may have been used.
-        channel.group.sendChain = null;
+      if (channel.group != null) {
+        channel.group.handleRestore(nowSeconds);
         outbox.withdrawEnvelopes(channel);
         channel.group.save(store, channel);
         channels.markRekeyed(channel);

@@ -5,6 +5,7 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.wire.Epochs;
@@ -78,7 +79,7 @@ public final class MessageComposer {
   public void sendNotices(Channel[] recipients, Notice... notices) {
     for (Channel recipient : recipients) {
       checkWritable(recipient);
-      if (!recipient.isOpen()) {
+      if (!recipient.isOpen() || recipient.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
         throw createBlocked(recipient, "its replacement awaits a decision");
       }
     }
@@ -90,25 +91,17 @@ public final class MessageComposer {
   }
 
   public long resend(OutboxEntry original) {
-    String key = "driftpost resend " + original.messageId;
-    OutboxEntry repeated = outbox.findByKey(key);
+    OutboxEntry repeated = findResend(original);
     if (repeated != null) {
       return repeated.messageId;
     }
     SentMessage.State state = original.getState(clock.getWallSeconds());
-    if (original.hasAnyFlag(OutboxEntry.RESENT)
-        || state == SentMessage.State.QUEUED
-        || state == SentMessage.State.SENT
-        || state == SentMessage.State.DELIVERED) {
-      throw new RefusedException(
-          "already_sent", "the message is pending, delivered or already sent again");
-    }
     Channel channel = original.channel;
     checkWritable(channel);
     byte[] text = original.readText(store);
     outbox.requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
-    entry.idempotencyHash = Outbox.hashKey(key);
+    entry.idempotencyHash = Outbox.hashKey(getResendKey(original));
     entry.setUrgent(original.isUrgent());
     if (state == SentMessage.State.CANCELLED
         || channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
@@ -124,6 +117,27 @@ public final class MessageComposer {
       outbox.finish(original, OutboxEntry.RESENT);
     }
     return messageId;
+  }
+
+  /** Returns the message that repeats {@code original}, or null; refuses if it cannot be resent. */
+  public @Nullable OutboxEntry findResend(OutboxEntry original) {
+    OutboxEntry repeated = outbox.findByKey(getResendKey(original));
+    SentMessage.State state = original.getState(clock.getWallSeconds());
+    boolean pending =
+        (state == SentMessage.State.QUEUED || state == SentMessage.State.SENT)
+            && !original.isRefused();
+    if (repeated == null
+        && (original.hasAnyFlag(OutboxEntry.RESENT)
+            || pending
+            || state == SentMessage.State.DELIVERED)) {
+      throw new RefusedException(
+          "already_sent", "the message is pending, delivered or already sent again");
+    }
+    return repeated;
+  }
+
+  public static String getResendKey(OutboxEntry original) {
+    return "driftpost resend " + original.messageId;
   }
 
   public void cancel(OutboxEntry entry) {
@@ -163,7 +177,7 @@ public final class MessageComposer {
       throw new RefusedException("unknown_contact", "contact '" + channel.name + "' was removed");
     }
     if (channel.group != null) {
-      throw createBlocked(channel, "it is a group, to which a message can only be sent anew");
+      throw createBlocked(channel, "it is a group");
     }
     switch (channel.session.getState()) {
       case NONE -> throw createBlocked(channel, "accept its introduction first");

@@ -1,15 +1,16 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Receipts;
+import org.driftpost.core.channel.protocol.PacketHandler.Outcome;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
-import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveOrder;
+import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.platform.NodeListener;
@@ -17,7 +18,7 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers a message at most once, and otherwise tells its sender why not. */
-public final class MessageHandler implements PacketHandler {
+public final class MessageHandler {
   private final NodeClock clock;
   private final NodeListener listener;
   private final Identity identity;
@@ -43,71 +44,56 @@ public final class MessageHandler implements PacketHandler {
     this.receipts = receipts;
   }
 
-  @Override
-  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
-    Channel channel = chain.channel;
+  /** Delivers what {@code channel}'s contact wrote to this node, or to {@code group}. */
+  public Outcome deliver(Channel channel, @Nullable Channel group, Packet packet) {
+    Channel conversation = group == null ? channel : group;
 
     InboxEntry entry = inbox.find(channel, packet.messageId);
     if (entry == null) {
       if (!isInTime(packet)) {
-        markWritten(channel, packet);
+        markWritten(conversation, packet);
         return Outcome.REFUSED;
       }
       if (mayBeDuplicate(channel, packet)) {
-        return refuseMessage(channel, packet);
+        return refuseMessage(channel, conversation, packet);
       }
-      entry = storeMessage(channel, packet);
+      entry = storeMessage(channel, group, packet);
       if (entry == null) {
         return Outcome.DEFERRED;
       }
     }
-    channel.receiveOrder.markArrived(packet.stream, packet.sequence);
+    conversation.receiveOrder.markArrived(packet.stream, packet.sequence);
     receipts.requestAcknowledgment(entry);
     return Outcome.APPLIED;
   }
 
-  private @Nullable InboxEntry storeMessage(Channel channel, Packet packet) {
-    Channel team =
-        packet.teamTag == 0 || packet.kind != Packet.Kind.MESSAGE
-            ? null
-            : findTeam(channel, packet.teamTag);
-    ReceiveOrder order = channel.receiveOrder;
+  private @Nullable InboxEntry storeMessage(
+      Channel channel, @Nullable Channel group, Packet packet) {
+    ReceiveOrder order = (group == null ? channel : group).receiveOrder;
     long orderKey =
-        team != null
-            ? (long) packet.teamSequence << Short.SIZE | (packet.messageId & 0xffff)
-            : packet.sequence == 0
-                ? packet.createdSeconds
-                : order.getOrderKey(packet.stream, packet.sequence);
-    boolean visible =
-        packet.kind == Packet.Kind.MESSAGE && !repeatsShownMessage(channel, packet, orderKey);
-    InboxEntry entry = inbox.add(channel, team, packet, orderKey, visible);
+        packet.sequence == 0
+            ? packet.createdSeconds
+            : order.getOrderKey(packet.stream, packet.sequence);
+    if (group != null && group.isTeam()) {
+      orderKey =
+          TeamOrder.computeKey(
+              packet.createdSeconds,
+              Objects.requireNonNull(packet.group).positionOffset(),
+              Objects.requireNonNull(channel.session.peerStaticKey));
+    }
+    boolean isRepeat =
+        (group != null && group.isTeam())
+            ? inbox.hasTeamMessage(channel, group, orderKey)
+            : repeatsShownMessage(group == null ? channel : group, packet, orderKey);
+    boolean visible = packet.kind == Packet.Kind.MESSAGE && !isRepeat;
+    InboxEntry entry = inbox.add(channel, group, packet, orderKey, visible);
     if (entry != null) {
       if (visible) {
         listener.onMessageDelivered(packet.messageId);
       }
-      if (team != null) {
-        team.sendOrder.advanceTo(packet.teamSequence);
-        channels.save(team);
-      }
       channels.markChanged(entry.getConversation());
     }
     return entry;
-  }
-
-  /**
-   * Returns null if this node does not know the writer as a member; it then shows a plain message.
-   */
-  private @Nullable Channel findTeam(Channel writer, int tag) {
-    for (Channel channel : channels.getAll()) {
-      Group group = channel.group;
-      if (group != null
-          && !group.announceOnly
-          && group.tag == tag
-          && group.findMember(writer.id) >= 0) {
-        return channel;
-      }
-    }
-    return null;
   }
 
   /** The position decides if the original was deleted, and otherwise the text. */
@@ -117,7 +103,8 @@ public final class MessageHandler implements PacketHandler {
       return false;
     }
     List<InboxEntry> originals =
-        inbox.selectMessages(entry -> entry.orderKey == orderKey && entry.channel.equals(channel));
+        inbox.selectMessages(
+            entry -> entry.orderKey == orderKey && entry.getConversation().equals(channel));
     return originals.isEmpty()
         ? packet.isRepeat && order.isComplete(orderKey)
         : originals.stream().anyMatch(entry -> inbox.hasText(entry, packet.body));
@@ -139,19 +126,17 @@ public final class MessageHandler implements PacketHandler {
             && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity.getRestoreSeconds());
   }
 
-  private Outcome refuseMessage(Channel channel, Packet packet) {
+  private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet) {
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
-        channel.group == null
-            && (packet.sealedSeconds != packet.createdSeconds
-                || !channel.session.restores.isCatchingUp());
+        packet.sealedSeconds != packet.createdSeconds || !channel.session.restores.isCatchingUp();
     if (isFinal && Receipts.hasMaxRefusals(channel)) {
       transmitter.sendReceipt(channel);
     }
     if (isFinal && !receipts.requestRefusal(channel, packet.messageId)) {
       return Outcome.DEFERRED;
     }
-    markWritten(channel, packet);
+    markWritten(conversation, packet);
     return Outcome.REFUSED;
   }
 

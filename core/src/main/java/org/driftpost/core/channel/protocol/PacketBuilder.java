@@ -2,11 +2,13 @@ package org.driftpost.core.channel.protocol;
 
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.Transmission;
+import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
@@ -48,19 +50,20 @@ public final class PacketBuilder {
   /** Returns a packet of at most {@link Packet#MAX_BYTES} for a pending entry. */
   public Packet createMessage(OutboxEntry entry, byte[] text) {
     Session session = entry.channel.session;
+    OutboxEntry message = entry.parent == null ? entry : entry.parent;
     Packet packet =
         createPacket(
             entry.channel,
-            entry.hasAnyFlag(OutboxEntry.NOTICE) && !entry.isTeamCopy()
-                ? Packet.Kind.NOTICE
-                : Packet.Kind.MESSAGE);
+            message.hasAnyFlag(OutboxEntry.NOTICE) ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
     packet.body = text;
     packet.messageId = entry.messageId;
     packet.createdSeconds = entry.getCreatedSeconds();
     packet.expirySeconds = entry.getExpirySeconds();
-    packet.stream = entry.stream;
-    packet.isRepeat = entry.isRepeat();
-    packet.sequence = entry.channel.sendOrder.getWireSequence(entry.stream, entry.sequence);
+    if (!message.channel.isTeam()) {
+      packet.stream = message.stream;
+      packet.isRepeat = message.isRepeat();
+      packet.sequence = message.channel.sendOrder.getWireSequence(message.stream, message.sequence);
+    }
     // Before a handshake completes, the two sides may have different root keys.
     packet.hasExplicitId =
         session.getState() == Session.State.INITIATED
@@ -70,10 +73,13 @@ public final class PacketBuilder {
     if (packet.createdSeconds <= session.restores.peerRestoreSeconds + Packet.MAX_LEAD_SECONDS) {
       packet.recipientInstance = entry.getTransmission().recipientInstance;
     }
-    Transmission.GroupLink link = entry.getTransmission().groupLink;
-    if (entry.isTeamCopy() && link != null) {
-      packet.teamTag = link.teamTag();
-      packet.teamSequence = link.number();
+    Group group = message.channel.group;
+    if (group != null) {
+      packet.group =
+          new GroupOption(
+              group.id,
+              group.computeDigest(),
+              TeamOrder.computeOffset(message.getProgress().orderKey, packet.createdSeconds));
     }
     return packet;
   }

@@ -23,7 +23,6 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.time.NodeClock;
-import org.jspecify.annotations.Nullable;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 public final class Receiver {
@@ -40,7 +39,8 @@ public final class Receiver {
   private final ZoneUpdater zoneUpdater;
   private final KeyUpdater keyUpdater;
   private final Map<Packet.Kind, PacketHandler> handlers = new EnumMap<>(Packet.Kind.class);
-  private @Nullable PacketHandler listHandler;
+  private final Map<ReceiveChain.Kind, PacketHandler> chainHandlers =
+      new EnumMap<>(ReceiveChain.Kind.class);
 
   public Receiver(
       ChannelStore store,
@@ -63,8 +63,9 @@ public final class Receiver {
     this.keyUpdater = keyUpdater;
   }
 
-  public void setListHandler(PacketHandler handler) {
-    listHandler = handler;
+  /** Passes every packet on a chain of {@code kind} to {@code handler}, and applies no option. */
+  public void setChainHandler(ReceiveChain.Kind kind, PacketHandler handler) {
+    chainHandlers.put(kind, handler);
   }
 
   public void setHandler(Packet.Kind kind, PacketHandler handler) {
@@ -128,8 +129,9 @@ public final class Receiver {
     if (!channel.isOpen() || !store.reserveSpace(0)) {
       return PacketHandler.Outcome.DEFERRED;
     }
-    if (chain.kind == ReceiveChain.Kind.LIST) {
-      return Objects.requireNonNull(listHandler).handlePacket(chain, packet);
+    PacketHandler chainHandler = chainHandlers.get(chain.kind);
+    if (chainHandler != null) {
+      return chainHandler.handlePacket(chain, packet);
     }
     if (packet.sealedSeconds > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
         || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {

@@ -50,7 +50,7 @@ public final class Resender {
     // Timeouts follow the channel's measured delay, so they are evaluated at least daily.
     long nextDueSeconds = nowSeconds + Epochs.EPOCH_SECONDS;
     for (OutboxEntry entry : channel.pendingMessages) {
-      if (!entry.isPending(clock.getWallSeconds())) {
+      if (!entry.isPending(clock.getWallSeconds()) || entry.isWithheld()) {
         continue;
       }
       Transmission transmission = entry.getTransmission();
@@ -59,7 +59,7 @@ public final class Resender {
           !hasOtherKeys
               && zones.tracksContacts()
               && !Zones.coversAll(transmission.zones, channel.zones.peer);
-      boolean overdue = !hasOtherKeys && !moved && getOverdueSeconds(entry) <= nowSeconds;
+      boolean overdue = !hasOtherKeys && !moved && getOverdueSeconds(entry, channel) <= nowSeconds;
       if (hasOtherKeys || moved || overdue) {
         boolean sealedBefore = transmission.getEnvelopeCount() > 0;
         transmission.timeoutCount += overdue ? 1 : 0;
@@ -72,7 +72,7 @@ public final class Resender {
         counters.add(Counter.MESSAGES_RESENT, sealedBefore ? 1 : 0);
         resent = true;
       }
-      nextDueSeconds = Math.min(nextDueSeconds, getOverdueSeconds(entry));
+      nextDueSeconds = Math.min(nextDueSeconds, getOverdueSeconds(entry, channel));
     }
     channel.resendDueSeconds =
         channel.pendingMessages.isEmpty()
@@ -82,16 +82,16 @@ public final class Resender {
   }
 
   /** Returns when to re-send for a missing receipt: never, if the copy would arrive too late. */
-  private long getOverdueSeconds(OutboxEntry entry) {
+  public long getOverdueSeconds(OutboxEntry entry, Channel recipient) {
     Transmission transmission = entry.getTransmission();
     if (!policy.sendsReceipts() || transmission.timeoutCount >= policy.getMaxResendCount()) {
       return Epochs.NEVER;
     }
     long dueSeconds =
         transmission.sealedSeconds
-            + (timeouts.getReceiptTimeoutSeconds(entry.channel) << transmission.timeoutCount);
+            + (timeouts.getReceiptTimeoutSeconds(recipient) << transmission.timeoutCount);
     long arrivalSeconds =
-        Math.max(dueSeconds, clock.getNowSeconds()) + timeouts.getDelaySeconds(entry.channel);
+        Math.max(dueSeconds, clock.getNowSeconds()) + timeouts.getDelaySeconds(recipient);
     return arrivalSeconds < entry.getExpirySeconds() ? dueSeconds : Epochs.NEVER;
   }
 }

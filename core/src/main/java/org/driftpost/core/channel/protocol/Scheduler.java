@@ -22,7 +22,7 @@ public final class Scheduler {
   private static final int SCAN_PERIOD_SECONDS = Epochs.HOUR_SECONDS;
 
   /** The pause before a task that lacked space is tried again. */
-  static final int RETRY_SECONDS = 600;
+  public static final int RETRY_SECONDS = 600;
 
   /** After this many unconfirmed replies, the contact cannot use them, and this node rekeys. */
   private static final int MAX_REPLY_COUNT = 8;

@@ -93,6 +93,13 @@ public final class Transmitter {
     while (!outbox.isIdAvailable(entry.messageId)) {
       entry.messageId = random.nextLong();
     }
+    enqueue(entry, text);
+    return entry.messageId;
+  }
+
+  /** As {@link #submit}, for an entry that has its ID and lifetime. */
+  public void enqueue(OutboxEntry entry, byte[] text) {
+    Channel channel = entry.channel;
     if (!sendMessage(entry, text, Zones.UNKNOWN)) {
       outbox.save(entry, text);
       channels.save(channel);
@@ -101,7 +108,6 @@ public final class Transmitter {
         Math.min(channel.resendDueSeconds, clock.getNowSeconds() + Epochs.HOUR_SECONDS);
     channels.markActive(channel, channel.resendDueSeconds);
     channels.markChanged(channel);
-    return entry.messageId;
   }
 
   /**
@@ -112,7 +118,7 @@ public final class Transmitter {
     Channel channel = entry.channel;
     SendChain chain = channel.session.sendChain;
     int[] destinations = zones.getDestinations(channel);
-    if (chain == null || !channel.isOpen() || !canSend(chain, destinations)) {
+    if (chain == null || !channel.isOpen() || entry.isWithheld() || !canSend(chain, destinations)) {
       return false;
     }
     Transmission transmission = entry.getTransmission();

@@ -26,6 +26,8 @@ public final class Channel {
   /** An introduction or a replacement that awaits the owner's decision. */
   public @Nullable Referral referral;
 
+  public @Nullable DeviceRestriction restriction;
+
   /** The hashes of the static keys of the contact's replaced devices, the latest first. */
   public long[] replacedKeyHashes = Fields.NO_LONGS;
 
@@ -73,9 +75,6 @@ public final class Channel {
   /** Inbox entries whose acknowledgment has not been sent. */
   public final List<InboxEntry> pendingReceipts = new ArrayList<>(0);
 
-  /** The same for this contact's lists. They start no timer. Removed entries are dropped lazily. */
-  public final List<InboxEntry> pendingListReceipts = new ArrayList<>(0);
-
   /** The latest list entries whose acknowledgment was sealed in an envelope, oldest first. */
   public final List<InboxEntry> sealedListReceipts = new ArrayList<>(0);
 
@@ -108,6 +107,14 @@ public final class Channel {
     return referral == null && !session.isStopped();
   }
 
+  public boolean hasRestriction(DeviceRestriction.Kind kind) {
+    return restriction != null && restriction.kind() == kind;
+  }
+
+  public boolean isTeam() {
+    return group != null && !group.announceOnly;
+  }
+
   public boolean hasPendingReceipt() {
     return replyPending || !pendingReceipts.isEmpty() || pendingRefusals.length > 0;
   }
@@ -116,6 +123,7 @@ public final class Channel {
   public void forgetDevice() {
     session = new Session(this);
     referral = null;
+    restriction = null;
     zones.forgetPeer();
     receiveOrder.startDevice();
     replyPending = false;

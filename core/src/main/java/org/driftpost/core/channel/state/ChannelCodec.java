@@ -128,6 +128,7 @@ final class ChannelCodec {
     Fields.putLongList(output, channel.replacedKeyHashes);
     Fields.putIntList(output, channel.pendingRefusals);
     output.putInt((int) channel.unansweredSinceSeconds);
+    DeviceRestriction.encode(channel.restriction, output);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -148,6 +149,7 @@ final class ChannelCodec {
     channel.replacedKeyHashes = Fields.getLongList(input);
     channel.pendingRefusals = Fields.getIntList(input);
     channel.unansweredSinceSeconds = Fields.getSeconds(input);
+    channel.restriction = input.hasRemaining() ? DeviceRestriction.decode(input) : null;
   }
 
   private static int getMaxEncodedBytes(Channel channel) {

@@ -216,7 +216,7 @@ public final class Channels {
         store.put(channel.recordId, RecordType.CHANNEL, ChannelCodec.encode(channel), 0);
     channel.sendOrder.savedSequence = channel.sendOrder.lastSequence;
     channel.needsMigration = false;
-    if (isNew) {
+    if (isNew && !byId.containsKey(channel.id)) {
       index(channel);
     }
   }
@@ -237,14 +237,16 @@ public final class Channels {
     }
   }
 
-  /** Stages that the channel loses its keys, and keeps only its ID and name. */
-  public void remove(Channel channel) {
+  /** Stages that the channel loses its keys, and keeps its ID, its name and {@code block}. */
+  public void remove(Channel channel, @Nullable DeviceRestriction block) {
     all.remove(channel);
     active.remove(channel);
+    channel.active = false;
     byNameKey.remove(ContactNames.getKey(channel.name));
     channel.forgetDevice();
+    channel.restriction = block;
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
-    channel.replacedKeyHashes = Fields.NO_LONGS;
+    channel.replacedKeyHashes = block == null ? Fields.NO_LONGS : channel.replacedKeyHashes;
     channel.removed = true;
     removed.add(channel);
     try {
@@ -256,12 +258,28 @@ public final class Channels {
     markRekeyed(channel);
   }
 
-  /** Stages that a removed channel, which no listed message refers to, is gone. */
+  /** Undoes {@link #remove}, with {@code defaultName} if the name is erased. The caller saves. */
+  public void reinstate(Channel channel, String defaultName) {
+    channel.name = selectUnusedName(channel.name.isEmpty() ? defaultName : channel.name);
+    channel.removed = false;
+    removed.remove(channel);
+    index(channel);
+    markRekeyed(channel);
+  }
+
+  /**
+   * Stages that a removed channel, which no listed message refers to, is gone. A block, or a group
+   * that was left, only disappears from the conversations.
+   */
   public void forget(Channel channel) {
     assert channel.removed : "only a removed channel can be forgotten";
-    removeRecord(channel);
-    removed.remove(channel);
-    byId.remove(channel.id);
+    if (channel.restriction == null && channel.group == null) {
+      removeRecord(channel);
+      removed.remove(channel);
+      byId.remove(channel.id);
+    } else if (channel.revision <= oldestRevision) {
+      return;
+    }
     markChanged(channel);
     oldestRevision = revision;
   }

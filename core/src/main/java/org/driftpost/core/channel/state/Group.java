@@ -2,9 +2,16 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
@@ -13,53 +20,78 @@ import org.jspecify.annotations.Nullable;
  * gives it a name and a conversation, and at a list's member also holds the list's receive chains.
  */
 public final class Group {
-  private static final int VERSION = 1;
-  private static final int MAX_FIXED_BYTES = 256;
-  public static final int MEMBER_BYTES = 8 + 4 + 4;
+  /** The most present and former members of a team, and of a list, whose record must hold them. */
+  public static final int MAX_TEAM_INDEXES = 256;
 
-  /** A contact in the group. The last two fields concern a list's owner. */
-  public static final class Member {
-    /** 0 once it is removed: members keep their indexes, by which receipts are counted. */
-    public long contactId;
+  public static final int MAX_LIST_INDEXES = 6000;
 
-    /** Identifies the device that was given the current key, or is 0. */
-    public int deviceHash;
+  private static final int VERSION = 2;
+  private static final int MAX_FIXED_BYTES = 640;
 
-    /** When that device was last sent the key; {@link Epochs#NEVER} once it has confirmed it. */
-    public long keySentSeconds;
+  /** A version is a time in seconds above this many random bits. */
+  private static final int VERSION_RANDOM_BITS = 31;
 
-    public Member(long contactId) {
-      this.contactId = contactId;
-    }
-  }
+  /** How long a restored node waits for silent members: if another has answered, and otherwise. */
+  private static final int CATCH_UP_SECONDS = Epochs.EPOCH_SECONDS;
+
+  private static final int MAX_CATCH_UP_SECONDS = 3 * Epochs.EPOCH_SECONDS;
 
   public final boolean announceOnly;
 
-  /** The contact who created the group, or 0 for this node. */
+  /** The contact who created a list or offered a team, or 0 if this node is the creator. */
   public final long ownerId;
 
-  /** Nonzero, and equal on all members' nodes. */
+  /** Equal on all members' nodes. It equals {@link #tag} if release 0.2.0 created the group. */
+  public final long id;
+
+  /** Selects a team's signature key among those of its creator. */
   public final int tag;
 
-  public final List<Member> members = new ArrayList<>();
+  /** At a list's member, only the owner, with this node's own term. */
+  public final List<GroupMember> members = new ArrayList<>();
 
-  /** A list's Ed25519 key: the private one at its owner, and the public one at a member. */
+  public Contact.Membership membership = Contact.Membership.ACTIVE;
+
+  /** The Ed25519 public key, or the private one at a list's owner; empty while it is unknown. */
   public byte[] signatureKey = new byte[0];
+
+  /** The static key of a team's creator; empty while it is unknown. */
+  public byte[] creatorKey = new byte[0];
+
+  /** How many entries the roster had when this node was invited, and their highest version. */
+  public int expectedEntryCount;
+
+  public long expectedVersion;
+
+  /** Whether this node has left a team before the entry arrived that it must sign for that. */
+  public boolean leavePending;
 
   /** At a list's owner; null until the next message needs a new key. */
   public @Nullable SendChain sendChain;
 
-  /** Identifies {@link #sendChain}. */
+  /** Identifies a list's newest key, and orders it among the others. */
   public int keyId;
 
-  /** At a list's member, when the owner issued the newest key. */
-  public long keyIssuedSeconds;
+  public long keyVersion;
 
-  public int recordId = -1;
+  /** At a list's member, the terms of some removed members, for an owner that restores a backup. */
+  public long[] endedTerms = Fields.NO_LONGS;
 
-  public Group(boolean announceOnly, long ownerId, int tag) {
+  /** Not stored: before this time, an incomplete roster asks no further member for entries. */
+  public long nextPullSeconds;
+
+  private long lastVersion;
+
+  /** When this node restored a backup, until it has caught up; otherwise 0. */
+  private long catchUpSeconds;
+
+  private int recordId = -1;
+  private long savedHash;
+
+  public Group(boolean announceOnly, long ownerId, long id, int tag) {
     this.announceOnly = announceOnly;
     this.ownerId = ownerId;
+    this.id = id;
     this.tag = tag;
   }
 
@@ -67,100 +99,208 @@ public final class Group {
     return ownerId == 0;
   }
 
-  /** Returns the member's index, or -1. */
-  public int findMember(long contactId) {
-    int index = members.size() - 1;
-    while (index >= 0 && members.get(index).contactId != contactId) {
-      index--;
-    }
-    return index;
+  public boolean isActive() {
+    return membership == Contact.Membership.ACTIVE;
   }
 
-  public void addMember(long contactId) {
-    if (findMember(contactId) < 0) {
-      members.add(new Member(contactId));
-    }
-  }
-
-  /** Returns the members that are contacts, in their order. */
-  public List<Channel> listMembers(Channels channels) {
-    List<Channel> contacts = new ArrayList<>();
-    for (Member member : members) {
-      Channel contact = channels.find(member.contactId);
-      if (contact != null && !contact.removed) {
-        contacts.add(contact);
+  /** Returns the index of the contact's member, preferably an active one, or -1. */
+  public int findIndex(long contactId) {
+    int found = -1;
+    for (int index = 0; index < members.size(); index++) {
+      GroupMember member = members.get(index);
+      if (member.contactId == contactId && (found < 0 || member.isActive())) {
+        found = index;
       }
     }
-    return contacts;
+    return found;
   }
 
-  public void confirmKey(long contactId, int confirmedKeyId) {
-    int index = findMember(contactId);
-    if (index >= 0 && confirmedKeyId == keyId) {
-      members.get(index).keySentSeconds = Epochs.NEVER;
+  /** Returns a member that passes {@code filter}, preferably an active one, or null. */
+  public @Nullable GroupMember findMember(Predicate<GroupMember> filter) {
+    return members.stream()
+        .filter(filter)
+        .max(Comparator.comparing(GroupMember::isActive))
+        .orElse(null);
+  }
+
+  public GroupMember addMember(long contactId) {
+    GroupMember member = new GroupMember(contactId);
+    members.add(member);
+    return member;
+  }
+
+  public int countEntries() {
+    return (int) members.stream().filter(member -> member.getEntry() != null).count();
+  }
+
+  public boolean isRosterComplete() {
+    return countEntries() >= expectedEntryCount;
+  }
+
+  /** Returns a sum over the roster's entries, which is 0 without any. */
+  public int computeDigest() {
+    return (int) members.stream().mapToLong(GroupMember::getEntryHash).sum();
+  }
+
+  /** Returns a number above all known versions and, by the time, those that a restore has lost. */
+  public long takeVersion(long nowSeconds, RandomSource random) {
+    long step = 1L + random.nextInt(Short.MAX_VALUE);
+    lastVersion =
+        Math.max(
+            lastVersion + step,
+            nowSeconds << VERSION_RANDOM_BITS | random.nextInt(Integer.MAX_VALUE));
+    return lastVersion;
+  }
+
+  public long getLastVersion() {
+    return lastVersion;
+  }
+
+  public void raiseVersion(long version) {
+    lastVersion = Math.max(lastVersion, version);
+  }
+
+  public static long getVersionSeconds(long version) {
+    return version >>> VERSION_RANDOM_BITS;
+  }
+
+  /** Drops a list's key, whose next addresses may have been used, and waits for the members. */
+  public void handleRestore(long nowSeconds) {
+    sendChain = null;
+    catchUpSeconds = announceOnly && !isOwned() ? 0 : nowSeconds;
+    for (GroupMember member : members) {
+      member.answered = false;
+      member.asked = false;
     }
   }
 
-  public int getMaxEncodedBytes() {
+  /** Returns whether a restore may have undone removals that the members have yet to report. */
+  public boolean isCatchingUp() {
+    return catchUpSeconds != 0;
+  }
+
+  public void updateCatchUp(long nowSeconds) {
+    boolean anyAnswered = false;
+    boolean allAnswered = true;
+    for (GroupMember member : members) {
+      RosterEntry entry = member.getEntry();
+      if (member.answered && entry != null && Arrays.equals(entry.staticKey(), creatorKey)) {
+        catchUpSeconds = 0;
+      }
+      anyAnswered |= member.answered;
+      allAnswered &= member.answered || !member.isPeer();
+    }
+    long timeoutSeconds = anyAnswered ? CATCH_UP_SECONDS : MAX_CATCH_UP_SECONDS;
+    if (allAnswered || Math.abs(nowSeconds - catchUpSeconds) >= timeoutSeconds) {
+      catchUpSeconds = 0;
+    }
+  }
+
+  /** Returns an upper bound for the record, with {@code addedCount} further members. */
+  public int getMaxEncodedBytes(int addedCount) {
     return MAX_FIXED_BYTES
-        + members.size() * MEMBER_BYTES
+        + members.stream().mapToInt(GroupMember::getMaxEncodedBytes).sum()
+        + addedCount * (GroupMember.FIXED_BYTES + 8 + (announceOnly ? 0 : RosterEntry.MAX_BYTES))
         + (sendChain == null ? 0 : sendChain.getEncodedBytes());
   }
 
-  /** Stages the record. The caller has reserved space. */
-  public void save(ChannelStore store, Channel channel) {
-    ByteBuffer output = ByteBuffer.allocate(getMaxEncodedBytes());
-    output
-        .put((byte) VERSION)
-        .putLong(channel.id)
-        .put((byte) (announceOnly ? 1 : 0))
-        .putLong(ownerId)
-        .putInt(tag);
+  /** Stages the record if it has changed. Returns false if there is no space for it. */
+  public boolean save(ChannelStore store, Channel channel) {
+    ByteBuffer output = ByteBuffer.allocate(getMaxEncodedBytes(0));
+    output.put((byte) VERSION).putLong(channel.id).put((byte) (announceOnly ? 1 : 0));
+    output.putLong(ownerId).putInt(tag).putLong(id);
     Fields.putVariable(output, signatureKey);
-    output.putInt(keyId).putInt((int) keyIssuedSeconds).put((byte) (sendChain == null ? 0 : 1));
+    output.putInt(keyId).putLong(keyVersion).put((byte) (sendChain == null ? 0 : 1));
     if (sendChain != null) {
       sendChain.encode(output);
     }
-    Fields.putVarint(output, members.size());
-    members.forEach(
-        member ->
-            output
-                .putLong(member.contactId)
-                .putInt(member.deviceHash)
-                .putInt((int) member.keySentSeconds));
-    recordId = store.put(recordId, RecordType.GROUP, Fields.toArray(output), 0);
+    Fields.putVariable(output.putLong(lastVersion).putInt((int) catchUpSeconds), creatorKey);
+    Fields.putLongList(output.putLong(expectedVersion), endedTerms);
+    Fields.putVarints(
+        output, membership.ordinal(), leavePending ? 1 : 0, expectedEntryCount, members.size());
+    members.forEach(member -> member.encode(output));
+    byte[] body = Fields.toArray(output);
+    long hash = Fields.hash64(body);
+    if (hash != savedHash && store.reserveSpace(body.length)) {
+      recordId = store.put(recordId, RecordType.GROUP, body, 0);
+      savedHash = hash;
+    }
+    return hash == savedHash;
   }
 
-  /** Attaches each stored group to its channel. */
-  public static void loadAll(ChannelStore store, Channels channels) {
+  /** Attaches each stored group to its channel, and returns those channels. */
+  static List<Channel> loadAll(ChannelStore store, Channels channels) {
+    List<Channel> loaded = new ArrayList<>(0);
     store.records.forEach(
         RecordType.GROUP,
         (recordId, buffer, offset, length) -> {
           ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
-          Fields.getVersion(input, VERSION);
+          int version = Fields.getVersion(input, VERSION);
           Channel channel = channels.find(input.getLong());
-          Group group = decode(input);
+          Group group = decode(input, version);
           group.recordId = recordId;
+          group.savedHash = Sha256.hash64(buffer, offset, length);
           if (channel == null) {
             store.records.remove(recordId);
           } else {
             channel.group = group;
+            loaded.add(channel);
           }
         });
+    return loaded;
   }
 
-  private static Group decode(ByteBuffer input) {
-    Group group = new Group(input.get() != 0, input.getLong(), input.getInt());
+  private static Group decode(ByteBuffer input, int version) {
+    boolean announceOnly = input.get() != 0;
+    long ownerId = input.getLong();
+    int tag = input.getInt();
+    Group group = new Group(announceOnly, ownerId, version == 1 ? tag : input.getLong(), tag);
     group.signatureKey = Fields.getVariable(input);
     group.keyId = input.getInt();
-    group.keyIssuedSeconds = Fields.getSeconds(input);
+    group.keyVersion =
+        version == 1 ? Fields.getSeconds(input) << VERSION_RANDOM_BITS : input.getLong();
     group.sendChain = input.get() == 0 ? null : SendChain.decode(input);
+    if (version == 1) {
+      group.decodeVersion1Members(input);
+      return group;
+    }
+    group.lastVersion = input.getLong();
+    group.catchUpSeconds = Fields.getSeconds(input);
+    group.creatorKey = Fields.getVariable(input);
+    group.expectedVersion = input.getLong();
+    group.endedTerms = Fields.getLongList(input);
+    group.membership = Contact.Membership.values()[Fields.getVarint(input)];
+    group.leavePending = Fields.getVarint(input) != 0;
+    group.expectedEntryCount = Fields.getVarint(input);
     for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
-      Member member = new Member(input.getLong());
-      member.deviceHash = input.getInt();
-      member.keySentSeconds = Fields.getSeconds(input);
-      group.members.add(member);
+      group.members.add(GroupMember.decode(input));
     }
     return group;
+  }
+
+  /** A removed member has the contact ID 0, and all have it if this node was removed. */
+  private void decodeVersion1Members(ByteBuffer input) {
+    for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
+      GroupMember member = addMember(input.getLong());
+      member.setActive(member.contactId != 0);
+      member.deviceHash = input.getInt();
+      if (Fields.getSeconds(input) != Epochs.NEVER && member.deviceHash != 0) {
+        // The key is unconfirmed, and is sent again.
+        member.addDueItem(getKeyItem());
+      }
+    }
+    if (!isOwned() && members.stream().noneMatch(GroupMember::isActive)) {
+      membership = Contact.Membership.REMOVED;
+    }
+  }
+
+  /** Returns the due item of the notice with a list's current key. */
+  public int getKeyItem() {
+    return getItem(keyId);
+  }
+
+  /** Returns the due item of a key or an entry. It is negative, unlike those of other notices. */
+  public static int getItem(long hash) {
+    return (int) hash | Integer.MIN_VALUE;
   }
 }

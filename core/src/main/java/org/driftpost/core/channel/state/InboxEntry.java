@@ -34,8 +34,8 @@ public final class InboxEntry extends MessageEntry {
   /** See {@link ReceiveOrder}. */
   public long orderKey;
 
-  /** The team that the contact wrote to, or null. */
-  public @Nullable Channel team;
+  /** The group that the contact wrote to, or null. */
+  public @Nullable Channel group;
 
   private int deliveredSeconds;
 
@@ -68,7 +68,7 @@ public final class InboxEntry extends MessageEntry {
 
   @Override
   public Channel getConversation() {
-    return team == null ? channel : team;
+    return group == null ? channel : group;
   }
 
   @Override
@@ -95,8 +95,7 @@ public final class InboxEntry extends MessageEntry {
     Fields.putString(output, text == null ? "" : channel.name);
     Fields.putOptional(output, text);
     Fields.putVarints(output, (int) (orderKey >>> Integer.SIZE), (int) orderKey);
-    Fields.putLongList(
-        output, team == null || text == null ? Fields.NO_LONGS : new long[] {team.id});
+    Fields.putLongList(output, group == null ? Fields.NO_LONGS : new long[] {group.id});
     return Fields.toArray(output);
   }
 
@@ -107,7 +106,11 @@ public final class InboxEntry extends MessageEntry {
     long expirySeconds = Fields.getSeconds(input);
     long createdSeconds = Fields.getSeconds(input);
     int deliveredSeconds = input.getInt();
-    InboxEntry entry = new InboxEntry(channels.resolve(channelId, Fields.getString(input)));
+    Channel stored = channels.resolve(channelId, Fields.getString(input));
+    // Release 0.2.0 stored a list's message under the list, and not under its author.
+    Channel author = stored.group == null ? null : channels.find(stored.group.ownerId);
+    InboxEntry entry = new InboxEntry(author == null ? stored : author);
+    entry.group = author == null ? null : stored;
     entry.messageId = messageId;
     entry.setLifetime(createdSeconds, expirySeconds);
     entry.deliveredSeconds = deliveredSeconds;
@@ -118,8 +121,8 @@ public final class InboxEntry extends MessageEntry {
             ? createdSeconds
             : (long) Fields.getVarint(input) << Integer.SIZE
                 | Integer.toUnsignedLong(Fields.getVarint(input));
-    for (long teamId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
-      entry.team = channels.resolve(teamId, "");
+    for (long groupId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
+      entry.group = channels.resolve(groupId, "");
     }
     return entry;
   }
@@ -131,9 +134,9 @@ public final class InboxEntry extends MessageEntry {
     return Fields.getVariable(input);
   }
 
-  public ReceivedMessage readMessage(ChannelStore store, Channels channels) {
+  public ReceivedMessage readMessage(ChannelStore store) {
     Channel conversation = getConversation();
-    Channel author = channel.group == null ? null : channels.find(channel.group.ownerId);
+
     return new ReceivedMessage(
         messageId,
         conversation.name,
@@ -147,6 +150,6 @@ public final class InboxEntry extends MessageEntry {
         conversation.receiveOrder.countMissingBefore(orderKey),
         hasAnyFlag(LATE),
         hasAnyFlag(UNREAD),
-        author == null ? channel.name : author.name);
+        channel.name);
   }
 }

@@ -2,7 +2,6 @@ package org.driftpost.core.channel.state;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.ContactNames;
@@ -17,7 +16,7 @@ public final class OutboxEntry extends MessageEntry {
 
   public static final int DELIVERED = 2;
 
-  /** It is not listed: a notice, or one member's copy of a team's message. */
+  /** It is not listed: a notice, or one member's copy of a group's message. */
   public static final int NOTICE = 4;
 
   public static final int REFUSED = 8;
@@ -41,12 +40,11 @@ public final class OutboxEntry extends MessageEntry {
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
   private static final int VERSION_1_ENVELOPE_BYTES = 8 + 8 + 4 * 4 + 1;
 
-  /**
-   * The members that a message to a group was for, and the indexes of those that acknowledged it.
-   */
-  public record GroupProgress(int recipientCount, BitSet delivered) {}
-
+  /** Set on a message to a group. */
   public @Nullable GroupProgress progress;
+
+  /** Set on a member's copy of such a message. Not stored. */
+  public @Nullable OutboxEntry parent;
 
   public long idempotencyHash;
 
@@ -90,10 +88,24 @@ public final class OutboxEntry extends MessageEntry {
     options |= OPTION_REPEAT;
   }
 
-  public boolean isTeamCopy() {
-    return transmission != null
-        && transmission.groupLink != null
-        && transmission.groupLink.teamTag() != 0;
+  /** Returns a copy of this message to a group, with the same ID, for the channel of a member. */
+  public OutboxEntry createCopy(Channel member) {
+    OutboxEntry copy = createNotice(member);
+    copy.parent = this;
+    copy.messageId = messageId;
+    copy.setLifetime(getCreatedSeconds(), getExpirySeconds());
+    copy.getTransmission().groupLink = new Transmission.GroupLink(messageId, true, 0);
+    return copy;
+  }
+
+  public GroupProgress getProgress() {
+    return Objects.requireNonNull(progress, "the message is not one to a group");
+  }
+
+  /** Returns whether it is private, and the owner has yet to confirm the contact's new device. */
+  public boolean isWithheld() {
+    return channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+        && getTransmission().groupLink == null;
   }
 
   public boolean isPending(long nowSeconds) {
@@ -115,9 +127,10 @@ public final class OutboxEntry extends MessageEntry {
     return getCreatedSeconds();
   }
 
-  /** Returns whether the recipient refused the message, and it has not been sent again. */
+  /** Returns whether a recipient refused the message, and it has not been sent again. */
   public boolean isRefused() {
-    return hasAnyFlag(REFUSED) && !hasAnyFlag(DELIVERED | RESENT);
+    return (hasAnyFlag(REFUSED) || (progress != null && progress.getRefusedCount() > 0))
+        && !hasAnyFlag(DELIVERED | RESENT);
   }
 
   public SentMessage.State getState(long wallSeconds) {
@@ -135,7 +148,7 @@ public final class OutboxEntry extends MessageEntry {
   /** The name serves only if the channel's record is lost. */
   public byte[] encode(byte[] text) {
     Transmission envelopes = transmission == null ? new Transmission() : transmission;
-    byte[] delivered = progress == null ? new byte[0] : progress.delivered().toByteArray();
+
     ByteBuffer output =
         ByteBuffer.allocate(
             FIXED_BYTES
@@ -143,17 +156,16 @@ public final class OutboxEntry extends MessageEntry {
                 + ContactNames.MAX_BYTES
                 + text.length
                 + 6 * Fields.MAX_VARINT_BYTES
-                + delivered.length
+                + (progress == null ? 0 : progress.getMaxEncodedBytes())
                 + envelopes.getMaxEncodedBytes());
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
     output.putInt((int) getExpirySeconds()).putInt((int) getCreatedSeconds());
     Fields.putString(output, channel.name);
     Fields.putVariable(output, text);
     Fields.putLongVarint(output, stream);
-    Fields.putVarints(output, sequence, progress == null ? 0 : progress.recipientCount());
+    Fields.putVarints(output, sequence, progress == null ? 0 : 1);
     if (progress != null) {
-      Fields.putVarint(output, delivered.length);
-      output.put(delivered);
+      progress.encode(output);
     }
     envelopes.encode(output);
     Fields.putVarint(output, options);
@@ -184,8 +196,10 @@ public final class OutboxEntry extends MessageEntry {
       int recipientCount = Fields.getVarint(input);
       if (recipientCount > 0) {
         entry.progress =
-            new GroupProgress(
-                recipientCount, BitSet.valueOf(Fields.getBytes(input, Fields.getVarint(input))));
+            version == 2
+                ? GroupProgress.decodeVersion2(
+                    input, entry.channel.group, recipientCount, entry.sequence)
+                : GroupProgress.decode(input);
       }
       entry.getTransmission().decode(input);
     }

@@ -27,11 +27,19 @@ public final class ReceiveChain {
     /** The inviter's report that its invitation is used, under the invitation's secret. */
     REJECTION,
     /** The signed messages of an announcement list, under a key that all its members have. */
-    LIST;
+    LIST,
+
+    /** Message 1 of a new first handshake, under a secret from the two static keys. */
+    PAIR;
 
     /** Returns false if a second device may listen too, and needs its own copy. */
     public boolean hasVaccines() {
-      return this != INVITATION && this != RECOVERY && this != LIST;
+      return this != INVITATION && this != RECOVERY && this != LIST && this != PAIR;
+    }
+
+    /** Returns whether the chain outlives every handshake. */
+    boolean isPermanent() {
+      return this == RECOVERY || this == PAIR;
     }
 
     public boolean carriesMessages() {

@@ -42,6 +42,10 @@ public final class RecoveryKeys {
     return keys[0].length > 0;
   }
 
+  public boolean acceptsRoot() {
+    return keys[keys.length - 1].length == 0;
+  }
+
   /** Accepts a new key, which the contact may not have yet. */
   public void addNewest(byte[] key) {
     List<byte[]> list = new ArrayList<>(Arrays.asList(keys));

@@ -12,8 +12,6 @@ import org.driftpost.core.channel.wire.Packet;
  */
 public final class SendOrder {
 
-  private static final int MAX_ADVANCE = 10_000;
-
   public long stream;
   public int lastSequence;
 
@@ -38,11 +36,6 @@ public final class SendOrder {
     }
     entry.stream = stream;
     entry.sequence = ++lastSequence;
-  }
-
-  /** Keeps a team's numbers a Lamport clock, which a member cannot exhaust with one message. */
-  public void advanceTo(int sequence) {
-    lastSequence = Math.max(lastSequence, Math.min(sequence, lastSequence + MAX_ADVANCE));
   }
 
   /** Renumbers for a new device, which must not take earlier messages for missing ones. */

@@ -192,7 +192,7 @@ public final class Session {
   public void endChainsBefore(ReceiveChain chain, int epoch) {
     for (ReceiveChain earlier : receiveChains.subList(0, receiveChains.indexOf(chain))) {
       boolean reportsReuse = earlier.kind == ReceiveChain.Kind.INVITATION && usedInvitation != null;
-      if (earlier.kind != ReceiveChain.Kind.RECOVERY && !reportsReuse) {
+      if (!earlier.kind.isPermanent() && !reportsReuse) {
         earlier.endAfter(epoch);
       }
     }
@@ -322,6 +322,6 @@ public final class Session {
   private boolean isDroppable(ReceiveChain chain) {
     return chain.kind == ReceiveChain.Kind.REPLY
         ? handshakes.stream().noneMatch(handshake -> handshake.sessionId == chain.sessionId)
-        : chain.kind != ReceiveChain.Kind.RECOVERY;
+        : !chain.kind.isPermanent();
   }
 }

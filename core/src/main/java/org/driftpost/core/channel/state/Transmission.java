@@ -17,11 +17,12 @@ public final class Transmission {
   public static final int LIST_SPACE = -1;
 
   /**
-   * What an unlisted entry does for a group. With a {@code teamTag} it is one member's copy of the
-   * message {@code parentId}, whose Lamport clock is {@code number}. Otherwise it carries the key
-   * {@code number} of the list {@code parentId}.
+   * What an unlisted entry does for a group.
+   *
+   * @param isCopy whether it is one member's copy of the message {@code id}, and not the notice
+   *     {@code item} of the group whose wire ID is {@code id}
    */
-  public record GroupLink(long parentId, int teamTag, int number) {}
+  public record GroupLink(long id, boolean isCopy, int item) {}
 
   public @Nullable GroupLink groupLink;
 
@@ -79,7 +80,7 @@ public final class Transmission {
   void encode(ByteBuffer output) {
     output.put((byte) (groupLink == null ? 0 : 1));
     if (groupLink != null) {
-      output.putLong(groupLink.parentId()).putInt(groupLink.teamTag()).putInt(groupLink.number());
+      output.putLong(groupLink.id()).putInt(groupLink.isCopy() ? 1 : 0).putInt(groupLink.item());
     }
     output.putLong(sessionId).putInt((int) sealedSeconds).putInt(zones);
     Fields.putVarints(
@@ -91,7 +92,9 @@ public final class Transmission {
 
   void decode(ByteBuffer input) {
     groupLink =
-        input.get() == 0 ? null : new GroupLink(input.getLong(), input.getInt(), input.getInt());
+        input.get() == 0
+            ? null
+            : new GroupLink(input.getLong(), input.getInt() != 0, input.getInt());
     sessionId = input.getLong();
     sealedSeconds = Fields.getSeconds(input);
     zones = input.getInt();

@@ -19,6 +19,9 @@ import org.driftpost.core.network.NetworkFile;
 public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpoch, int networkId) {
   public static final int ENCODED_BYTES = 1 + 2 * Fields.KEY_BYTES + 2 + 2 + 4;
 
+  /** The {@link #firstEpoch} of an invitation whose secret derives from the two static keys. */
+  public static final int PERMANENT = 0xffff;
+
   private static final String SCHEME = "driftpost:";
   private static final int VERSION = 2;
   private static final int CHECKSUM_BYTES = 4;
@@ -32,7 +35,9 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
 
   /** Returns the chain that carries handshake message 1. */
   public KeyChain createKeyChain() {
-    return KeyChain.createRatcheted(secret, "driftpost invitation", firstEpoch);
+    return firstEpoch == PERMANENT
+        ? KeyChain.createPermanent(secret, "driftpost invitation")
+        : KeyChain.createRatcheted(secret, "driftpost invitation", firstEpoch);
   }
 
   /** Returns the chain on which the inviter reports that the invitation is used. */
@@ -40,14 +45,18 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
     return KeyChain.createPermanent(secret, "driftpost rejection");
   }
 
-  /** Returns false if the static key has low order. */
-  public boolean hasValidKey() {
+  /** Returns false if {@code staticKey} has low order or a wrong length. */
+  public static boolean isValidKey(byte[] staticKey) {
     try {
-      X25519.agree(secret, staticKey);
+      X25519.agree(new byte[Fields.KEY_BYTES], staticKey);
       return true;
-    } catch (MalformedDataException lowOrderKey) {
+    } catch (MalformedDataException invalidKey) {
       return false;
     }
+  }
+
+  public boolean hasValidKey() {
+    return isValidKey(staticKey);
   }
 
   public void encode(ByteBuffer output) {

@@ -39,7 +39,8 @@ public final class Packet {
   public static final int MAX_SEQUENCE = (1 << 21) - 1;
 
   /** The longest text with every option that it cannot do without, unless it is signed. */
-  static final int MAX_BYTES = 2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + 8 + 5 + 1;
+  static final int MAX_BYTES =
+      2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + GroupOption.OPTION_BYTES + 5 + 1;
 
   public static final int[] NO_IDS = new int[0];
 
@@ -55,7 +56,7 @@ public final class Packet {
   private static final int TAG_STREAM = 7;
   private static final int TAG_KEY_SHARE = 8;
   private static final int TAG_RECIPIENT_INSTANCE = 9;
-  private static final int TAG_TEAM = 10;
+  private static final int TAG_GROUP = 10;
   private static final int TAG_SIGNATURE = 11;
   private static final int TAG_STREAM_TIME = 20;
   private static final int TAG_REPEAT = 21;
@@ -103,10 +104,7 @@ public final class Packet {
   public byte[] body = new byte[0];
   public @Nullable KeyShare keyShare;
 
-  /** The team that the message is for, or 0, and the writer's Lamport clock in it. */
-  public int teamTag;
-
-  public int teamSequence;
+  public @Nullable GroupOption group;
 
   /** By the owner of an announcement list. */
   public byte @Nullable [] signature;
@@ -155,7 +153,7 @@ public final class Packet {
       bytes += Generations.getSeconds(stream) != 0 ? 1 + 4 : 0;
       bytes += isRepeat ? 1 : 0;
       bytes += recipientInstance != 0 ? 1 + 4 : 0;
-      bytes += teamTag != 0 ? 1 + 4 + Fields.getVarintBytes(teamSequence) : 0;
+      bytes += group != null ? GroupOption.OPTION_BYTES : 0;
       bytes += signature != null ? 1 + signature.length : 0;
     }
     return bytes
@@ -245,8 +243,8 @@ public final class Packet {
     if (recipientInstance != 0) {
       output.put((byte) TAG_RECIPIENT_INSTANCE).putInt(recipientInstance);
     }
-    if (teamTag != 0) {
-      Fields.putVarint(output.put((byte) TAG_TEAM).putInt(teamTag), teamSequence);
+    if (group != null) {
+      group.encode(output.put((byte) TAG_GROUP));
     }
     if (signature != null) {
       output.put((byte) TAG_SIGNATURE).put(signature);
@@ -288,10 +286,7 @@ public final class Packet {
       case TAG_STREAM_TIME -> stream |= Fields.getSeconds(input) << Generations.RANDOM_BITS;
       case TAG_REPEAT -> isRepeat = true;
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
-      case TAG_TEAM -> {
-        teamTag = input.getInt();
-        teamSequence = Fields.getVarint(input) & MAX_SEQUENCE;
-      }
+      case TAG_GROUP -> group = GroupOption.decode(input);
       case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);
       case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
       case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);

@@ -1,0 +1,53 @@
+package org.driftpost.core.channel.contact;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.Arrays;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of which contact has, or had, each device. */
+final class DeviceIndex {
+  /** Keyed by the hash of the static key. Never iterated. */
+  private final LongObjectHashMap<Channel> contacts = new LongObjectHashMap<>();
+
+  /** A contact outranks a block, and a current device a replaced one. */
+  DeviceIndex(Channels channels) {
+    for (Channel channel : channels.getRemoved()) {
+      if (channel.restriction != null) {
+        addReplaced(channel);
+        contacts.put(Fields.hash64(channel.restriction.staticKey()), channel);
+      }
+    }
+    channels.getAll().forEach(this::addReplaced);
+    channels.getAll().forEach(this::addCurrent);
+  }
+
+  /** Returns a contact, or a removed one that blocks the device, or null. */
+  @Nullable Channel find(byte[] staticKey) {
+    return find(Fields.hash64(staticKey));
+  }
+
+  @Nullable Channel find(long keyHash) {
+    return contacts.get(keyHash);
+  }
+
+  /** Of two contacts with one device, the one that was heard last has the working channel. */
+  void addCurrent(Channel channel) {
+    byte[] key = channel.session.peerStaticKey;
+    Channel other = key == null ? null : find(key);
+    if (key != null
+        && (other == null
+            || !Arrays.equals(other.session.peerStaticKey, key)
+            || other.zones.peerSeconds <= channel.zones.peerSeconds)) {
+      contacts.put(Fields.hash64(key), channel);
+    }
+  }
+
+  private void addReplaced(Channel channel) {
+    for (long hash : channel.replacedKeyHashes) {
+      contacts.put(hash, channel);
+    }
+  }
+}

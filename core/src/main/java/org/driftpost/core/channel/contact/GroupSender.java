@@ -1,0 +1,291 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.mailbox.Inbox;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.MessageComposer;
+import org.driftpost.core.channel.protocol.Resender;
+import org.driftpost.core.channel.protocol.Transmitter;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.GroupProgress;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.TeamOrder;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores messages to groups, and gives each recipient that needs one a copy on its own channel,
+ * where it is sent, acknowledged and refused like a direct message. Every method only stages.
+ */
+public final class GroupSender {
+  private final ChannelStore store;
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Identity identity;
+  private final Channels channels;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Transmitter transmitter;
+  private final Resender resender;
+  private final ListSender lists;
+  private final GroupNotices notices;
+
+  public GroupSender(
+      ChannelStore store,
+      NodeClock clock,
+      RandomSource random,
+      Identity identity,
+      Channels channels,
+      Inbox inbox,
+      Outbox outbox,
+      Transmitter transmitter,
+      Resender resender,
+      ListSender lists,
+      GroupNotices notices) {
+    this.store = store;
+    this.clock = clock;
+    this.random = random;
+    this.identity = identity;
+    this.channels = channels;
+    this.inbox = inbox;
+    this.outbox = outbox;
+    this.transmitter = transmitter;
+    this.resender = resender;
+    this.lists = lists;
+    this.notices = notices;
+  }
+
+  /** Returns a message for the group's present members, or refuses if it cannot be written to. */
+  OutboxEntry createMessage(Channel channel, int ttlSeconds) {
+    Group group = channel.getGroup();
+    OutboxEntry entry = new OutboxEntry(channel);
+    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
+    entry.progress = new GroupProgress();
+    entry.progress.awaitsRoster = !group.isRosterComplete();
+    for (int index = 0; index < group.members.size(); index++) {
+      if (isRecipient(group.members.get(index))) {
+        entry.progress.addRecipient(index);
+      }
+    }
+    String reason = findBlockReason(channel, entry.progress);
+    if (reason != null) {
+      throw MessageComposer.createBlocked(channel, reason);
+    }
+    return entry;
+  }
+
+  /** Returns a message at the position of {@code original}, for its recipients that lack it. */
+  OutboxEntry createResend(OutboxEntry original) {
+    Channel channel = channels.get(original.channel.id);
+    OutboxEntry entry =
+        createMessage(channel, (int) (original.getExpirySeconds() - original.getCreatedSeconds()));
+    if (original.getState(clock.getWallSeconds()) == SentMessage.State.CANCELLED) {
+      return entry;
+    }
+    GroupProgress previous = original.getProgress();
+    GroupProgress progress = new GroupProgress();
+    for (int index : previous.listRecipients()) {
+      if (previous.isDelivered(index) || entry.getProgress().isRecipient(index)) {
+        progress.addRecipient(index);
+      }
+      if (previous.isDelivered(index)) {
+        progress.markAnswered(index, true);
+      }
+    }
+    if (progress.listOutstanding().length == 0) {
+      throw MessageComposer.createBlocked(
+          channel, "each present member that it was for has the message");
+    }
+    progress.orderKey = previous.orderKey;
+    entry.progress = progress;
+    entry.repeatMessage(original);
+    // A list's shared envelopes would also go to the members that have the message.
+    entry.getTransmission().sessionId = progress.getDeliveredCount() > 0 ? ListSender.SEALED : 0;
+    return entry;
+  }
+
+  /** Gives {@code entry} a position unless it has one, and stores it; or refuses. */
+  void submit(OutboxEntry entry, byte[] text) {
+    Channel channel = entry.channel;
+    GroupProgress progress = entry.getProgress();
+    int entryCount = 1 + (channel.isTeam() ? progress.listOutstanding().length : 0);
+    outbox.requireSpace(entryCount, entryCount * text.length + progress.getMaxEncodedBytes());
+    if (channel.isTeam()) {
+      progress.orderKey = progress.orderKey != 0 ? progress.orderKey : selectOrderKey(channel);
+      do {
+        entry.messageId = random.nextLong();
+      } while (!outbox.isIdAvailable(entry.messageId));
+    } else {
+      store.requireSpace(lists.getStagedBytes(channel));
+      if (entry.sequence == 0) {
+        channel.sendOrder.assignNext(entry);
+      }
+      for (entry.messageId = ListSender.computeMessageId(entry, text);
+          !outbox.isIdAvailable(entry.messageId);
+          entry.messageId = ListSender.computeMessageId(entry, text)) {
+        entry.setLifetime(entry.getCreatedSeconds() - 1, entry.getExpirySeconds() - 1);
+      }
+    }
+    outbox.save(entry, text);
+    channels.save(channel);
+    channels.markChanged(channel);
+  }
+
+  /** Seals what a pending message lacks, and stops it for those who are no longer members. */
+  void advance(OutboxEntry entry) {
+    Channel channel = entry.channel;
+    Group group = channel.getGroup();
+    GroupProgress progress = entry.getProgress();
+    if (group.isCatchingUp()) {
+      // The copies from the backup may be for members that were removed since.
+      new ArrayList<>(progress.copies.values()).forEach(outbox::remove);
+      return;
+    }
+    if (group.announceOnly
+        && (entry.getTransmission().sessionId == 0 || coversCutOffDevice(entry))) {
+      lists.seal(entry);
+    }
+    boolean changed = progress.awaitsRoster && addLearnedRecipients(entry);
+    for (OutboxEntry copy : new ArrayList<>(progress.copies.values())) {
+      int index = group.findIndex(copy.channel.id);
+      if (index < 0
+          || !canSendTo(group, group.members.get(index))
+          || !group.members.get(index).matches(copy.channel)) {
+        outbox.remove(copy);
+      }
+    }
+    for (int index : progress.listOutstanding()) {
+      GroupMember member = group.members.get(index);
+      Channel contact = notices.findRecipient(channel, member);
+      if (!canSendTo(group, member)) {
+        changed |= (!isRecipient(member) || member.isActive()) && progress.dropRecipient(index);
+      } else if (contact != null
+          && !progress.copies.containsKey(contact.id)
+          && (!progress.isCovered(index)
+              || resender.getOverdueSeconds(entry, contact) <= clock.getNowSeconds())) {
+        sendCopy(entry, index, contact);
+      }
+    }
+    if (changed) {
+      outbox.saveProgress(entry);
+    }
+  }
+
+  /** Returns the members' states of a message, or the one of a direct message. */
+  List<SentMessage.Recipient> listRecipients(OutboxEntry entry) {
+    SentMessage.State state = entry.getState(clock.getWallSeconds());
+    Group group = entry.channel.group;
+    List<SentMessage.Recipient> recipients = new ArrayList<>();
+    if (entry.progress == null || group == null) {
+      recipients.add(new SentMessage.Recipient(entry.channel.id, entry.channel.name, state));
+      return recipients;
+    }
+
+    for (int index : entry.progress.listRecipients()) {
+      long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
+      Channel contact = channels.find(contactId);
+      recipients.add(
+          new SentMessage.Recipient(
+              contactId,
+              contact == null ? "" : contact.name,
+              entry.progress.getState(index, state)));
+    }
+    return recipients;
+  }
+
+  private void sendCopy(OutboxEntry entry, int index, Channel contact) {
+    byte[] text = entry.readText(store);
+    store.commitIfStagingIsFull();
+    if (entry.channel.isTeam() ? outbox.reserveSpace(1, text.length) : notices.reserveEntry()) {
+      entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
+      OutboxEntry copy = entry.createCopy(contact);
+      // The copy must not claim to be new to a restored member that an earlier one has reached.
+      copy.getTransmission().loaded =
+          entry.getTransmission().loaded
+              || entry.getProgress().getState(index, SentMessage.State.SENT)
+                  == SentMessage.State.SENT;
+      transmitter.enqueue(copy, text);
+    }
+  }
+
+  /** A device that is cut off must get no message that has not left. */
+  private boolean coversCutOffDevice(OutboxEntry entry) {
+    List<GroupMember> members = entry.channel.getGroup().members;
+    return !entry.hasAnyFlag(OutboxEntry.LEFT)
+        && Arrays.stream(entry.getProgress().listOutstanding())
+            .filter(entry.getProgress()::isCovered)
+            .anyMatch(index -> notices.findRecipient(entry.channel, members.get(index)) == null);
+  }
+
+  /**
+   * Adds those who were members when this node was invited, and whose entries have arrived since.
+   */
+  private boolean addLearnedRecipients(OutboxEntry entry) {
+    Group team = entry.channel.getGroup();
+    GroupProgress progress = entry.getProgress();
+    int previousCount = progress.getRecipientCount();
+    for (int index = 0; index < team.members.size(); index++) {
+      RosterEntry member = team.members.get(index).getEntry();
+      if (member != null
+          && isRecipient(team.members.get(index))
+          && member.version() <= team.expectedVersion) {
+        progress.addRecipient(index);
+      }
+    }
+    progress.awaitsRoster = !team.isRosterComplete();
+    return !progress.awaitsRoster || progress.getRecipientCount() > previousCount;
+  }
+
+  /** What this node wrote before it left still goes out. */
+  private boolean canSendTo(Group group, GroupMember member) {
+    return group.membership != Contact.Membership.REMOVED
+        && member.isActive()
+        && isRecipient(member);
+  }
+
+  private boolean isRecipient(GroupMember member) {
+    Channel contact = channels.find(member.contactId);
+    return member.isCurrent()
+        && member.contactId != GroupMember.SELF_ID
+        && (contact == null || !contact.removed);
+  }
+
+  private long selectOrderKey(Channel team) {
+    long latestKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
+    for (InboxEntry entry : inbox.entries.select(candidate -> team.equals(candidate.group))) {
+      latestKey = Math.max(latestKey, entry.orderKey);
+    }
+    for (OutboxEntry entry : outbox.entries.select(candidate -> team.equals(candidate.channel))) {
+      latestKey = Math.max(latestKey, entry.getProgress().orderKey);
+    }
+    return TeamOrder.selectKey(latestKey, clock.getWallSeconds(), identity.getPublicKey());
+  }
+
+  private static @Nullable String findBlockReason(Channel channel, GroupProgress progress) {
+    Group group = channel.getGroup();
+    if (!group.isActive()) {
+      return group.membership == Contact.Membership.LEFT
+          ? "this node has left it"
+          : "its creator has removed this node";
+    }
+    if (channel.referral != null) {
+      return "accept its invitation first";
+    }
+    if (group.announceOnly && !group.isOwned()) {
+      return "only its creator writes to it";
+    }
+    return progress.getRecipientCount() == 0 ? "it has no other members" : null;
+  }
+}

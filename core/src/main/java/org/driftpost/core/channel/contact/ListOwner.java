@@ -1,0 +1,264 @@
+package org.driftpost.core.channel.contact;
+
+import com.carrotsearch.hppc.LongHashSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** The members and the key of a list that this node created. The caller saves the group. */
+public final class ListOwner {
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Channels channels;
+  private final Outbox outbox;
+  private final GroupNotices notices;
+
+  public ListOwner(
+      NodeClock clock,
+      RandomSource random,
+      Channels channels,
+      Outbox outbox,
+      GroupNotices notices) {
+    this.clock = clock;
+    this.random = random;
+    this.channels = channels;
+    this.outbox = outbox;
+    this.notices = notices;
+  }
+
+  /** Identifies the device of a contact; 0 if it must not be given a key now. */
+  static int computeDeviceHash(@Nullable Channel contact) {
+    return contact == null || contact.session.rootKey == null
+        ? 0
+        : (int) Fields.hash64(contact.session.rootKey) | 1;
+  }
+
+  void setMembers(Channel channel, Set<Channel> contacts) {
+    Group list = channel.getGroup();
+    Set<Channel> added = new LinkedHashSet<>(contacts);
+    list.members.forEach(member -> added.remove(channels.find(member.contactId)));
+    added.forEach(contact -> list.addMember(contact.id).setActive(false));
+    for (GroupMember member : list.members) {
+      boolean selected = contacts.contains(channels.find(member.contactId));
+      if (selected && !member.isActive()) {
+        admit(list, member);
+      } else if (!selected && member.isActive()) {
+        remove(member);
+      }
+    }
+  }
+
+  /** Drops the key if a device has it that is no longer a member's, and marks what is due. */
+  void updateMembers(Channel channel) {
+    Group list = channel.getGroup();
+    for (GroupMember member : list.members) {
+      Channel contact = channels.find(member.contactId);
+      if (contact == null || contact.removed) {
+        member.setActive(false);
+        member.removeDueItems(item -> true);
+      }
+      if (member.term == 0 && member.isActive()) {
+        // Release 0.2.0 added it.
+        member.term = list.takeVersion(clock.getNowSeconds(), random);
+      }
+      boolean cutOff =
+          member.deviceHash != 0
+              && member.deviceHash != computeDeviceHash(notices.findRecipient(channel, member));
+
+      if (cutOff || (member.deviceHash != 0 && (!member.isActive() || list.sendChain == null))) {
+        dropKey(channel);
+      }
+      if (contact != null && member.detectDataLoss(contact.session)) {
+        uncover(channel, member);
+        repeatNotices(list, member);
+      }
+      if (contact != null && member.zones != contact.zones.peer) {
+        if (member.zones != Zones.UNKNOWN && !Zones.coversAll(member.zones, contact.zones.peer)) {
+          uncover(channel, member);
+        }
+        member.zones = contact.zones.peer;
+      }
+    }
+    distributeKey(channel);
+  }
+
+  /** Returns the key for the next message, which is new if the last one was dropped. */
+  SendChain requireKey(Channel channel) {
+    Group list = channel.getGroup();
+    if (list.sendChain == null) {
+      int firstEpoch = Epochs.getEpoch(clock.getConfirmedSeconds()) - 1;
+      list.sendChain =
+          new SendChain(
+              KeyChain.createRatcheted(
+                  random.nextBytes(Fields.KEY_BYTES), "driftpost list", firstEpoch));
+      list.keyId = random.nextInt(Integer.MAX_VALUE);
+      list.keyVersion = list.takeVersion(clock.getNowSeconds(), random);
+      list.members.forEach(member -> member.firstEpoch = 0);
+      distributeKey(channel);
+    }
+    return Objects.requireNonNull(list.sendChain);
+  }
+
+  byte[] encodeItem(Channel channel, GroupMember member, int item) {
+    Group list = channel.getGroup();
+    if (item == GroupNotices.LIST_STATUS) {
+      return ListSubscriber.encodeStatus(list, member.term, true);
+    }
+    ByteBuffer output =
+        GroupNotices.startNotice(GroupNotices.LIST_KEY, list.id).putLong(member.term);
+    GroupNotices.putName(output, channel.name);
+    output.put(Ed25519.generatePublicKey(list.signatureKey));
+    output.putLong(channel.sendOrder.stream).putInt(channel.sendOrder.lastSequence);
+    SendChain chain = item < 0 ? list.sendChain : null;
+    output.putLong(chain == null ? 0 : list.keyVersion);
+    if (chain != null) {
+      chain
+          .keys
+          .copyFrom(Math.max(member.firstEpoch, chain.keys.getFirstEpoch()))
+          .encode(output.putInt(list.keyId));
+    }
+    Fields.putLongList(output, selectEndedTerms(list, (output.remaining() - 1) / Long.BYTES));
+    return Fields.toArray(output);
+  }
+
+  void handleHeaderRequest(Channel sender, Group list) {
+    int index = list.findIndex(sender.id);
+    if (index >= 0 && list.members.get(index).getDueItems().length == 0) {
+      repeatNotices(list, list.members.get(index));
+    }
+  }
+
+  /** Applies a member's leave, and what it remembers of removals that a restore has undone. */
+  void handleStatus(Channel sender, Channel channel, ByteBuffer input) {
+    Group list = channel.getGroup();
+    long term = input.getLong();
+    boolean ended = input.get() != 0;
+    LongHashSet endedTerms = LongHashSet.from(Fields.getLongList(input));
+    int index = list.findIndex(sender.id);
+    if (index < 0) {
+      if (!ended) {
+        notices.send(
+            sender,
+            list.id,
+            GroupNotices.LIST_STATUS,
+            () -> ListSubscriber.encodeStatus(list, term, true));
+      }
+      return;
+    }
+    GroupMember reporter = list.members.get(index);
+    for (GroupMember member : list.members) {
+      if (!reporter.answered && member.isActive() && endedTerms.contains(member.term)) {
+        remove(member);
+      }
+    }
+    reporter.answered = true;
+    // A member of release 0.2.0 does not know its term.
+    if (ended && (term >= reporter.term || term == 0)) {
+      reporter.setActive(false);
+      reporter.removeDueItems(item -> true);
+    } else if (!ended && !reporter.isActive()) {
+      remove(reporter);
+    }
+    reporter.term = Math.max(reporter.term, term);
+    channels.markChanged(channel);
+  }
+
+  private void admit(Group list, GroupMember member) {
+    member.setActive(true);
+    member.term = Math.max(member.term + 1, list.takeVersion(clock.getNowSeconds(), random));
+    member.removeDueItems(item -> true);
+    notices.repeat(list, member, GroupNotices.INVITATION);
+    SendChain chain = list.sendChain;
+    if (chain != null) {
+      // Today's key would open today's earlier messages. Until tomorrow it gets copies instead.
+      int epoch = chain.getEpoch(clock.getNowSeconds());
+      member.firstEpoch = chain.getCount(AddressSpace.pack(epoch, 0)) == 0 ? epoch : epoch + 1;
+    }
+  }
+
+  private void remove(GroupMember member) {
+    member.setActive(false);
+    member.removeDueItems(item -> true);
+    member.addDueItem(GroupNotices.LIST_STATUS);
+  }
+
+  private void repeatNotices(Group list, GroupMember member) {
+    notices.repeat(
+        list,
+        member,
+        !member.isActive()
+            ? GroupNotices.LIST_STATUS
+            : member.deviceHash != 0 ? list.getKeyItem() : GroupNotices.INVITATION);
+  }
+
+  /** The record must name each device before that device can have the key. */
+  private void distributeKey(Channel channel) {
+    Group list = channel.getGroup();
+    for (GroupMember member : list.members) {
+      if (list.sendChain != null && member.isActive() && member.deviceHash == 0) {
+        member.deviceHash = computeDeviceHash(notices.findRecipient(channel, member));
+        if (member.deviceHash != 0) {
+          member.removeDueItems(item -> true);
+          member.addDueItem(list.getKeyItem());
+        }
+      }
+    }
+  }
+
+  private void dropKey(Channel channel) {
+    Group list = channel.getGroup();
+    list.sendChain = null;
+    for (GroupMember member : list.members) {
+      Channel contact = channels.find(member.contactId);
+      if (contact != null && member.isDue(list.getKeyItem())) {
+        member.removeDueItems(item -> item < 0);
+        if (notices.findPending(contact, list.id, list.getKeyItem()) == null) {
+          member.addDueItem(GroupNotices.INVITATION);
+          uncover(channel, member);
+        }
+      }
+      member.deviceHash = 0;
+    }
+  }
+
+  private void uncover(Channel channel, GroupMember member) {
+    int index = channel.getGroup().members.indexOf(member);
+    for (OutboxEntry entry : channel.pendingMessages) {
+      if (outbox.isPending(entry) && entry.getProgress().isCovered(index)) {
+        entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
+        outbox.saveProgress(entry);
+      }
+    }
+  }
+
+  /** Each member gets a random part, so that together they remember more than one notice holds. */
+  private long[] selectEndedTerms(Group list, int maxCount) {
+    long[] terms =
+        list.members.stream()
+            .filter(member -> !member.isActive() && member.term != 0)
+            .mapToLong(member -> member.term)
+            .toArray();
+    int start = random.nextInt(terms.length + 1);
+    long[] selected = new long[Math.min(maxCount, terms.length)];
+    Arrays.setAll(selected, index -> terms[(start + index) % terms.length]);
+    return selected;
+  }
+}

@@ -1,0 +1,134 @@
+package org.driftpost.core.channel.contact;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** This node's membership of other nodes' lists. The caller saves the group. */
+public final class ListSubscriber {
+  /** What one status notice holds. */
+  private static final int MAX_ENDED_TERMS = 26;
+
+  private final NodeClock clock;
+  private final Channels channels;
+  private final Referrals referrals;
+  private final GroupNotices notices;
+
+  public ListSubscriber(
+      NodeClock clock, Channels channels, Referrals referrals, GroupNotices notices) {
+    this.clock = clock;
+    this.channels = channels;
+    this.referrals = referrals;
+    this.notices = notices;
+  }
+
+  /** Tells an owner that has restored a backup what it may have forgotten. */
+  void markDueItems(Group list) {
+    Channel owner = channels.find(list.ownerId);
+    if (owner != null && getOwner(list).detectDataLoss(owner.session)) {
+      reportStatus(list);
+    }
+  }
+
+  void reportStatus(Group list) {
+    notices.repeat(list, getOwner(list), GroupNotices.LIST_STATUS);
+  }
+
+  byte[] encodeItem(Channel channel, GroupMember owner, int item) {
+    return encodeStatus(channel.getGroup(), owner.term, !channel.getGroup().isActive());
+  }
+
+  static byte[] encodeStatus(Group list, long term, boolean ended) {
+    ByteBuffer output = GroupNotices.startNotice(GroupNotices.LIST_STATUS, list.id);
+    Fields.putLongList(output.putLong(term).put((byte) (ended ? 1 : 0)), list.endedTerms);
+    return Fields.toArray(output);
+  }
+
+  /** Applies an invitation or a key. {@code known} is null if the list is new to this node. */
+  void handleKey(Channel sender, @Nullable Channel known, long id, ByteBuffer input) {
+    long term = input.getLong();
+    String name = GroupNotices.toValidName(Fields.getString(input), "list");
+    byte[] signatureKey = Fields.getBytes(input, Ed25519.KEY_BYTES);
+    long stream = input.getLong() & Generations.MAX;
+    int lastSequence = input.getInt() & Packet.MAX_SEQUENCE;
+    long keyVersion = input.getLong();
+    int keyId = keyVersion == 0 ? 0 : input.getInt();
+    KeyChain keys = keyVersion == 0 ? null : KeyChain.decode(input);
+    long[] endedTerms = Fields.getLongList(input);
+    Channel channel =
+        known != null ? known : referrals.addGroup(sender, name, new Group(true, sender.id, id, 0));
+    if (channel == null) {
+      return;
+    }
+    Group list = channel.getGroup();
+    GroupMember owner = getOwner(list);
+    if (!list.isActive() && term <= owner.term) {
+      owner.addDueItem(GroupNotices.LIST_STATUS);
+      return;
+    }
+    if (known == null || !list.isActive() || (term > owner.term && owner.term != 0)) {
+      // The messages from before this membership are not missing.
+
+      channel.receiveOrder.markWritten(stream, lastSequence);
+      channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
+    }
+    referrals.setMembership(channel, Contact.Membership.ACTIVE, sender, name);
+    owner.term = Math.max(owner.term, term);
+    list.signatureKey = signatureKey;
+    list.endedTerms =
+        LongStream.concat(Arrays.stream(endedTerms), Arrays.stream(list.endedTerms))
+            .distinct()
+            .limit(MAX_ENDED_TERMS)
+            .toArray();
+    if (keys != null) {
+      addKey(channel, keyVersion, keyId, keys);
+    }
+    channels.save(channel);
+  }
+
+  /** Applies this node's removal. */
+  void handleStatus(Channel sender, Channel channel, ByteBuffer input) {
+    GroupMember owner = getOwner(channel.getGroup());
+    long term = input.getLong();
+    if (term >= owner.term) {
+      owner.term = term;
+      if (channel.getGroup().isActive()) {
+        referrals.setMembership(channel, Contact.Membership.REMOVED, sender, "");
+      }
+    }
+  }
+
+  /** Notices may arrive in any order, and the highest version is the key that is in use. */
+  private void addKey(Channel channel, long keyVersion, int keyId, KeyChain keys) {
+    Group list = channel.getGroup();
+    channel.session.addReceiveChain(ReceiveChain.Kind.LIST, keyId, keys);
+    if (keyVersion >= list.keyVersion) {
+      list.keyVersion = keyVersion;
+      list.keyId = keyId;
+    }
+    for (ReceiveChain chain : channel.session.receiveChains) {
+      if (chain.sessionId != list.keyId) {
+        chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + 1);
+      }
+    }
+    channels.markRekeyed(channel);
+  }
+
+  private static GroupMember getOwner(Group list) {
+    return list.members.get(0);
+  }
+}

@@ -1,0 +1,272 @@
+package org.driftpost.core.channel.contact;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.mailbox.Inbox;
+import org.driftpost.core.channel.protocol.MessageHandler;
+import org.driftpost.core.channel.protocol.PacketHandler;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.DeviceRestriction;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Groups;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes each message and notice on a contact's channel to its conversation or its handler. One for
+ * a group is shown in that group or nowhere, and is acknowledged only once it has had its effect.
+ */
+public final class MessageRouter implements PacketHandler {
+  /** A pending contact or group. */
+  private static final int MAX_ADDED_BYTES = 2048;
+
+  private final ChannelStore store;
+  private final Counters counters;
+  private final Channels channels;
+  private final Groups groups;
+  private final Inbox inbox;
+  private final MessageHandler messages;
+  private final HeldPackets held;
+  private final Referrals referrals;
+  private final TeamRosters rosters;
+  private final TeamSync teams;
+  private final ListOwner listOwner;
+  private final ListSubscriber subscriber;
+  private final GroupNotices notices;
+
+  public MessageRouter(
+      ChannelStore store,
+      Counters counters,
+      Channels channels,
+      Groups groups,
+      Inbox inbox,
+      MessageHandler messages,
+      HeldPackets held,
+      Referrals referrals,
+      TeamRosters rosters,
+      TeamSync teams,
+      ListOwner listOwner,
+      ListSubscriber subscriber,
+      GroupNotices notices) {
+    this.store = store;
+    this.counters = counters;
+    this.channels = channels;
+    this.groups = groups;
+    this.inbox = inbox;
+    this.messages = messages;
+    this.held = held;
+    this.referrals = referrals;
+    this.rosters = rosters;
+    this.teams = teams;
+    this.listOwner = listOwner;
+    this.subscriber = subscriber;
+    this.notices = notices;
+  }
+
+  @Override
+  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
+    Channel sender = chain.channel;
+    Outcome outcome = route(sender, packet);
+    Channel channel = findGroup(sender, packet);
+    if (channel != null && channel.isTeam() && packet.group != null) {
+      teams.handleDigest(channel.getGroup(), sender, packet.group.digest());
+      groups.requestScan();
+    }
+    if (outcome != null) {
+      if (GroupNotices.isGroupNotice(packet)) {
+        releaseHeld();
+      }
+      return outcome;
+    }
+    if (!held.add(sender, packet)) {
+      return Outcome.DEFERRED;
+    }
+    if (isListStatus(packet)) {
+      // It matters only until any earlier invitation has expired, so it need not come again.
+      return messages.deliver(sender, null, packet);
+    }
+    long groupId = getGroupId(packet);
+    if (groupId != 0 && (channel == null || channel.getGroup().signatureKey.length == 0)) {
+      notices.send(
+          sender,
+          groupId,
+          GroupNotices.HEADER_REQUEST,
+          () -> Fields.toArray(GroupNotices.startNotice(GroupNotices.HEADER_REQUEST, groupId)));
+    } else if (channel != null && !channel.isTeam() && !channel.getGroup().isOwned()) {
+      channel.getGroup().members.get(0).addDueItem(GroupNotices.LIST_STATUS);
+      groups.requestScan();
+    }
+    return Outcome.REFUSED;
+  }
+
+  /** Stages the effect of each held packet that has become valid. */
+  void releaseHeld() {
+    // One packet can make an earlier one valid.
+    boolean released = true;
+    while (released) {
+      released = held.release(this::releasePacket);
+    }
+  }
+
+  private boolean releasePacket(Channel sender, Packet packet) {
+    Outcome outcome = store.reserveSpace(0) ? route(sender, packet) : null;
+    if (outcome != null) {
+      channels.save(sender);
+    }
+    return outcome != null && outcome != Outcome.DEFERRED;
+  }
+
+  /** Returns null, with nothing changed, if the packet is not valid yet. */
+  private @Nullable Outcome route(Channel sender, Packet packet) {
+    Channel channel = findGroup(sender, packet);
+    if (inbox.find(sender, packet.messageId) != null
+        && getGroupId(packet) != 0
+        && !isListStatus(packet)) {
+      // Only the receipt is missing. A sequence number is the list's, and not the contact's.
+      packet.sequence = 0;
+      packet.stream = 0;
+      return messages.deliver(sender, null, packet);
+    }
+    if (packet.group != null) {
+      return channel != null && mayWrite(sender, channel, packet)
+          ? deliver(sender, channel, packet)
+          : null;
+    }
+    if (GroupNotices.isGroupNotice(packet)) {
+      return routeGroupNotice(sender, channel, packet);
+    }
+    if (sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
+      return null;
+    }
+    boolean isNewNotice =
+        packet.kind == Packet.Kind.NOTICE && inbox.find(sender, packet.messageId) == null;
+    if (isNewNotice && !store.reserveSpace(MAX_ADDED_BYTES)) {
+      return Outcome.DEFERRED;
+    }
+    Outcome outcome = messages.deliver(sender, null, packet);
+    if (isNewNotice && outcome == Outcome.APPLIED && !referrals.applyNotice(sender, packet.body)) {
+      counters.add(Counter.PROTOCOL_ERRORS, 1);
+    }
+    return outcome;
+  }
+
+  private Outcome deliver(Channel sender, Channel channel, Packet packet) {
+    if (channel.isTeam()) {
+      packet.stream = 0;
+      packet.sequence = 0;
+      return messages.deliver(sender, channel, packet);
+    }
+    Outcome outcome = messages.deliver(sender, channel, packet);
+    channels.save(channel);
+    return outcome;
+  }
+
+  /**
+   * A group's notice changes nothing when it is repeated, so it is applied also after a restore.
+   */
+  private @Nullable Outcome routeGroupNotice(
+      Channel sender, @Nullable Channel known, Packet packet) {
+    int code = packet.body[0];
+    boolean isListNotice = code == GroupNotices.LIST_KEY || code == GroupNotices.LIST_STATUS;
+    if ((code == GroupNotices.ENTRY && (known == null || known.getGroup().signatureKey.length == 0))
+        || (code == GroupNotices.LIST_STATUS && known == null)
+        || (isListNotice && sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED))) {
+      return null;
+    }
+    if (!store.reserveSpace(
+        MAX_ADDED_BYTES + (known == null ? 0 : known.getGroup().getMaxEncodedBytes(1)))) {
+      return Outcome.DEFERRED;
+    }
+    try {
+      ByteBuffer input = ByteBuffer.wrap(packet.body, 1, packet.body.length - 1);
+      long id = input.getLong();
+      if (known == null ? !isListNotice : known.isTeam()) {
+        applyTeamNotice(sender, known, code, id, input);
+      } else {
+        applyListNotice(sender, known, code, id, input);
+      }
+    } catch (BufferUnderflowException malformed) {
+      counters.add(Counter.PROTOCOL_ERRORS, 1);
+    }
+    groups.requestScan();
+    Channel channel = findGroup(sender, packet);
+    return channel == null || channel.getGroup().save(store, channel)
+        ? messages.deliver(sender, null, packet)
+        : Outcome.DEFERRED;
+  }
+
+  private void applyTeamNotice(
+      Channel sender, @Nullable Channel channel, int code, long id, ByteBuffer input) {
+    if (code == GroupNotices.INVITATION || code == GroupNotices.HEADER) {
+      teams.handleHeader(sender, channel, id, code == GroupNotices.INVITATION, input);
+    } else if (channel != null && code == GroupNotices.ENTRY) {
+      teams.handleEntry(sender, channel, input);
+      referrals.setMembership(
+          channel, rosters.updateMembership(channel.getGroup()), sender, "team");
+    } else if (channel != null && code == GroupNotices.HEADER_REQUEST) {
+      teams.handleHeaderRequest(sender, channel.getGroup());
+    } else if (channel != null
+        && (code == GroupNotices.INVENTORY || code == GroupNotices.INVENTORY_REPLY)) {
+      teams.handleInventory(
+          sender, channel.getGroup(), code == GroupNotices.INVENTORY_REPLY, input);
+    }
+  }
+
+  private void applyListNotice(
+      Channel sender, @Nullable Channel channel, int code, long id, ByteBuffer input) {
+    boolean owned = channel != null && channel.getGroup().isOwned();
+    if (code == GroupNotices.LIST_KEY && !owned) {
+      subscriber.handleKey(sender, channel, id, input);
+    } else if (channel != null && code == GroupNotices.LIST_STATUS && !owned) {
+      subscriber.handleStatus(sender, channel, input);
+    } else if (channel != null && code == GroupNotices.LIST_STATUS) {
+      listOwner.handleStatus(sender, channel, input);
+    } else if (channel != null && code == GroupNotices.HEADER_REQUEST && owned) {
+      listOwner.handleHeaderRequest(sender, channel.getGroup());
+    }
+  }
+
+  /** What a member wrote before this node learned that it has left is still shown. */
+  private static boolean mayWrite(Channel sender, Channel channel, Packet packet) {
+    Group group = channel.getGroup();
+    if (group.announceOnly) {
+      return group.ownerId == sender.id
+          && group.membership != Contact.Membership.LEFT
+          && !sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
+    }
+    GroupMember member = group.findMember(candidate -> candidate.matches(sender));
+    RosterEntry entry = member == null ? null : member.getEntry();
+    return group.isActive()
+        && member != null
+        && sender.session.peerStaticKey != null
+        && (member.isActive()
+            || (entry != null && entry.isLeave() && packet.createdSeconds <= member.term));
+  }
+
+  private @Nullable Channel findGroup(Channel sender, Packet packet) {
+    long groupId = getGroupId(packet);
+    return groupId == 0 ? null : groups.find(groupId, sender);
+  }
+
+  private static boolean isListStatus(Packet packet) {
+    return GroupNotices.isGroupNotice(packet) && packet.body[0] == GroupNotices.LIST_STATUS;
+  }
+
+  /** Returns 0 unless the packet is for a group. */
+  private static long getGroupId(Packet packet) {
+    if (packet.group != null) {
+      return packet.group.groupId();
+    }
+    return GroupNotices.isGroupNotice(packet) ? Pack.bigEndianToLong(packet.body, 1) : 0;
+  }
+}

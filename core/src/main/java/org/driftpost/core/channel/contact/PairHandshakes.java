@@ -1,0 +1,166 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.Objects;
+import org.driftpost.core.channel.protocol.HandshakeHandler;
+import org.driftpost.core.channel.protocol.Handshaker;
+import org.driftpost.core.channel.protocol.PacketHandler;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.DeviceRestriction;
+import org.driftpost.core.channel.state.HandshakeKeys;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.StaticKeys;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
+
+/**
+ * Connects two devices that know each other's static keys, with no invitation. Each side that lacks
+ * the channel starts a first handshake, and each contact listens for one, so it does not matter
+ * which of them has removed the other, restored an older backup, or joined a team first.
+ */
+public final class PairHandshakes implements PacketHandler {
+  private final ChannelStore store;
+  private final Identity identity;
+  private final ZoneResolver zones;
+  private final Channels channels;
+  private final Handshaker handshaker;
+  private final HandshakeHandler handshakes;
+  private final ContactDevices devices;
+
+  public PairHandshakes(
+      ChannelStore store,
+      Identity identity,
+      ZoneResolver zones,
+      Channels channels,
+      Handshaker handshaker,
+      HandshakeHandler handshakes,
+      ContactDevices devices) {
+    this.store = store;
+    this.identity = identity;
+    this.zones = zones;
+    this.channels = channels;
+    this.handshaker = handshaker;
+    this.handshakes = handshakes;
+    this.devices = devices;
+  }
+
+  /** Returns what stands for an invitation of the device with {@code staticKey}. */
+  Invitation createInvitation(byte[] staticKey, int zone) {
+    return createInvitation(staticKey, zone, identity.getPublicKey());
+  }
+
+  static boolean isValid(byte[] staticKey, int zone) {
+    return zone != Zones.NONE && Invitation.isValidKey(staticKey);
+  }
+
+  /** Starts the channel over, with a handshake that is due now. The caller saves the channel. */
+  void connect(Channel channel, byte[] staticKey, int zone) {
+    devices.resetSession(channel);
+    channel.zones.announced = zones.getOwnZones();
+    handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
+    channel.session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
+    listen(channel);
+  }
+
+  /** Adds the chain to each contact whose static key has become known. */
+  void listenToAll() {
+    for (Channel channel : channels.getAll()) {
+      if (channel.session.peerStaticKey != null
+          && channel.session.getState() != Session.State.NONE
+          && !channel.session.isStopped()
+          && channel.session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null) {
+        store.commitIfStagingIsFull();
+        if (store.reserveSpace(0)) {
+          listen(channel);
+          channels.save(channel);
+        }
+      }
+    }
+  }
+
+  @Override
+  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
+    Channel channel = chain.channel;
+    Session session = channel.session;
+    int zone = Zones.getHome(packet.senderZones);
+    if (packet.kind != Packet.Kind.HANDSHAKE || zone == Zones.NONE) {
+      return Outcome.REFUSED;
+    }
+    byte[] key = Objects.requireNonNull(session.peerStaticKey);
+    long sessionId = HandshakeKeys.getSessionId(packet.body);
+    PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
+    PendingHandshake own = session.findHandshake(ReceiveChain.Kind.INVITATION);
+    if (reply != null && reply.sessionId == sessionId) {
+      handshaker.queueHandshake(session, reply);
+    } else if (packet.sealedSeconds <= channel.zones.peerSeconds
+        || session.findReceiveChain(ReceiveChain.Kind.EARLY, sessionId) != null) {
+      // The device has used this channel since, by its own clock.
+      return Outcome.REFUSED;
+    } else if (own != null
+        && isConnecting(channel)
+        && StaticKeys.isLower(identity.getPublicKey(), key)) {
+      // Of two crossed handshakes, that of the lower key goes on.
+      channel.zones.peer = packet.senderZones;
+      handshaker.queueHandshake(session, own);
+    } else if (session.recoveryKeys.acceptsRoot()) {
+      return answer(channel, key, packet);
+    } else if (channel.restriction == null
+        || (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)
+            && channel.restriction.sourceId() != sessionId)) {
+      // The static key alone must not do what a backup of that age cannot do by a recovery.
+      channel.restriction =
+          new DeviceRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED, sessionId, key, zone);
+      channels.markChanged(channel);
+    }
+    return Outcome.APPLIED;
+  }
+
+  /** Returns whether the channel's first handshake is one of this kind. */
+  boolean isConnecting(Channel channel) {
+    Session session = channel.session;
+    return session.peerStaticKey != null
+        && session.acceptedInvitationHash
+            == Fields.hash64(createInvitation(session.peerStaticKey, 0).secret());
+  }
+
+  private Outcome answer(Channel channel, byte[] key, Packet packet) {
+    devices.resetSession(channel);
+    Session session = channel.session;
+    session.peerStaticKey = key;
+    channel.zones.announced = zones.getOwnZones();
+    channel.zones.peer = packet.senderZones;
+    channel.zones.peerSeconds = packet.sealedSeconds;
+    handshaker.awaitInitiation(session, createInvitation(key, 0, key));
+    Outcome outcome =
+        handshakes.handlePacket(
+            Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.INVITATION, 0)),
+            packet);
+    session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.INVITATION);
+    session.usedInvitation = null;
+    listen(channel);
+    return outcome;
+  }
+
+  private void listen(Channel channel) {
+    byte[] key = Objects.requireNonNull(channel.session.peerStaticKey);
+    channel.session.addReceiveChain(
+        ReceiveChain.Kind.PAIR, 0, createInvitation(key, 0, key).createKeyChain());
+    channels.markRekeyed(channel);
+  }
+
+  private Invitation createInvitation(byte[] staticKey, int zone, byte[] initiatorKey) {
+    byte[] secret =
+        Kdf.derive(
+            X25519.agree(identity.getPrivateKey(), staticKey), "driftpost pair", initiatorKey);
+    return new Invitation(staticKey, secret, zone, Invitation.PERMANENT, 0);
+  }
+}

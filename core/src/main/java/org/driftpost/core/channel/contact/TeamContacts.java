@@ -1,0 +1,170 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.Objects;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.DeviceRestriction;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each member of a team a contact, and connects those of an accepted team. */
+public final class TeamContacts {
+  private final ChannelStore store;
+  private final Channels channels;
+  private final Referrals referrals;
+  private final ContactDevices devices;
+  private final PairHandshakes pairs;
+  private final ContactManager contacts;
+
+  public TeamContacts(
+      ChannelStore store,
+      Channels channels,
+      Referrals referrals,
+      ContactDevices devices,
+      PairHandshakes pairs,
+      ContactManager contacts) {
+    this.store = store;
+    this.channels = channels;
+    this.referrals = referrals;
+    this.devices = devices;
+    this.pairs = pairs;
+    this.contacts = contacts;
+  }
+
+  /** Stages the changes, and refuses if there is no space or home zone. */
+  void updateContacts(Channel channel, DeviceIndex index) {
+    Group team = channel.getGroup();
+    for (GroupMember member : team.members) {
+      RosterEntry entry = member.getEntry();
+      if (entry != null && member.contactId != GroupMember.SELF_ID) {
+        store.commitIfStagingIsFull();
+        updateContact(channel, member, entry, index);
+      }
+      Channel contact = channels.find(member.contactId);
+      if (contact != null
+          && isAccepted(channel)
+          && member.isActive()
+          && ContactManager.isIntroduced(contact)) {
+        contacts.connectIntroduced(contact);
+      }
+    }
+  }
+
+  /** Declines the contacts that only this team has offered. */
+  void discardOffered(Group team) {
+    team.members.forEach(member -> discardOffered(channels.find(member.contactId)));
+  }
+
+  private void updateContact(
+      Channel channel, GroupMember member, RosterEntry entry, DeviceIndex index) {
+    Channel previous = channels.find(member.contactId);
+    if (!entry.isActive() || (previous != null && !member.matches(previous))) {
+      discardOffered(previous);
+    }
+    Channel contact = index.find(entry.staticKey());
+    boolean isNewDevice = contact == null;
+    if (isNewDevice) {
+      contact = previous != null ? previous : index.find(entry.memberId());
+    }
+    if (contact != null && contact.removed && contact.restriction == null) {
+      contact = null;
+    }
+    if (entry.isActive() && contact == null) {
+      boolean declined = member.deviceHash == hashKey(entry.staticKey()) && !isAccepted(channel);
+      contact = declined || !channel.getGroup().isActive() ? null : offer(channel, entry, index);
+    } else if (entry.isActive() && contact != null && contact.removed) {
+      if (isNewDevice || contact.name.isEmpty()) {
+        store.requireSpace(0);
+        devices.updateBlock(contact, entry.staticKey(), entry.zone(), getName(entry));
+      }
+    } else if (entry.isActive()
+        && contact != null
+        && !member.matches(contact)
+        && isAccepted(channel)) {
+      switchDevice(channel, member, contact, isNewDevice);
+      index.addCurrent(contact);
+    }
+    if (contact != null) {
+      member.deviceHash = member.matches(contact) ? hashKey(entry.staticKey()) : member.deviceHash;
+      if (member.contactId != contact.id) {
+        member.contactId = contact.id;
+        channels.markChanged(channel);
+      }
+    }
+  }
+
+  /**
+   * Follows the roster from a device that it had to the next, unless the owner knows a later one.
+   */
+  private void switchDevice(
+      Channel channel, GroupMember member, Channel contact, boolean isNewDevice) {
+    RosterEntry entry = Objects.requireNonNull(member.getEntry());
+    byte[] key = contact.session.peerStaticKey;
+    if (key == null
+        || !(member.deviceHash == hashKey(key)
+            || (isNewDevice && entry.memberId() == Fields.hash64(key)))
+        || !PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+      return;
+    }
+    contacts.prepareHandshake();
+    DeviceRestriction restriction =
+        contact.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)
+            ? contact.restriction
+            : ContactDevices.createRestriction(
+                contact, DeviceRestriction.Kind.UNCONFIRMED, channel.id);
+    devices.forgetDevice(contact);
+    contact.restriction = restriction;
+    pairs.connect(contact, entry.staticKey(), entry.zone());
+    channels.save(contact);
+  }
+
+  private @Nullable Channel offer(Channel channel, RosterEntry entry, DeviceIndex index) {
+    if (!PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
+      return null;
+    }
+    store.requireSpace(0);
+    Channel introducer = channels.find(channel.introducerId);
+    Notice introduction =
+        new Notice(
+            Notice.Type.INTRODUCTION_TO_INITIATOR,
+            pairs.createInvitation(entry.staticKey(), entry.zone()),
+            getName(entry),
+            Fields.NO_LONGS);
+    Channel contact =
+        referrals.addIntroduced(introducer == null ? channel : introducer, introduction);
+    if (contact != null) {
+      index.addCurrent(contact);
+    }
+    return contact;
+  }
+
+  private void discardOffered(@Nullable Channel contact) {
+    Invitation invitation = contact == null ? null : Referrals.findInvitation(contact);
+    if (contact != null
+        && invitation != null
+        && ContactManager.isIntroduced(contact)
+        && invitation.firstEpoch() == Invitation.PERMANENT) {
+      store.commitIfStagingIsFull();
+      contacts.remove(contact, false);
+    }
+  }
+
+  private static boolean isAccepted(Channel team) {
+    return team.referral == null && team.getGroup().isActive();
+  }
+
+  /** The creator's own entry has no name. */
+  private static String getName(RosterEntry entry) {
+    return GroupNotices.toValidName(entry.name(), "creator");
+  }
+
+  private static int hashKey(byte[] staticKey) {
+    return (int) Fields.hash64(staticKey);
+  }
+}

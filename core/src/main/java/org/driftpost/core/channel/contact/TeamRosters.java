@@ -1,0 +1,315 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.DeviceRestriction;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/** Signs and merges the entries of teams. The caller saves the group. */
+public final class TeamRosters {
+
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Identity identity;
+  private final ZoneResolver zones;
+  private final Channels channels;
+
+  public TeamRosters(
+      NodeClock clock,
+      RandomSource random,
+      Identity identity,
+      ZoneResolver zones,
+      Channels channels) {
+    this.clock = clock;
+    this.random = random;
+    this.identity = identity;
+    this.zones = zones;
+    this.channels = channels;
+  }
+
+  Group createTeam() {
+    int tag = random.nextInt(Integer.MAX_VALUE);
+    byte[] publicKey = Ed25519.generatePublicKey(derivePrivateKey(tag));
+    return new Group(false, 0, computeId(publicKey, identity.getPublicKey()), tag);
+  }
+
+  /** Nobody else can offer a team with this ID and other keys. */
+  static long computeId(byte[] signatureKey, byte[] creatorKey) {
+    return Fields.hash64(Kdf.derive(signatureKey, "driftpost team id", creatorKey));
+  }
+
+  /** Signs the creator's own entry, and one for each member that release 0.2.0 stored. */
+  void startRoster(Channel channel) {
+    Group team = channel.getGroup();
+    team.signatureKey = Ed25519.generatePublicKey(derivePrivateKey(team.tag));
+    team.creatorKey = identity.getPublicKey();
+    List<GroupMember> unsigned = new ArrayList<>(team.members);
+    sign(
+        team,
+        team.addMember(GroupMember.SELF_ID),
+        RosterEntry.Kind.DEVICE,
+        team.creatorKey,
+        Zones.getHome(zones.getOwnZones()),
+        "");
+    for (GroupMember member : unsigned) {
+      Channel contact = channels.find(member.contactId);
+      if (member.isActive() && contact != null && canJoin(contact)) {
+        admit(team, member, contact);
+      } else if (member.isActive()
+          && contact != null
+          && contact.replacedKeyHashes.length > 0
+          && !contact.removed) {
+        // Its new device is not connected yet.
+        sign(team, member, RosterEntry.Kind.DEVICE_REVOKED, new byte[Fields.KEY_BYTES], 0, "");
+      } else {
+        member.setActive(false);
+      }
+    }
+  }
+
+  static boolean canJoin(Channel contact) {
+    return contact.session.peerStaticKey != null
+        && Zones.getHome(contact.zones.peer) != Zones.NONE
+        && contact.isOpen()
+        && !contact.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
+  }
+
+  /** Returns whether the creator counts {@code contact} as a member, perhaps without a device. */
+  static boolean hasMember(Group team, Channel contact) {
+    return team.members.stream()
+        .anyMatch(member -> member.contactId == contact.id && member.isCurrent());
+  }
+
+  void setMembers(Group team, Set<Channel> contacts) {
+    for (GroupMember member : team.members) {
+      if (member.getEntry() != null
+          && member.isCurrent()
+          && member.contactId != GroupMember.SELF_ID
+          && !contacts.contains(channels.find(member.contactId))) {
+        revoke(team, member, RosterEntry.Kind.REMOVED);
+      }
+    }
+    for (Channel contact : contacts) {
+      if (!hasMember(team, contact)) {
+        int index = team.findIndex(contact.id);
+        admit(team, index < 0 ? team.addMember(contact.id) : team.members.get(index), contact);
+      }
+    }
+  }
+
+  /**
+   * Signs an entry for each member whose contact the creator has removed, or given a new device.
+   */
+  void followContacts(Group team) {
+    for (GroupMember member : team.members) {
+      RosterEntry entry = member.getEntry();
+      Channel contact = channels.find(member.contactId);
+      if (entry == null || entry.isEnded() || contact == null) {
+        continue;
+      }
+      boolean replaced = ContactDevices.wasReplaced(contact, entry.staticKey());
+      if (contact.removed) {
+        revoke(team, member, RosterEntry.Kind.REMOVED);
+      } else if (entry.isActive() && replaced && !member.matches(contact)) {
+        revoke(team, member, RosterEntry.Kind.DEVICE_REVOKED);
+      }
+      if (member.isCurrent()
+          && !member.isActive()
+          && canJoin(contact)
+          && (replaced || !member.matches(contact))) {
+        admit(team, member, contact);
+      }
+    }
+  }
+
+  /** Merges an authentic entry, and returns the member that it is about; null at the limit. */
+  @Nullable GroupMember merge(Channel channel, RosterEntry entry) {
+    Group team = channel.getGroup();
+    boolean isOwn = Arrays.equals(entry.staticKey(), identity.getPublicKey());
+    GroupMember member =
+        team.findMember(
+            other -> other.getEntry() != null && other.getEntry().memberId() == entry.memberId());
+    if (member == null) {
+      member = team.findMember(other -> isUnsigned(other, entry));
+    }
+    if (member == null && team.members.size() >= Group.MAX_TEAM_INDEXES) {
+      return null;
+    }
+    member = member != null ? member : team.addMember(0);
+    RosterEntry previous = member.getEntry();
+    team.raiseVersion(entry.version());
+    if (previous != null && !entry.supersedes(previous)) {
+      return member;
+    }
+    if (isOwn || member.contactId == GroupMember.SELF_ID) {
+      member.contactId = isOwn ? GroupMember.SELF_ID : 0;
+    }
+    setEntry(team, member, entry);
+    if (team.isOwned() && previous != null && isUndoneByLostEntry(previous, entry)) {
+      revoke(team, member, RosterEntry.Kind.REMOVED);
+    } else if (team.isOwned()) {
+      // A member that leaves may have a channel only to the creator.
+      announce(team, member);
+    }
+    if (team.isRosterComplete() && team.expectedEntryCount > 0) {
+      team.members.forEach(other -> other.setActive(other.isActive() && other.getEntry() != null));
+    }
+    channels.markChanged(channel);
+    return member;
+  }
+
+  @Nullable GroupMember findOwnMember(Group team) {
+    return team.findMember(member -> member.contactId == GroupMember.SELF_ID);
+  }
+
+  /** Signs a pending leave if this node's entry is known, and returns the resulting membership. */
+  Contact.Membership updateMembership(Group team) {
+    GroupMember own = findOwnMember(team);
+    RosterEntry entry = own == null ? null : own.getEntry();
+    if (own == null || entry == null) {
+      boolean replaced = team.expectedEntryCount > 0 && team.isRosterComplete() && team.isActive();
+      return replaced ? Contact.Membership.REMOVED : team.membership;
+    }
+    if (team.leavePending && entry.isActive()) {
+      setEntry(
+          team, own, entry.createLeave(deriveLeaveToken(team, team.creatorKey, entry.version())));
+      announce(team, own);
+    }
+    team.leavePending = false;
+    return own.isActive()
+        ? Contact.Membership.ACTIVE
+        : entry.isLeave() || team.membership == Contact.Membership.LEFT
+            ? Contact.Membership.LEFT
+            : Contact.Membership.REMOVED;
+  }
+
+  /** An entry that the creator does not know predates its restore, whatever the clocks said. */
+  private boolean isUndoneByLostEntry(RosterEntry previous, RosterEntry entry) {
+    return previous.kind() == RosterEntry.Kind.REMOVED
+        && Group.getVersionSeconds(previous.version()) >= identity.getRestoreSeconds()
+        && !entry.isEnded()
+        && entry.namedVersion() != previous.version();
+  }
+
+  private boolean isUnsigned(GroupMember member, RosterEntry entry) {
+    Channel contact = member.getEntry() == null ? channels.find(member.contactId) : null;
+    return contact != null && Arrays.equals(contact.session.peerStaticKey, entry.staticKey());
+  }
+
+  private void admit(Group team, GroupMember member, Channel contact) {
+    byte[] key = Objects.requireNonNull(contact.session.peerStaticKey);
+    sign(
+        team,
+        member,
+        RosterEntry.Kind.DEVICE,
+        key,
+        Zones.getHome(contact.zones.peer),
+        contact.name);
+    member.removeDueItems(item -> true);
+    member.addDueItem(GroupNotices.INVITATION);
+    for (GroupMember other : team.members) {
+      if (other.getEntry() != null) {
+        member.addDueItem(Group.getItem(other.getEntryHash()));
+      }
+    }
+  }
+
+  private void revoke(Group team, GroupMember member, RosterEntry.Kind kind) {
+    sign(team, member, kind, Objects.requireNonNull(member.getEntry()).staticKey(), 0, "");
+    if (kind == RosterEntry.Kind.REMOVED) {
+      member.addDueItem(Group.getItem(member.getEntryHash()));
+    }
+  }
+
+  private void sign(
+      Group team, GroupMember member, RosterEntry.Kind kind, byte[] key, int zone, String name) {
+    RosterEntry previous = member.getEntry();
+    long version = team.takeVersion(clock.getNowSeconds(), random);
+    RosterEntry entry =
+        new RosterEntry(
+            previous != null ? previous.memberId() : selectMemberId(team, member, key),
+            kind,
+            version,
+            previous == null ? 0 : previous.getLatestEnd(),
+            key,
+            zone,
+            ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES),
+            kind == RosterEntry.Kind.DEVICE
+                ? Fields.hash64(deriveLeaveToken(team, key, version))
+                : 0,
+            new byte[0],
+            new byte[0]);
+    setEntry(team, member, entry.sign(team.id, derivePrivateKey(team.tag)));
+    announce(team, member);
+    team.expectedEntryCount = Math.max(team.expectedEntryCount, team.countEntries());
+  }
+
+  /** The hash of the contact's first known device, so that a restored creator selects it again. */
+  private long selectMemberId(Group team, GroupMember member, byte[] key) {
+    Channel contact = channels.find(member.contactId);
+    long[] hashes = contact == null ? Fields.NO_LONGS : contact.replacedKeyHashes;
+    long id = hashes.length == 0 ? Fields.hash64(key) : hashes[hashes.length - 1];
+    boolean used =
+        team.findMember(other -> other.getEntry() != null && other.getEntry().memberId() == id)
+            != null;
+    return used ? random.nextLong() : id;
+  }
+
+  /** Whoever was to get the member's previous entry gets this one instead. */
+  private void setEntry(Group team, GroupMember member, RosterEntry entry) {
+    int previousItem = Group.getItem(member.getEntryHash());
+    member.setEntry(entry);
+    member.term = clock.getNowSeconds();
+    member.removeDueItems(item -> !member.isActive());
+    for (GroupMember other : team.members) {
+      if (other.isDue(previousItem)) {
+        other.removeDueItems(item -> item == previousItem);
+        other.addDueItem(Group.getItem(member.getEntryHash()));
+      }
+    }
+  }
+
+  private static void announce(Group team, GroupMember member) {
+    for (GroupMember other : team.members) {
+      if (other.isPeer()) {
+        other.addDueItem(Group.getItem(member.getEntryHash()));
+      }
+    }
+  }
+
+  /** Only the creator and that member can derive it. Revealing it is a one-time signature. */
+  private byte[] deriveLeaveToken(Group team, byte[] otherKey, long version) {
+    return Arrays.copyOf(
+        Kdf.derive(
+            X25519.agree(identity.getPrivateKey(), otherKey),
+            "driftpost team leave",
+            Pack.longToBigEndian(new long[] {team.id, version})),
+        RosterEntry.LEAVE_TOKEN_BYTES);
+  }
+
+  /** Every backup of the creator has it, also one from before the team. */
+  private byte[] derivePrivateKey(int tag) {
+    return Kdf.derive(
+        identity.getPrivateKey(), "driftpost team signature", Pack.intToBigEndian(tag));
+  }
+}

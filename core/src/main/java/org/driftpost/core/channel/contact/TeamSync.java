@@ -1,0 +1,289 @@
+package org.driftpost.core.channel.contact;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The notices that bring the rosters of a team's members to the same state. The creator sends each
+ * change, and a digest that differs starts an exchange of inventories, which repairs any loss.
+ */
+public final class TeamSync {
+  /** An inventory is a Bloom filter of the entries' hashes, with a salt against repeated misses. */
+  private static final int FILTER_BYTES_PER_ENTRY = 4;
+
+  private static final int MAX_FILTER_BYTES = 208;
+  private static final int FILTER_HASH_COUNT = 6;
+
+  /** While the creator's entries are in transit, every member would otherwise send them too. */
+  private static final int INCOMPLETE_PULL_INTERVAL_SECONDS = 6 * Epochs.HOUR_SECONDS;
+
+  private final NodeClock clock;
+  private final RandomSource random;
+  private final Identity identity;
+  private final Channels channels;
+  private final Referrals referrals;
+  private final TeamRosters rosters;
+  private final GroupNotices notices;
+
+  public TeamSync(
+      NodeClock clock,
+      RandomSource random,
+      Identity identity,
+      Channels channels,
+      Referrals referrals,
+      TeamRosters rosters,
+      GroupNotices notices) {
+    this.clock = clock;
+    this.random = random;
+    this.identity = identity;
+    this.channels = channels;
+    this.referrals = referrals;
+    this.rosters = rosters;
+    this.notices = notices;
+  }
+
+  /** Marks what a restore of this node, or of a member, has made due. */
+  void markDueItems(Group team) {
+    for (GroupMember member : team.members) {
+      Channel contact = channels.find(member.contactId);
+      if (contact != null
+          && member.detectDataLoss(contact.session)
+          && member.isActive()
+          && team.isActive()) {
+        notices.repeat(team, member, GroupNotices.HEADER);
+      }
+      if (team.isCatchingUp()
+          && team.isActive()
+          && member.isPeer()
+          && !member.answered
+          && !member.asked) {
+        member.asked = true;
+        notices.repeat(team, member, GroupNotices.INVENTORY);
+      }
+    }
+  }
+
+  byte @Nullable [] encodeItem(Channel channel, GroupMember member, int item) {
+    Group team = channel.getGroup();
+    if (item < 0) {
+      GroupMember subject = team.findMember(other -> Group.getItem(other.getEntryHash()) == item);
+      if (subject == null) {
+        member.removeDueItems(other -> other == item);
+      }
+      return subject == null ? null : encodeEntry(team, subject);
+    }
+    if (item == GroupNotices.INVENTORY_REPLY
+        && Arrays.stream(member.getDueItems()).anyMatch(other -> other < 0)) {
+      // The reply tells a restored node that it has all of this node's entries.
+      return null;
+    }
+    if (item == GroupNotices.INVENTORY || item == GroupNotices.INVENTORY_REPLY) {
+      return encodeInventory(team, item);
+    }
+    ByteBuffer output = GroupNotices.startNotice(item, team.id).putInt(team.tag);
+    Fields.putVariable(output, team.signatureKey);
+    Fields.putVariable(output, team.creatorKey);
+    output
+        .putShort((short) Math.max(team.expectedEntryCount, team.countEntries()))
+        .putInt(team.computeDigest());
+    GroupNotices.putName(
+        output.putLong(Math.max(team.expectedVersion, team.getLastVersion())), channel.name);
+    return Fields.toArray(output);
+  }
+
+  /** Applies an invitation or a header. {@code known} is null if the team is new to this node. */
+  void handleHeader(
+      Channel sender, @Nullable Channel known, long id, boolean invites, ByteBuffer input) {
+    int tag = input.getInt();
+    byte[] signatureKey = Fields.getVariable(input);
+    byte[] creatorKey = Fields.getVariable(input);
+    int entryCount = Fields.getUnsignedShort(input);
+    int digest = input.getInt();
+    long version = input.getLong();
+    String name = GroupNotices.toValidName(Fields.getString(input), "team");
+    boolean fromCreator = Arrays.equals(creatorKey, sender.session.peerStaticKey);
+    if (signatureKey.length != Ed25519.KEY_BYTES
+        || !Invitation.isValidKey(creatorKey)
+        || sender.session.peerStaticKey == null
+        || (id != tag && id != TeamRosters.computeId(signatureKey, creatorKey))) {
+      return;
+    }
+    Channel channel = known;
+    if (channel == null) {
+      boolean owned = Arrays.equals(creatorKey, identity.getPublicKey());
+      channel = referrals.addGroup(sender, name, new Group(false, owned ? 0 : sender.id, id, tag));
+    }
+    if (channel == null) {
+      return;
+    }
+    Group team = channel.getGroup();
+    // The ID of a team of release 0.2.0 proves no key, so only its creator can state one.
+    if (team.signatureKey.length == 0 && (known == null || team.ownerId == sender.id)) {
+      team.signatureKey = signatureKey;
+      team.creatorKey = creatorKey;
+      team.expectedEntryCount = entryCount;
+      team.expectedVersion = version;
+    }
+    if (invites && fromCreator) {
+      channel.name = channel.name.isEmpty() ? name : channel.name;
+      team.expectedEntryCount = Math.max(team.expectedEntryCount, entryCount);
+      team.expectedVersion = Math.max(team.expectedVersion, version);
+      team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
+    } else {
+      handleDigest(team, sender, digest);
+    }
+  }
+
+  void handleEntry(Channel sender, Channel channel, ByteBuffer input) {
+    Group team = channel.getGroup();
+    RosterEntry entry = RosterEntry.decode(input);
+    boolean isOwn = Arrays.equals(entry.staticKey(), identity.getPublicKey());
+    if ((channel.removed && !isOwn) || !entry.isAuthentic(team.id, team.signatureKey)) {
+      return;
+    }
+    GroupMember subject = rosters.merge(channel, entry);
+    if (subject != null
+        && subject.getEntryHash() != entry.computeHash()
+        && (findPeer(team, sender) != null || subject.matches(sender) || isOwn)) {
+      sendEntry(team, sender, subject);
+    }
+  }
+
+  void handleInventory(Channel sender, Group team, boolean isReply, ByteBuffer input) {
+    int digest = input.getInt();
+    int salt = input.getInt();
+    byte[] filter = Fields.getVariable(input);
+    GroupMember peer = findPeer(team, sender);
+    if (peer == null) {
+      sendMemberships(team, sender);
+      return;
+    }
+    BitSet bits = BitSet.valueOf(filter);
+    for (GroupMember member : team.members) {
+      if (member.getEntry() != null
+          && digest != team.computeDigest()
+          && !selectBits(member, salt, filter.length).allMatch(bits::get)) {
+        peer.addDueItem(Group.getItem(member.getEntryHash()));
+      }
+    }
+    peer.answered |= isReply;
+    if (!isReply && (digest == team.computeDigest() || takePull(team))) {
+      peer.addDueItem(GroupNotices.INVENTORY_REPLY);
+    }
+  }
+
+  void handleHeaderRequest(Channel sender, Group team) {
+    GroupMember peer = findPeer(team, sender);
+    if (peer != null && !peer.isDue(GroupNotices.INVITATION)) {
+      peer.addDueItem(GroupNotices.HEADER);
+    }
+  }
+
+  /** Starts an exchange of entries unless the sender's roster is the same as this node's. */
+  void handleDigest(Group team, Channel sender, int digest) {
+    GroupMember peer = findPeer(team, sender);
+    if (peer == null) {
+      sendMemberships(team, sender);
+    }
+    if (digest == team.computeDigest() || !team.isActive() || team.signatureKey.length == 0) {
+      return;
+    }
+    if (peer != null && takePull(team)) {
+      peer.addDueItem(GroupNotices.INVENTORY);
+    } else if (team.findMember(member -> member.matches(sender)) == null && takePull(team)) {
+      notices.send(
+          sender,
+          team.id,
+          GroupNotices.INVENTORY,
+          () -> encodeInventory(team, GroupNotices.INVENTORY));
+    }
+  }
+
+  /** Returns the sender's member if both it and this node are in the team, or null. */
+  static @Nullable GroupMember findPeer(Group team, Channel sender) {
+    return team.isActive()
+        ? team.findMember(member -> member.isActive() && member.matches(sender))
+        : null;
+  }
+
+  /**
+   * Of two nodes that disagree on who is a member, one has the later entry, and answers with it.
+   */
+  private void sendMemberships(Group team, Channel contact) {
+    for (GroupMember member : team.members) {
+      if (member.contactId == GroupMember.SELF_ID
+          ? !member.isActive() || team.findMember(other -> other.matches(contact)) == null
+          : !member.isActive() && member.matches(contact)) {
+        sendEntry(team, contact, member);
+      }
+    }
+  }
+
+  private void sendEntry(Group team, Channel contact, GroupMember subject) {
+    notices.send(
+        contact, team.id, Group.getItem(subject.getEntryHash()), () -> encodeEntry(team, subject));
+  }
+
+  private boolean takePull(Group team) {
+    if (!team.isRosterComplete() && clock.getNowSeconds() < team.nextPullSeconds) {
+      return false;
+    }
+    team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
+    return true;
+  }
+
+  private static byte @Nullable [] encodeEntry(Group team, GroupMember subject) {
+    RosterEntry entry = subject.getEntry();
+    if (entry == null) {
+      return null;
+    }
+    ByteBuffer output = GroupNotices.startNotice(GroupNotices.ENTRY, team.id);
+    entry.encode(output);
+    return Fields.toArray(output);
+  }
+
+  private byte[] encodeInventory(Group team, int code) {
+    int salt = random.nextInt(Integer.MAX_VALUE);
+    int length = Math.min(MAX_FILTER_BYTES, FILTER_BYTES_PER_ENTRY * (1 + team.countEntries()));
+    BitSet bits = new BitSet();
+    for (GroupMember member : team.members) {
+      if (member.getEntry() != null) {
+        selectBits(member, salt, length).forEach(bits::set);
+      }
+    }
+    ByteBuffer output =
+        GroupNotices.startNotice(code, team.id).putInt(team.computeDigest()).putInt(salt);
+    Fields.putVariable(output, Arrays.copyOf(bits.toByteArray(), length));
+    return Fields.toArray(output);
+  }
+
+  private static IntStream selectBits(GroupMember member, int salt, int filterBytes) {
+    byte[] hash =
+        Kdf.derive(
+            Pack.longToBigEndian(member.getEntryHash()),
+            "driftpost team inventory",
+            Pack.intToBigEndian(salt));
+    return IntStream.range(0, FILTER_HASH_COUNT)
+        .map(
+            number ->
+                (Pack.bigEndianToInt(hash, number * Integer.BYTES) >>> 1)
+                    % Math.max(1, filterBytes * Byte.SIZE));
+  }
+}

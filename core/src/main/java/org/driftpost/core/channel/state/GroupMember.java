@@ -1,0 +1,156 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.channel.wire.Zones;
+import org.jspecify.annotations.Nullable;
+
+/** One member of a {@link Group}. It keeps its index, by which messages record their receipts. */
+public final class GroupMember {
+  /** The {@link #contactId} of this node itself. Contact IDs are odd. */
+  public static final long SELF_ID = 2;
+
+  static final int FIXED_BYTES = 8 + 8 + 3 * 4 + 2 + 1 + 1;
+
+  private static final int ENDED = 1;
+  private static final int ANSWERED = 2;
+  private static final int HAS_ENTRY = 4;
+
+  /** 0 while no contact has the member's device. */
+  public long contactId;
+
+  /** In a list, the version of the member's addition. In a team, when its entry arrived. */
+  public long term;
+
+  /**
+   * In a list, the device that has the current key. In a team, the contact's device in the entry.
+   */
+  public int deviceHash;
+
+  /** The first epoch of the list's current key that the member may have. */
+  public int firstEpoch;
+
+  /** The contact's packed zones when a list's message last went to them. */
+  public int zones = Zones.UNKNOWN;
+
+  /** Whether it has told this node what it knows, since this node's latest restore. */
+  public boolean answered;
+
+  /** Whether a team has asked it for that. Not stored. */
+  public boolean asked;
+
+  private @Nullable RosterEntry entry;
+  private long entryHash;
+  private boolean ended;
+  private int sessionMark;
+  private int[] dueItems = Packet.NO_IDS;
+
+  GroupMember(long contactId) {
+    this.contactId = contactId;
+  }
+
+  /** Returns null in a list, and for a team's member that no signed entry has named yet. */
+  public @Nullable RosterEntry getEntry() {
+    return entry;
+  }
+
+  public long getEntryHash() {
+    return entryHash;
+  }
+
+  public void setEntry(@Nullable RosterEntry newEntry) {
+    entry = newEntry;
+    entryHash = newEntry == null ? 0 : newEntry.computeHash();
+    ended = newEntry == null || !newEntry.isActive();
+  }
+
+  public boolean isActive() {
+    return !ended;
+  }
+
+  public void setActive(boolean active) {
+    ended = !active;
+  }
+
+  /** Returns whether it is active, or waits for the entry of its new device. */
+  public boolean isCurrent() {
+    return entry == null ? !ended : !entry.isEnded();
+  }
+
+  /** Returns whether it is an active member other than this node. */
+  public boolean isPeer() {
+    return !ended && contactId != SELF_ID;
+  }
+
+  /** Returns whether {@code contact}, with its current device, is this member. */
+  public boolean matches(Channel contact) {
+    return entry == null
+        ? contactId == contact.id
+        : Arrays.equals(entry.staticKey(), contact.session.peerStaticKey);
+  }
+
+  /** Returns whether the contact has restored a backup or reconnected since the last call. */
+  public boolean detectDataLoss(Session session) {
+    if (session.rootKey == null || session.findHandshake(ReceiveChain.Kind.INVITATION) != null) {
+      return false;
+    }
+    int previousMark = sessionMark;
+    sessionMark = (Arrays.hashCode(session.rootKey) + session.restores.peerInstance) * 2 + 1;
+    return previousMark != 0 && previousMark != sessionMark;
+  }
+
+  /** Returns the notices that the member has yet to acknowledge. The caller must not change it. */
+  public int[] getDueItems() {
+    return dueItems;
+  }
+
+  public boolean isDue(int item) {
+    return org.bouncycastle.util.Arrays.contains(dueItems, item);
+  }
+
+  public void addDueItem(int item) {
+    if (!isDue(item) && contactId != SELF_ID) {
+      dueItems = org.bouncycastle.util.Arrays.append(dueItems, item);
+    }
+  }
+
+  public void removeDueItems(IntPredicate filter) {
+    dueItems = Arrays.stream(dueItems).filter(filter.negate()).toArray();
+  }
+
+  int getMaxEncodedBytes() {
+    return FIXED_BYTES + 1 + dueItems.length * 4 + (entry == null ? 0 : RosterEntry.MAX_BYTES);
+  }
+
+  void encode(ByteBuffer output) {
+    output.putLong(contactId).putLong(term).putInt(deviceHash).putInt(sessionMark).putInt(zones);
+    output.putShort((short) firstEpoch);
+    output.put(
+        (byte) ((ended ? ENDED : 0) | (answered ? ANSWERED : 0) | (entry != null ? HAS_ENTRY : 0)));
+    if (entry != null) {
+      entry.encode(output);
+    }
+    Fields.putVarint(output, dueItems.length);
+    output.put(Pack.intToBigEndian(dueItems));
+  }
+
+  static GroupMember decode(ByteBuffer input) {
+    GroupMember member = new GroupMember(input.getLong());
+    member.term = input.getLong();
+    member.deviceHash = input.getInt();
+    member.sessionMark = input.getInt();
+    member.zones = input.getInt();
+    member.firstEpoch = Fields.getUnsignedShort(input);
+    int flags = input.get();
+    member.setEntry((flags & HAS_ENTRY) != 0 ? RosterEntry.decode(input) : null);
+    member.ended = (flags & ENDED) != 0;
+    member.answered = (flags & ANSWERED) != 0;
+    member.dueItems = Fields.getInts(input, Fields.getVarint(input));
+    return member;
+  }
+}

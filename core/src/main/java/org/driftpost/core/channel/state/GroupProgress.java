@@ -1,0 +1,171 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.wire.Fields;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a message to a group for each member, by the member's index. */
+public final class GroupProgress {
+  /** The copies on the members' own channels, by contact ID. Not stored. */
+  public final Map<Long, OutboxEntry> copies = new LinkedHashMap<>();
+
+  /** The message's place in a team's conversation; 0 in a list. */
+  public long orderKey;
+
+  /** Whether the roster was incomplete, so that further recipients may become known. */
+  public boolean awaitsRoster;
+
+  private final BitSet recipients = new BitSet();
+  private final BitSet delivered = new BitSet();
+  private final BitSet refused = new BitSet();
+
+  /** Those for which a copy has left. */
+  private final BitSet sent = new BitSet();
+
+  /** Those that can open one of a list's shared envelopes, and so need no copy of their own. */
+  private final BitSet covered = new BitSet();
+
+  public int[] listRecipients() {
+    return recipients.stream().toArray();
+  }
+
+  /** Returns the recipients that have neither acknowledged nor refused the message. */
+  public int[] listOutstanding() {
+    return recipients.stream().filter(this::isOutstanding).toArray();
+  }
+
+  public boolean isRecipient(int index) {
+    return index >= 0 && recipients.get(index);
+  }
+
+  public boolean isDelivered(int index) {
+    return delivered.get(index);
+  }
+
+  public boolean isCovered(int index) {
+    return covered.get(index);
+  }
+
+  public int getRecipientCount() {
+    return recipients.cardinality();
+  }
+
+  public int getDeliveredCount() {
+    return delivered.cardinality();
+  }
+
+  public int getRefusedCount() {
+    return refused.cardinality();
+  }
+
+  public void addRecipient(int index) {
+    recipients.set(index);
+  }
+
+  /** Drops a recipient that is no longer a member, unless the message may reach it. */
+  public boolean dropRecipient(int index) {
+    recipients.set(index, sent.get(index) || covered.get(index));
+    return !recipients.get(index);
+  }
+
+  public void markSent(int index) {
+    sent.set(index);
+  }
+
+  public void markAnswered(int index, boolean accepted) {
+    delivered.set(index, accepted || delivered.get(index));
+    refused.set(index, !delivered.get(index));
+    covered.clear(index);
+  }
+
+  public void cover(int index) {
+    covered.set(index);
+  }
+
+  /** Makes the member need a copy of its own; {@code hasLeft} if a shared envelope has left. */
+  public void uncover(int index, boolean hasLeft) {
+    sent.set(index, sent.get(index) || (hasLeft && covered.get(index)));
+    covered.clear(index);
+  }
+
+  /** Returns one member's state, given that of the whole message. */
+  public SentMessage.State getState(int index, SentMessage.State state) {
+    if (!isOutstanding(index)) {
+      return delivered.get(index) ? SentMessage.State.DELIVERED : SentMessage.State.REFUSED;
+    }
+    return state == SentMessage.State.SENT && !sent.get(index) && !covered.get(index)
+        ? SentMessage.State.QUEUED
+        : state;
+  }
+
+  private boolean isOutstanding(int index) {
+    return !delivered.get(index) && !refused.get(index);
+  }
+
+  private BitSet[] getSets() {
+    return new BitSet[] {recipients, delivered, refused, sent, covered};
+  }
+
+  public int getMaxEncodedBytes() {
+    return 8
+        + 1
+        + 5
+            * (Fields.MAX_VARINT_BYTES
+                + Math.max(recipients.length(), sent.length()) / Byte.SIZE
+                + 1);
+  }
+
+  void encode(ByteBuffer output) {
+    output.putLong(orderKey).put((byte) (awaitsRoster ? 1 : 0));
+    for (BitSet set : getSets()) {
+      byte[] bytes = set.toByteArray();
+      Fields.putVarint(output, bytes.length);
+      output.put(bytes);
+    }
+  }
+
+  static GroupProgress decode(ByteBuffer input) {
+    GroupProgress progress = new GroupProgress();
+    progress.orderKey = input.getLong();
+    progress.awaitsRoster = input.get() != 0;
+    for (BitSet set : progress.getSets()) {
+      set.or(decodeSet(input));
+    }
+    return progress;
+  }
+
+  /**
+   * Release 0.2.0 stored only the number of recipients, and a Lamport clock. Members that joined
+   * later have higher indexes, so the recipients are the first members.
+   */
+  static GroupProgress decodeVersion2(
+      ByteBuffer input, @Nullable Group group, int recipientCount, int clock) {
+    GroupProgress progress = new GroupProgress();
+    progress.delivered.or(decodeSet(input));
+    progress.recipients.or(progress.delivered);
+    List<GroupMember> members = group == null ? Collections.emptyList() : group.members;
+    for (int index = 0; progress.getRecipientCount() < recipientCount; index++) {
+      if (index < members.size() && members.get(index).isActive()) {
+        progress.recipients.set(index);
+      } else if (index >= members.size()) {
+        progress.recipients.set(progress.recipients.nextClearBit(0));
+      }
+    }
+    if (group != null && group.announceOnly) {
+      progress.covered.or(progress.recipients);
+    } else {
+      progress.orderKey = (long) clock << Short.SIZE;
+    }
+    return progress;
+  }
+
+  private static BitSet decodeSet(ByteBuffer input) {
+    return BitSet.valueOf(Fields.getBytes(input, Fields.getVarint(input)));
+  }
+}

@@ -1,0 +1,63 @@
+package org.driftpost.core.channel.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The channels that are groups, removed ones included, and when they next need a scan. */
+public final class Groups {
+  private final List<Channel> all;
+  private boolean scanRequested = true;
+
+  public Groups(ChannelStore store, Channels channels) {
+    all = Group.loadAll(store, channels);
+  }
+
+  /** The caller must not change the list. */
+  public List<Channel> getAll() {
+    return all;
+  }
+
+  public void add(Channel channel) {
+    all.add(channel);
+  }
+
+  /** Returns the group that {@code contact} means by {@code id}, or null. */
+  public @Nullable Channel find(long id, Channel contact) {
+    Channel found = null;
+    for (Channel channel : all) {
+      Group group = channel.getGroup();
+      if (group.id == id && group.ownerId == contact.id) {
+        return channel;
+      }
+      if (group.id == id && (group.isOwned() || !group.announceOnly)) {
+        found = channel;
+      }
+    }
+    return found;
+  }
+
+  /** Records that {@code contact} has a notice. A crash before the next scan only repeats it. */
+  public void confirmNotice(Channel contact, Transmission.GroupLink link) {
+    Channel channel = find(link.id(), contact);
+    if (channel != null) {
+      for (GroupMember member : channel.getGroup().members) {
+        if (member.contactId == contact.id) {
+          member.removeDueItems(item -> item == link.item());
+          // A team's reply waits for the receipts of the entries before it.
+          scanRequested |= channel.isTeam() && member.getDueItems().length == 1;
+        }
+      }
+    }
+  }
+
+  public void requestScan() {
+    scanRequested = true;
+  }
+
+  /** Returns whether a scan was requested since the last call. */
+  public boolean takeScanRequest() {
+    boolean requested = scanRequested;
+    scanRequested = false;
+    return requested;
+  }
+}

@@ -1,0 +1,40 @@
+package org.driftpost.core.channel.state;
+
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+
+/**
+ * The order of a team's messages, which is the same on each node. A position is a hybrid logical
+ * clock: the time of writing, or just after the latest message that the writer had. An order key is
+ * the position above a hash of the writer's static key.
+ */
+public final class TeamOrder {
+  private static final int SUBSECOND_BITS = 8;
+  private static final int WRITER_BITS = 12;
+
+  private TeamOrder() {}
+
+  /** Returns the key of a new message, after {@code latestKey}. */
+  public static long selectKey(long latestKey, long nowSeconds, byte[] writerKey) {
+    return computeKey(nowSeconds, Math.max(0, computeOffset(latestKey, nowSeconds) + 1), writerKey);
+  }
+
+  /** Returns a key above those of the messages dated up to {@code seconds} by their time alone. */
+  public static long getKeyAfter(long seconds) {
+    return (seconds + 1) << (SUBSECOND_BITS + WRITER_BITS);
+  }
+
+  /** A writer can move the team's clock ahead only as far as it can date a message. */
+  public static long computeKey(long createdSeconds, int offset, byte[] writerKey) {
+    long position =
+        (createdSeconds << SUBSECOND_BITS)
+            + Math.min(offset, Epochs.MAX_FUTURE_SECONDS << SUBSECOND_BITS);
+    return position << WRITER_BITS | Fields.hash64(writerKey) >>> (Long.SIZE - WRITER_BITS);
+  }
+
+  /** Returns the position of {@code orderKey} relative to a time; 0 if it is out of range. */
+  public static int computeOffset(long orderKey, long createdSeconds) {
+    long offset = (orderKey >>> WRITER_BITS) - (createdSeconds << SUBSECOND_BITS);
+    return Math.abs(offset) < Integer.MAX_VALUE ? (int) offset : 0;
+  }
+}
