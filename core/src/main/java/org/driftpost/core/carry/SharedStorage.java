@@ -110,7 +110,7 @@ public final class SharedStorage extends ForwardingStorage {
   }
 
   /** Deletes a cache file if it exists. The next start finds one that remains, and tries again. */
-  void tryDelete(String name) {
+  public void tryDelete(String name) {
     try {
       if (cacheNames.contains(name)) {
         delete(name);

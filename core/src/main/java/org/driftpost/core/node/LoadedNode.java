@@ -346,6 +346,7 @@ public final class LoadedNode implements EncounterHost {
   @Override
   public void runDueTasks() {
     copies.removeExpired();
+    relayLinks.runDueTasks();
     movement.runDueTasks();
     policy.runDueTasks();
     receivedCopies.deliverCarriedIfDue();

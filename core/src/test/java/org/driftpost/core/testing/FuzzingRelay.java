@@ -85,7 +85,9 @@ public final class FuzzingRelay extends LinkAdapter implements Link.Handler {
       startRound();
     } else if (kind == RecordKind.UPLOAD) {
       // The nonce precedes both parts. Any other repetition is plaintext, or a repeated nonce.
-      for (int start = 1 + BlockFormat.NONCE_BYTES; start + Long.BYTES <= length; start += Long.BYTES) {
+      for (int start = 1 + BlockFormat.NONCE_BYTES;
+          start + Long.BYTES <= length;
+          start += Long.BYTES) {
         long word = ByteBuffer.wrap(buffer).getLong(offset + start);
         assertThat(opaqueWords.add(word)).as("upload repeats %016x", word).isTrue();
       }

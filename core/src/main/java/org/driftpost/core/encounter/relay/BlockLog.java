@@ -142,10 +142,8 @@ final class BlockLog {
     }
     unusedNames.stream()
         .filter(name -> name.startsWith(BLOCK_PREFIX) || name.startsWith(INDEX_PREFIX))
-        .forEach(this::deleteFile);
-    if (unusedNames.contains(OBSOLETE_FILE)) {
-      deleteFile(OBSOLETE_FILE);
-    }
+        .forEach(storage::tryDelete);
+    storage.tryDelete(OBSOLETE_FILE);
   }
 
   private @Nullable Segment loadSegment(String indexFile) {
@@ -153,7 +151,8 @@ final class BlockLog {
     if (records.length < INDEX_RECORD_BYTES || !tryRead(indexFile, 0, records, 0, records.length)) {
       return null;
     }
-    Segment segment = addSegment(ByteBuffer.wrap(records).getInt());
+    // A damaged or future time must not keep the files after it from expiring.
+    Segment segment = addSegment(Math.min(getPeriodNumber(), ByteBuffer.wrap(records).getInt()));
     for (int end = INDEX_RECORD_BYTES; end <= records.length; end += INDEX_RECORD_BYTES) {
       int start = end - INDEX_BYTES;
       addEntry(segment, records[start - 1] & 0xff, Arrays.copyOfRange(records, start, end), 0);
@@ -178,13 +177,16 @@ final class BlockLog {
     return lastSequence;
   }
 
-  /** Returns the periods that have not expired, oldest first. */
+  /** Returns the periods, oldest first. */
   List<Period> getPeriods() {
+    return periods;
+  }
+
+  void removeExpired() {
     long firstNumber = clock.getConfirmedSeconds() / PERIOD_SECONDS - LIFETIME_PERIODS;
     while (!periods.isEmpty() && periods.get(0).number < firstNumber) {
       removeSegment(periods.get(0).segments.getFirst());
     }
-    return periods;
   }
 
   /** Appends the index and the block in {@code upload}, the {@code position}th of its round. */
@@ -193,7 +195,7 @@ final class BlockLog {
     if (!reserveSpace(limitBytes)) {
       return;
     }
-    int periodNumber = (int) (clock.getNowSeconds() / PERIOD_SECONDS);
+    int periodNumber = getPeriodNumber();
     Segment segment = head;
     if (segment == null
         || segment.period.number != periodNumber
@@ -223,6 +225,10 @@ final class BlockLog {
       dropBlocks(segment);
     }
     return !entry.isDropped();
+  }
+
+  private int getPeriodNumber() {
+    return (int) (clock.getNowSeconds() / PERIOD_SECONDS);
   }
 
   private boolean reserveSpace(long limitBytes) {
@@ -278,7 +284,7 @@ final class BlockLog {
 
   private void dropBlocks(Segment segment) {
     head = segment == head ? null : head;
-    deleteFile(segment.blockFile);
+    storage.tryDelete(segment.blockFile);
     changeBlockCount(segment, -segment.blockCount);
     droppedSegments.add(segment);
   }
@@ -288,7 +294,7 @@ final class BlockLog {
       dropBlocks(segment);
       droppedSegments.removeLast();
     }
-    deleteFile(segment.indexFile);
+    storage.tryDelete(segment.indexFile);
     indexCount -= segment.entries.size();
     segment.entries.forEach(segment.period.entries::remove);
     segment.period.segments.remove(segment);
@@ -303,14 +309,6 @@ final class BlockLog {
       return true;
     } catch (IOException e) {
       return false;
-    }
-  }
-
-  private void deleteFile(String name) {
-    try {
-      storage.delete(name);
-    } catch (IOException undeletable) {
-      // The next start finds a file that remains.
     }
   }
 }

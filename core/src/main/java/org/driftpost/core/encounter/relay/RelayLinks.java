@@ -134,6 +134,7 @@ public final class RelayLinks {
     if (logFrozen || log == null) {
       return;
     }
+    log.removeExpired();
     pendingChanges.sort(Comparator.comparingLong(RelayEnd.Changes::getNonce));
     for (RelayEnd.Changes changes : pendingChanges) {
       changes.sentEntries().forEach(entry -> entry.streamCount++);
@@ -143,6 +144,12 @@ public final class RelayLinks {
       }
     }
     pendingChanges.clear();
+  }
+
+  public void runDueTasks() {
+    if (log != null && !logFrozen) {
+      log.removeExpired();
+    }
   }
 
   /** Forgets what a relay could use to recognize the phone in its next stay. */

@@ -1,0 +1,118 @@
+package org.driftpost.core.encounter.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.ScriptedUploader;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** A relay's log under floods, disk faults and age. */
+class BlockLogTest {
+  private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 490, 22_000);
+  private static final int CAPACITY_BYTES = 2_000_000;
+
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final TestDevice phone = network.addPhone(0);
+  private final TestDevice relay =
+      network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
+
+  @Test
+  void floodOfAnHourNeitherDropsEarlierBlocksNorKeepsThemFromAShortVisit() {
+    uploadMessages();
+    network.clock.advanceSeconds(3600);
+
+    for (int minute = 0; minute < 60; minute++) {
+      uploadOthers(1000);
+      network.clock.advanceSeconds(55);
+    }
+    new TestLink(phone, relay, BLE).runFor(30, false);
+
+    assertThat(relay.node.getCounters().get(Counter.ENVELOPES_EVICTED)).isPositive();
+    assertThat(relay.storage.getPeakBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+    assertThat(phone.receiveTexts()).hasSize(10);
+  }
+
+  @Test
+  void steadyTrafficDropsTheOldestBlocks() {
+    uploadMessages();
+    for (int hour = 0; hour < 24; hour++) {
+      network.clock.advanceSeconds(3600);
+      uploadOthers(400);
+    }
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).isEmpty();
+    assertThat(phone.getCounts().size()).isGreaterThan(4000);
+  }
+
+  @Test
+  void tornWriteCostsOnlyItsBlock() throws IOException {
+    uploadMessages();
+    uploadOthers(1);
+    for (String prefix : List.of("cache-blocks-", "cache-indexes-")) {
+      String name = listFiles(prefix).get(0);
+      relay.storage.truncate(name, relay.storage.getSize(name) - 50);
+    }
+
+    relay.restartAfterProcessKill();
+    uploadOthers(20);
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(10);
+  }
+
+  @Test
+  void damagedOrMissingFilesCostOnlyTheirBlocks() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      uploadOthers(20);
+      network.clock.advanceSeconds(3600);
+    }
+    uploadMessages();
+    relay.storage.corruptByte(listFiles("cache-blocks-").get(0), 100);
+    relay.storage.corruptByte(listFiles("cache-indexes-").get(0), 0);
+    relay.storage.delete(listFiles("cache-blocks-").get(1));
+    relay.storage.delete(listFiles("cache-indexes-").get(2));
+
+    relay.restartAfterProcessKill();
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(10);
+    assertThat(phone.node.getCounters().get(Counter.PROTOCOL_ERRORS)).isZero();
+  }
+
+  @Test
+  void blocksAndIndexesAreDeletedOnceTheirEnvelopesHaveExpired() {
+    uploadMessages();
+    for (int hour = 0; hour < 78; hour++) {
+      network.clock.advanceSeconds(3600);
+      relay.node.runDueTasks();
+    }
+
+    assertThat(listFiles("cache-blocks-")).isEmpty();
+    assertThat(listFiles("cache-indexes-")).isEmpty();
+  }
+
+  private void uploadMessages() {
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 5, 2));
+  }
+
+  private void uploadOthers(int envelopeCount) {
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(envelopeCount, 6, 0));
+  }
+
+  private List<String> listFiles(String prefix) {
+    return relay.storage.listFiles().stream()
+        .filter(name -> name.startsWith(prefix))
+        .sorted()
+        .toList();
+  }
+}
