@@ -8,6 +8,7 @@ from primitives import Reader, compute_prf, compute_sha256, decode_integer, enco
 
 HELLO, CLAIM, PAGE, REQUEST, REPLY, BATCH, ACKNOWLEDGMENT, CONFIRMATION, DIRECT = range(1, 10)
 OFFER, ANSWER, COPIES, VACCINES, END = range(10, 15)
+SIGNATURE = 32
 TRANSFER = 64
 # The first byte of a phone's hello.
 PHONE = 0x30
@@ -99,6 +100,8 @@ class Encounter:
         if kind == HELLO:
             if body[1] == (self.round_number + 1) % 256:
                 self._start_round()
+            self.send_record(SIGNATURE, bytes(64))
+        elif kind == SIGNATURE:
             self.send_record(CLAIM, self._claim)
         elif kind == CLAIM:
             self._send_announcement()
@@ -108,7 +111,7 @@ class Encounter:
         elif kind == REQUEST:
             self._answer_request(Reader(body))
         elif kind == OFFER:
-            self.send_record(ANSWER, bytes(-(-len(body) // 16)))
+            self.send_record(ANSWER, bytes(-(-len(body) // 20)))
         elif kind == COPIES:
             reader = Reader(body)
             while reader.remaining:

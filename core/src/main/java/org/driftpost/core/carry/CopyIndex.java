@@ -1,8 +1,12 @@
 package org.driftpost.core.carry;
 
+import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.IntConsumer;
 
 /**
  * Copies by address, as dense parallel arrays, so that planning an encounter is a sequential scan.
@@ -47,6 +51,7 @@ public final class CopyIndex {
   private static final int BACKOFF_SHIFT = HINT_BITS + EXPIRY_BITS;
   private static final int MAX_BACKOFF = 7;
   private static final int MIN_SPARE_COUNT = 16;
+  private static final int MAX_SHARED_PREFIX_COUNT = 4;
 
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
@@ -70,7 +75,17 @@ public final class CopyIndex {
   /** Linear probing. An entry is a tag of hash bits above slot + 1, so a miss reads no address. */
   private int[] table = new int[1];
 
+  /** A bit for each slot that has lately been added, or is authored. */
+  private long[] recentBits = new long[0];
+
+  private final Set<Long> urgentAddresses = new LinkedHashSet<>();
   private int size;
+  private long urgentBytes;
+
+  /** Never read: it keeps the compiler from removing the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private long prefetchedSum;
+
   private long cacheBytes;
   private long countedBytes;
 
@@ -90,6 +105,11 @@ public final class CopyIndex {
   /** Returns what the counted copies that others wrote take of the durable store. */
   public long getCountedBytes() {
     return countedBytes;
+  }
+
+  /** Returns the length of the {@link #URGENT} copies. */
+  public long getUrgentBytes() {
+    return urgentBytes;
   }
 
   public long getAddress(int slot) {
@@ -159,7 +179,9 @@ public final class CopyIndex {
   public void setFlag(int slot, int flag, boolean value) {
     unsavedSlots.set(slot);
     int bits = flag << LENGTH_BITS;
+    chargeUrgency(slot, -1);
     flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
+    chargeUrgency(slot, 1);
   }
 
   /** Returns the bytes that the copy adds to {@link #getCacheBytes} or to the durable store. */
@@ -186,39 +208,118 @@ public final class CopyIndex {
     return oldSlot < size && addresses[oldSlot] == address ? oldSlot : find(address);
   }
 
-  /** Returns the slots of the copies for {@code zone}, or of all others, without a branch. */
-  public IntArrayList findByZone(int zone, boolean others) {
-    int inversion = others ? 1 : 0;
-    IntArrayList slots = new IntArrayList(size + 1);
-    int[] buffer = slots.buffer;
-    int count = 0;
-    for (int slot = 0; slot < size; slot++) {
-      buffer[count] = slot;
-      count += (((zones[slot] ^ (char) zone) - 1) >>> (Integer.SIZE - 1)) ^ inversion;
+  /** Returns the part of an address by which an offer names it, and the table finds it. */
+  public static int getPrefix(long address) {
+    return (int) (address >>> Integer.SIZE);
+  }
+
+  /** Returns the slot of an address that starts with {@code prefix}, or {@link #ABSENT}. */
+  public int findPrefix(int prefix) {
+    long address = (long) prefix << Integer.SIZE;
+    int tag = getTag(address);
+    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
+      int slot = (table[i] & SLOT_MASK) - 1;
+      if ((table[i] & ~SLOT_MASK) == tag && getPrefix(addresses[slot]) == prefix) {
+        return slot;
+      }
     }
-    slots.elementsCount = count;
+    return ABSENT;
+  }
+
+  /**
+   * Loads what {@link #findPrefix} and a change of the copy will read. Each loop's cache misses are
+   * independent, so the processor overlaps them, while one lookup at a time waits for each.
+   */
+  public void prefetch(int[] prefixes) {
+    int[] slots = new int[prefixes.length];
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = table[getHomeIndex((long) prefixes[i] << Integer.SIZE)];
+    }
+    int count = 0;
+    for (int k = 0; k < slots.length; k++) {
+      long address = (long) prefixes[k] << Integer.SIZE;
+      int tag = getTag(address);
+      int entry = slots[k];
+      for (int i = getHomeIndex(address); entry != 0 && (entry & ~SLOT_MASK) != tag; ) {
+        i = getNextIndex(i);
+        entry = table[i];
+      }
+      slots[count] = (entry & SLOT_MASK) - 1;
+      count += entry == 0 ? 0 : 1;
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      sum += addresses[slot] + weights[slot] + zones[slot];
+      sum += expiriesAndHints[slot] + (long) flagsAndLengths[slot];
+    }
+    prefetchedSum = sum;
+  }
+
+  /** Returns whether so many addresses share the prefix of this one that they must be forged. */
+  public boolean isCrowded(long address) {
+    int tag = getTag(address);
+    int count = 0;
+    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
+      boolean tagged = (table[i] & ~SLOT_MASK) == tag;
+      count +=
+          tagged && getPrefix(addresses[(table[i] & SLOT_MASK) - 1]) == getPrefix(address) ? 1 : 0;
+    }
+    return count >= MAX_SHARED_PREFIX_COUNT;
+  }
+
+  /**
+   * Returns the slots of the copies that are heavier than their zone's entry of the array. Of a
+   * larger index it examines only a window of {@code maxCount} slots, which {@code seed} selects,
+   * and at most as many recent ones.
+   */
+  public IntArrayList findHeavier(int[] weightCodesByZone, int maxCount, long seed) {
+    int count = Math.min(size, maxCount);
+    int start = count == size ? 0 : (int) ((seed >>> 1) % (size - count + 1));
+    IntArrayList slots = new IntArrayList(count + 1);
+    int[] buffer = slots.buffer;
+    int foundCount = 0;
+    for (int slot = start; slot < start + count; slot++) {
+      buffer[foundCount] = slot;
+      foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
+    }
+    slots.elementsCount = foundCount;
+    int recentCount = 0;
+    for (int word = recentBits.length - 1;
+        count < size && word >= 0 && recentCount < count;
+        word--) {
+      for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, recentCount++) {
+        int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if ((slot < start || slot >= start + count)
+            && weights[slot] > weightCodesByZone[zones[slot]]) {
+          slots.add(slot);
+        }
+      }
+    }
     return slots;
   }
 
-  /** Returns the slots of the copies that are heavier than their zone's entry of the array. */
-  public IntArrayList findHeavier(int[] weightCodesByZone) {
-    IntArrayList slots = new IntArrayList(size + 1);
-    int[] buffer = slots.buffer;
-    int count = 0;
-    for (int slot = 0; slot < size; slot++) {
-      buffer[count] = slot;
-      count += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
-    }
-    slots.elementsCount = count;
-    return slots;
+  /** Passes the slot of each {@link #URGENT} copy to {@code action}, which must move none. */
+  public void forEachUrgent(IntConsumer action) {
+    urgentAddresses.forEach(address -> action.accept(find(address)));
   }
 
-  /** Returns every slot. */
-  public IntArrayList findAll() {
-    IntArrayList slots = new IntArrayList(size);
-    slots.elementsCount = size;
-    Arrays.setAll(slots.buffer, slot -> slot);
-    return slots;
+  /** Returns whether the copy has lately been added, or is this node's own. */
+  public boolean isRecent(int slot) {
+    return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;
+  }
+
+  /** Forgets a random eighth of the recent copies of others. */
+  public void ageRecent(long seed) {
+    for (int word = 0; word < recentBits.length; word++) {
+      long hash = BitMixer.mix64(seed + word);
+      long bits = recentBits[word] & hash & Long.rotateLeft(hash, 21) & Long.rotateLeft(hash, 42);
+      for (; bits != 0; bits &= bits - 1) {
+        if (!hasFlag(word * Long.SIZE + Long.numberOfTrailingZeros(bits), AUTHORED)) {
+          recentBits[word] ^= Long.lowestOneBit(bits);
+        }
+      }
+    }
   }
 
   public boolean contains(long address) {
@@ -257,6 +358,7 @@ public final class CopyIndex {
     expiriesAndHints[slot] = Math.min(EXPIRY_MASK, expiryHour) << HINT_BITS | NO_HINT;
     flagsAndLengths[slot] = (char) (flags << LENGTH_BITS | length);
     insertIntoTable(slot);
+    recentBits[slot / Long.SIZE] |= 1L << slot;
     chargeBytes(slot, 1);
     return slot;
   }
@@ -289,13 +391,18 @@ public final class CopyIndex {
       zones[slot] = zones[last];
       expiriesAndHints[slot] = expiriesAndHints[last];
       flagsAndLengths[slot] = flagsAndLengths[last];
+      recentBits[slot / Long.SIZE] &= ~(1L << slot);
+      recentBits[slot / Long.SIZE] |= (recentBits[last / Long.SIZE] >>> last & 1) << slot;
     }
+    recentBits[last / Long.SIZE] &= ~(1L << last);
   }
 
   void clear() {
     size = 0;
     cacheBytes = 0;
     countedBytes = 0;
+    urgentBytes = 0;
+    urgentAddresses.clear();
     resize(0);
   }
 
@@ -306,7 +413,19 @@ public final class CopyIndex {
     }
   }
 
+  private void chargeUrgency(int slot, int sign) {
+    if (hasFlag(slot, URGENT)) {
+      urgentBytes += (long) sign * getLength(slot);
+      if (sign > 0) {
+        urgentAddresses.add(addresses[slot]);
+      } else {
+        urgentAddresses.remove(addresses[slot]);
+      }
+    }
+  }
+
   private void chargeBytes(int slot, int sign) {
+    chargeUrgency(slot, sign);
     if (!hasFlag(slot, COUNTED)) {
       cacheBytes += (long) sign * getChargedBytes(slot);
     } else if (!hasFlag(slot, AUTHORED)) {
@@ -321,6 +440,7 @@ public final class CopyIndex {
     zones = Arrays.copyOf(zones, capacity);
     expiriesAndHints = Arrays.copyOf(expiriesAndHints, capacity);
     flagsAndLengths = Arrays.copyOf(flagsAndLengths, capacity);
+    recentBits = Arrays.copyOf(recentBits, (capacity + Long.SIZE - 1) / Long.SIZE);
     table = new int[capacity + capacity / 3 + 1];
     for (int slot = 0; slot < size; slot++) {
       insertIntoTable(slot);
@@ -358,7 +478,7 @@ public final class CopyIndex {
   }
 
   private int getHomeIndex(long address) {
-    return (int) ((((address * tableMultiplier) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
+    return (int) (((hashPrefix(address) >>> Integer.SIZE) * table.length) >>> Integer.SIZE);
   }
 
   private int getNextIndex(int tableIndex) {
@@ -366,6 +486,10 @@ public final class CopyIndex {
   }
 
   private int getTag(long address) {
-    return (int) (address * tableMultiplier) & ~SLOT_MASK;
+    return (int) hashPrefix(address) & ~SLOT_MASK;
+  }
+
+  private long hashPrefix(long address) {
+    return (address >>> Integer.SIZE) * tableMultiplier;
   }
 }

@@ -66,11 +66,10 @@ final class HandoffReceiver {
       storedBits |= handoff == null ? 0 : 1 << item;
       int slot =
           handoff == null
-              ? receiver.storeCached(batch.buffer(), offset, batch.getShare(item))
+              ? receiver.storeCached(batch.buffer(), offset, batch.getShare(item).weight())
               : index.find(handoff.address());
       if (slot != CopyIndex.ABSENT) {
-        forwarding.handleReceived(
-            index, slot, batch.getShare(item), batch.getHint(item), batch.isAtRelay(item));
+        forwarding.handleReceived(index, slot, batch.getShare(item), batch.getHint(item));
       }
     }
     counters.add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));

@@ -1,13 +1,12 @@
 package org.driftpost.core.encounter;
 
-import com.carrotsearch.hppc.IntArrayDeque;
+import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
-import org.driftpost.core.carry.Label;
-import org.driftpost.core.carry.Weight;
-import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordBuilder;
@@ -16,149 +15,167 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Forwarding;
+import org.driftpost.core.policy.OfferQueue;
 import org.driftpost.core.policy.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The giver's side of a round: offers copies in order of value, and sends those that are wanted.
+ * The giver's side of a round: offers copies, and sends those that are wanted. Both directions
+ * share the link, so each side states the level of its next copy, and the less valuable one waits.
  */
 final class OfferSender {
-  /** The first offer takes about this long, so that the best copies leave in a short encounter. */
-  private static final double FIRST_OFFER_SECONDS = 1;
+  /** The next offer goes out while the wanted copies last this long, to keep the link busy. */
+  private static final float PIPELINE_SECONDS = 1;
 
-  private static final int MIN_OFFER_COUNT = 32;
+  private static final int MEAN_COPY_BYTES = 150;
 
-  /** The next offer goes out while this many wanted copies remain, to keep the link busy. */
-  private static final int PIPELINE_COUNT = 8;
+  private static final int YIELD_LEVELS = 1;
 
   private final CopyStore copies;
   private final CopyReceiver receiver;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
   private final RandomSource random;
-  private final AddressPrf salt;
-  private final Selection selection;
   private final RecordBuilder cached;
   private final RecordBuilder counted;
+  private final int pipelineCount;
+  private OfferQueue queue;
 
-  /** Positions in {@link #selection}. */
-  private final IntArrayDeque wanted = new IntArrayDeque();
+  /** The positions of the unanswered offer, without its padding. */
+  private @Nullable IntArrayList openPositions;
 
-  /** The shares of the unanswered offer, which ends before {@link #offeredCount}. */
-  private float @Nullable [] openShares;
-
-  private int offeredCount;
-  private int nextOfferSize;
+  private float[] openWeights = new float[0];
+  private boolean padding;
+  private int nextOfferCount;
   private long remainingBytes;
+  private int statedLevel = OfferQueue.LEVEL_COUNT;
+  private int peerLevel = OfferQueue.LEVEL_COUNT;
 
   OfferSender(
       CopyStore copies,
       CopyReceiver receiver,
-      HandoffGiver giver,
       Forwarding forwarding,
       RandomSource random,
-      AddressPrf salt,
-      LinkProperties link) {
+      RoundLink link) {
     this.copies = copies;
     this.receiver = receiver;
-    this.giver = giver;
     this.forwarding = forwarding;
     this.random = random;
-    this.salt = salt;
-    selection = forwarding.selectOffered();
+    giver = link.handoffs().giver;
+    queue = forwarding.selectOffered(false);
     remainingBytes = forwarding.getPayloadBudgetBytes();
-    cached = new RecordBuilder(RecordKind.COPIES, link);
-    counted = new RecordBuilder(RecordKind.BATCH, link);
-    nextOfferSize =
-        Math.max(
-            MIN_OFFER_COUNT, (int) (link.bytesPerSecond() * FIRST_OFFER_SECONDS / Integer.BYTES));
+    LinkProperties properties = link.properties();
+    cached = new RecordBuilder(RecordKind.COPIES, properties);
+    counted = new RecordBuilder(RecordKind.BATCH, properties);
+    pipelineCount = 1 + (int) (properties.bytesPerSecond() * PIPELINE_SECONDS / MEAN_COPY_BYTES);
+    nextOfferCount = forwarding.getListing().firstOfferCount();
+    padding = link.number() == 0 && forwarding.getListing().isPadded();
   }
 
   boolean isComplete() {
-    return openShares == null
-        && (remainingBytes <= 0 || (offeredCount == selection.getSize() && wanted.isEmpty()));
+    return openPositions == null && getLevel() == OfferQueue.LEVEL_COUNT && !needsOffer();
+  }
+
+  private boolean needsOffer() {
+    return padding || (remainingBytes > 0 && queue.needsOffer(pipelineCount));
+  }
+
+  private int getLevel() {
+    return remainingBytes > 0 ? queue.getWantedLevel() : OfferQueue.LEVEL_COUNT;
   }
 
   byte @Nullable [] pollOffer() {
-    if (openShares != null
-        || offeredCount == selection.getSize()
-        || wanted.size() > PIPELINE_COUNT
-        || remainingBytes <= 0) {
+    if (openPositions != null || !needsOffer()) {
       return null;
     }
-    int count =
-        Math.min(
-            selection.getSize() - offeredCount, Math.min(Offer.MAX_ENTRY_COUNT, nextOfferSize));
-    // Each offer makes the peer hash all that it holds, so there are few.
-    nextOfferSize = Offer.MAX_ENTRY_COUNT;
-    long[] hashes = new long[count];
-    salt.apply(selection.getAddresses(), offeredCount, count, hashes, 0);
-    int[] entries = new int[count];
-    float[] shares = new float[count];
-    for (int i = 0; i < count; i++, offeredCount++) {
-      CopyIndex index = selection.getIndex(offeredCount);
-      int slot = selection.findSlot(offeredCount);
-      boolean present = slot != CopyIndex.ABSENT;
-      shares[i] = present ? forwarding.getShare(index, slot) : 0;
-      entries[i] =
-          Offer.createEntry(
-              hashes[i],
-              present && forwarding.isAtRelay(index, slot),
-              Weight.encodeCoarse(shares[i], random));
+    IntArrayList positions = queue.pollOffered(nextOfferCount, padding);
+    int count = padding ? nextOfferCount : positions.size();
+    Offer offer = new Offer(new int[count], new byte[count]);
+    Arrays.fill(offer.shares(), Share.NONE.encode(random));
+    openWeights = new float[count];
+    Selection selection = queue.getSelection();
+    for (int i = 0; i < positions.size(); i++) {
+      int position = positions.get(i);
+      int slot = selection.findSlot(position);
+      Share share =
+          slot == CopyIndex.ABSENT
+              ? Share.NONE
+              : forwarding.getShare(selection.getIndex(position), slot);
+      offer.prefixes()[i] = CopyIndex.getPrefix(selection.getAddresses()[position]);
+      offer.shares()[i] = share.encode(random);
+      openWeights[i] = share.weight();
     }
-    openShares = shares;
-    return new Offer(entries).encode();
+    openPositions = positions;
+    padding = false;
+    nextOfferCount = Math.min(Offer.MAX_ENTRY_COUNT, 2 * nextOfferCount);
+    return offer.encode();
   }
 
   void handleAnswer(ByteBuffer body) {
-    float[] shares = openShares;
-    if (shares == null) {
+    IntArrayList positions = openPositions;
+    if (positions == null) {
       throw new MalformedDataException("answer without an open offer");
     }
-    openShares = null;
-    byte[] answers = Offer.decodeAnswers(body, shares.length);
-    for (int i = 0; i < answers.length; i++) {
-      int position = offeredCount - answers.length + i;
+    openPositions = null;
+    byte[] answers = Offer.decodeAnswers(body, openWeights.length);
+    Selection selection = queue.getSelection();
+    for (int i = 0; i < positions.size(); i++) {
+      int position = positions.get(i);
       if (answers[i] == Offer.WANTED) {
-        wanted.addLast(position);
-      } else if (answers[i] != Offer.VACCINATED) {
-        CopyIndex index = selection.getIndex(position);
+        queue.handleWanted(position);
+      } else if (answers[i] == Offer.VACCINATED) {
+        queue.handleVaccinated(position);
+      } else {
         int slot = selection.findSlot(position);
         if (slot != CopyIndex.ABSENT) {
-          forwarding.handlePeerHolds(index, slot, shares[i], answers[i] == Offer.HELD_AT_RELAY);
+          forwarding.handlePeerHolds(
+              selection.getIndex(position),
+              slot,
+              openWeights[i],
+              answers[i] == Offer.HELD_AT_RELAY);
         }
       }
     }
+    if (queue.needsWholeStore()) {
+      queue = forwarding.selectOffered(true).continueFrom(queue);
+    }
   }
 
-  /** Returns the next record of wanted copies: handoffs, or cache copies. */
+  void handlePriority(int level) {
+    peerLevel = level;
+  }
+
+  /** Returns this side's new level, or else the next record of handoffs or of cache copies. */
   byte @Nullable [] pollCopies() {
-    while (!wanted.isEmpty()
-        && remainingBytes > 0
-        && !cached.isFull()
-        && !counted.isFull()
-        && addCopy(wanted.getFirst())) {
-      wanted.removeFirst();
+    if (statedLevel != getLevel()) {
+      statedLevel = getLevel();
+      return new byte[] {RecordKind.PRIORITY, (byte) statedLevel};
+    }
+    boolean progressing = true;
+    while (progressing && !cached.isFull() && !counted.isFull()) {
+      int level = getLevel();
+      progressing =
+          level < OfferQueue.LEVEL_COUNT
+              && level < peerLevel + YIELD_LEVELS
+              && addCopy(queue.peekWanted());
     }
     byte[] batch = counted.poll();
     if (batch != null) {
       giver.handleBatchSent();
+      return batch;
     }
-    return batch != null ? batch : cached.poll();
+    byte[] record = cached.poll();
+    return record != null || statedLevel == getLevel() ? record : pollCopies();
   }
 
   /** Returns false if the copy must wait for an open handoff to end. */
   private boolean addCopy(int position) {
-    Label label = selection.getLabel(position);
-    CopyIndex index = copies.getCopies(label);
+    Selection selection = queue.getSelection();
+    CopyIndex index = selection.getIndex(position);
     int slot = selection.findSlot(position);
-    if (slot == CopyIndex.ABSENT) {
-      return true;
-    }
+    int availableCount = slot == CopyIndex.ABSENT ? 0 : copies.getAvailableCount(index, slot);
     int givenCount =
-        Math.min(
-            HandoffLedger.MAX_GIVEN_COUNT,
-            forwarding.getGivenCount(copies.getAvailableCount(index, slot)));
+        Math.min(HandoffLedger.MAX_GIVEN_COUNT, forwarding.getGivenCount(availableCount));
     if (givenCount > 0 && !giver.canReserve()) {
       return false;
     }
@@ -166,23 +183,19 @@ final class OfferSender {
     int prefixBytes = givenCount > 0 ? Batch.HANDOFF_PREFIX_BYTES : Batch.COPY_PREFIX_BYTES;
     byte[] buffer = record.getBuffer();
     int offset = record.getSize() + prefixBytes;
-    int length = copies.read(index, slot, buffer, offset);
+    int length = slot == CopyIndex.ABSENT ? 0 : copies.read(index, slot, buffer, offset);
+    queue.handleSent(position, length);
     if (length == 0) {
       return true;
     }
-    float share = forwarding.getShare(index, slot);
+    Share share = forwarding.getShare(index, slot);
     forwarding.handleSent(index, slot, share);
-    Batch.writeAttributes(
-        buffer,
-        offset,
-        Weight.encodeCoarse(share, random),
-        forwarding.isAtRelay(index, slot),
-        index.getHint(slot));
+    Batch.writeAttributes(buffer, offset, share.encode(random), index.getHint(slot));
     record.addBytes(prefixBytes + length);
     remainingBytes -= length;
     if (givenCount > 0) {
       buffer[offset - 3] = (byte) givenCount;
-      giver.reserve(label, index.getAddress(slot), givenCount);
+      giver.reserve(selection.getLabel(position), index.getAddress(slot), givenCount);
     }
     receiver.markSent(index, slot);
     return true;

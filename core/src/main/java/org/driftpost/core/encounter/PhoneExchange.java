@@ -1,39 +1,28 @@
 package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.Offer;
-import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.encounter.wire.Request;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.policy.Forwarding;
 import org.jspecify.annotations.Nullable;
 
-/** What follows the claims between two carriers: announcements, offers, copies and vaccines. */
+/** What follows the claims between two carriers: fetching, offers, copies and vaccines. */
 final class PhoneExchange implements Round {
-  /** Bounds the scans of all holdings that a peer can cause in one round. */
-  private static final int MAX_OFFER_COUNT = 64;
-
   private final CopyStore copies;
   private final CopyReceiver receiver;
-  private final RoundLink link;
+  private final Handoffs handoffs;
   private final Forwarding forwarding;
-  private final Requester requester;
-  private final boolean withDecoys;
-  private final Announcer announcer;
-  private final PeerAnnouncement peerAnnouncement = new PeerAnnouncement();
+  private final Fetcher fetcher;
   private final OfferSender offers;
   private final VaccineSender vaccines;
-  private final ArrayDeque<byte[]> answers = new ArrayDeque<>();
-  private int peerOfferCount;
+  private byte @Nullable [] answer;
 
   /** Announcement bytes minus all other bulk bytes; the kind that is behind goes next. */
   private long announcementLeadBytes;
@@ -43,104 +32,70 @@ final class PhoneExchange implements Round {
       CopyReceiver receiver,
       RoundLink link,
       Forwarding forwarding,
-      Requester requester,
-      OfferSender offers,
-      boolean withDecoys) {
+      AddressSearch search,
+      OfferSender offers) {
     this.copies = copies;
     this.receiver = receiver;
-    this.link = link;
     this.forwarding = forwarding;
-    this.requester = requester;
     this.offers = offers;
-    this.withDecoys = withDecoys;
-    announcer =
-        new Announcer(
-            copies,
-            receiver,
-            forwarding.selectAnnounced(),
-            link.ownSalt(),
-            forwarding.getAnnouncementMarginBits());
+    handoffs = link.handoffs();
     vaccines = new VaccineSender(copies, forwarding, link.properties());
+    fetcher = new Fetcher(copies, receiver, link, forwarding, search, vaccines);
   }
 
   @Override
   public void handleRecord(byte kind, ByteBuffer body) {
     switch (kind) {
-      case RecordKind.PAGE -> handlePage(Page.decode(body));
-      case RecordKind.REQUEST -> announcer.handleRequest(Request.decode(body));
-      case RecordKind.REPLY -> handleReply(body);
       case RecordKind.OFFER -> handleOffer(Offer.decode(body));
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(body);
+      case RecordKind.PRIORITY -> offers.handlePriority(body.get());
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(body));
-      case RecordKind.BATCH -> link.handoffs().handleBatch(Batch.decodeHandoffs(body), forwarding);
+      case RecordKind.BATCH -> handoffs.handleBatch(Batch.decodeHandoffs(body), forwarding);
       case RecordKind.VACCINES -> handleVaccines(body);
-      default -> {}
+      default -> fetcher.handleRecord(kind, body);
     }
   }
 
-  private void handlePage(Page page) {
-    ValueTable table = peerAnnouncement.addPage(page);
-    if (forwarding.getDisclosure().requests()) {
-      byte[] request = requester.requestAll(table, page, withDecoys);
-      if (request != null) {
-        answers.add(request);
-      }
-    }
-    if (page.last()) {
-      vaccines.addMatches(table, link.peerSalt(), true, (slot, position) -> {});
-    }
-  }
-
-  private void handleReply(ByteBuffer body) {
-    if (!body.hasRemaining() || Envelope.getLength(body.get(body.position())) != body.remaining()) {
-      throw new MalformedDataException(
-          "reply of " + body.remaining() + " bytes is not one envelope");
-    }
-    receiver.deliverIfOwn(body.array(), body.position());
-  }
-
-  /** Answers from the labels that the link can see, and takes the weight of held envelopes. */
   private void handleOffer(Offer offer) {
-    if (++peerOfferCount > MAX_OFFER_COUNT) {
-      throw new MalformedDataException("more than " + MAX_OFFER_COUNT + " offers in one round");
+    if (answer != null) {
+      throw new MalformedDataException("offer before the answer to the previous one");
     }
-    int[] entries = offer.entries();
-    int[] values = new int[entries.length];
-    Arrays.setAll(values, i -> Offer.getValue(entries[i]));
-    ValueTable table = new ValueTable(Offer.VALUE_BITS);
-    table.addAll(values);
-    byte[] codes = new byte[entries.length];
-    vaccines.addMatches(
-        table, link.peerSalt(), false, (slot, position) -> codes[position] = Offer.VACCINATED);
+    for (Label label : forwarding.getDisclosure().labels()) {
+      copies.getVaccines(label).prefetch(offer.prefixes());
+      copies.getCopies(label).prefetch(offer.prefixes());
+    }
+    byte[] codes = new byte[offer.prefixes().length];
+    for (int i = 0; i < codes.length; i++) {
+      codes[i] = (byte) answerEntry(offer.prefixes()[i], offer.shares()[i]);
+    }
+    answer = Offer.encodeAnswers(codes);
+  }
+
+  /** Answers from the labels that the link can see, and takes the weight of a held envelope. */
+  private int answerEntry(int prefix, byte share) {
+    if (vaccines.addOffered(prefix)) {
+      return Offer.VACCINATED;
+    }
     for (Label label : forwarding.getDisclosure().labels()) {
       CopyIndex index = copies.getCopies(label);
-      table.scan(
-          index,
-          null,
-          link.peerSalt(),
-          (slot, position) -> {
-            if (codes[position] == Offer.WANTED) {
-              int entry = entries[position];
-              codes[position] =
-                  (byte) (forwarding.isAtRelay(index, slot) ? Offer.HELD_AT_RELAY : Offer.HELD);
-              forwarding.mergeOffer(index, slot, Offer.getShare(entry), Offer.isAtRelay(entry));
-            }
-          });
+      int slot = index.findPrefix(prefix);
+      if (slot != CopyIndex.ABSENT) {
+        boolean atRelay = forwarding.getShare(index, slot).atRelay();
+        forwarding.mergeOffer(index, slot, Share.decode(share));
+        return atRelay ? Offer.HELD_AT_RELAY : Offer.HELD;
+      }
     }
-    answers.add(Offer.encodeAnswers(codes));
+    return Offer.WANTED;
   }
 
   private void handleCopies(Batch batch) {
+    CopyIndex index = copies.getCopies(Label.LOCAL);
     for (int item = 0; item < batch.offsets().length; item++) {
+      Share share = batch.getShare(item);
       receiver.deliverIfOwn(batch.buffer(), batch.offsets()[item]);
-      int slot = receiver.storeCached(batch.buffer(), batch.offsets()[item], batch.getShare(item));
+      int slot = receiver.storeCached(batch.buffer(), batch.offsets()[item], share.weight());
       if (slot != CopyIndex.ABSENT) {
-        forwarding.handleReceived(
-            copies.getCopies(Label.LOCAL),
-            slot,
-            batch.getShare(item),
-            batch.getHint(item),
-            batch.isAtRelay(item));
+        forwarding.handleReceived(index, slot, share, batch.getHint(item));
       }
     }
   }
@@ -156,31 +111,28 @@ final class PhoneExchange implements Round {
 
   @Override
   public byte @Nullable [] pollUrgent() {
-    return answers.isEmpty() ? announcer.pollReply() : answers.remove();
+    byte[] record = answer;
+    answer = null;
+    return record != null ? record : fetcher.pollUrgent();
   }
 
   /** Pages share the airtime evenly with offers, copies and vaccines. */
   @Override
   public byte @Nullable [] pollBulk() {
-    if (!announcer.hasPage() || announcementLeadBytes >= 0) {
-      byte[] record = pollReplication();
-      if (record != null) {
-        announcementLeadBytes -= record.length;
-        return record;
-      }
+    byte[] record = announcementLeadBytes < 0 ? fetcher.pollPage() : null;
+    record = record != null ? record : pollReplication();
+    record = record != null ? record : fetcher.pollPage();
+    if (record != null) {
+      announcementLeadBytes += record[0] == RecordKind.PAGE ? record.length : -record.length;
     }
-    if (!announcer.hasPage()) {
-      return null;
-    }
-    byte[] page = announcer.createNextPage();
-    announcementLeadBytes += page.length;
-    return page;
+    return record;
   }
 
+  /** A vaccine is a fourteenth of a copy, and saves one from spreading. */
   private byte @Nullable [] pollReplication() {
     byte[] record = offers.pollOffer();
-    record = record != null ? record : offers.pollCopies();
-    return record != null ? record : vaccines.pollRecord();
+    record = record != null ? record : vaccines.pollRecord();
+    return record != null ? record : offers.pollCopies();
   }
 
   @Override

@@ -16,8 +16,8 @@ import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Claim;
 import org.driftpost.core.policy.Forwarding;
 import org.driftpost.core.policy.LinkClass;
@@ -113,6 +113,7 @@ public final class RoundFactory {
       RoundLink roundLink =
           new RoundLink(
               link,
+              number,
               proof,
               new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, number)),
               new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, !initiator, number)),
@@ -123,49 +124,37 @@ public final class RoundFactory {
               : LinkClass.RESIDENT;
       return peerClass == LinkClass.RELAY
           ? Round.EMPTY
-          : createPhoneRound(number, peerClass, hello.role(), roundLink);
+          : createPhoneRound(peerClass, hello.role(), roundLink);
     }
 
-    private Round createPhoneRound(
-        int number, LinkClass provedClass, Role peerRole, RoundLink roundLink) {
-      Claim own = policy.createClaim(link);
+    private Round createPhoneRound(LinkClass provedClass, Role peerRole, RoundLink roundLink) {
+      RandomSource random = platform.random();
       DirectExchange direct =
           endpoint.startDirectExchange(
-              Salt.deriveDirectSalt(handshakeHash, initiator, number),
-              Salt.deriveDirectSalt(handshakeHash, !initiator, number),
+              Salt.deriveDirectSalt(handshakeHash, initiator, roundLink.number()),
+              Salt.deriveDirectSalt(handshakeHash, !initiator, roundLink.number()),
               link.bytesPerSecond());
-      return new PhoneRound(
-          roundLink.proof(),
-          provedClass,
-          own,
-          network.getZoneMap().getZoneCount(),
-          direct,
-          (peerClass, peer) ->
-              createExchange(
-                  policy.createForwarding(link, peerClass, own, peer), peerRole, roundLink));
-    }
+      PhoneRound.Parts parts =
+          new PhoneRound.Parts() {
+            @Override
+            public Claim createClaim(LinkClass peerClass, boolean enrolled) {
+              return policy.createClaim(link, peerClass, enrolled);
+            }
 
-    private Round createExchange(Forwarding forwarding, Role peerRole, RoundLink roundLink) {
-      Requester requester = createRequester(roundLink);
-      if (forwarding.getDisclosure().requests()) {
-        requester.expectMessages(link.isFast() ? Role.RELAY : peerRole, null);
-      }
-      OfferSender offers =
-          new OfferSender(
-              copies,
-              receiver,
-              handoffs.giver,
-              forwarding,
-              platform.random(),
-              roundLink.ownSalt(),
-              link);
-      boolean withDecoys = network.getInt(Setting.PRIVACY_DELAY_SECONDS) > 0;
-      return new PhoneExchange(
-          copies, receiver, roundLink, forwarding, requester, offers, withDecoys);
-    }
-
-    private Requester createRequester(RoundLink roundLink) {
-      return new Requester(endpoint, counters, platform.random(), roundLink.peerSalt());
+            @Override
+            public Round createExchange(LinkClass peerClass, Claim own, Claim peer) {
+              Forwarding forwarding = policy.createForwarding(link, peerClass, own, peer);
+              return new PhoneExchange(
+                  copies,
+                  receiver,
+                  roundLink,
+                  forwarding,
+                  new AddressSearch(endpoint, counters, random, peerRole),
+                  new OfferSender(copies, receiver, forwarding, random, roundLink));
+            }
+          };
+      int zoneCount = network.getZoneMap().getZoneCount();
+      return new PhoneRound(roundLink.proof(), provedClass, zoneCount, direct, parts, random);
     }
   }
 }

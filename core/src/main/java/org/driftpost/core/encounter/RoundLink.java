@@ -6,6 +6,7 @@ import org.driftpost.core.link.LinkProperties;
 /** What a round knows about its link. Each side hashes what it lists under its own salt. */
 record RoundLink(
     LinkProperties properties,
+    int number,
     LinkProof proof,
     AddressPrf ownSalt,
     AddressPrf peerSalt,

@@ -43,7 +43,7 @@ final class RoundTimer {
 
   /** Counts a record of either side that another round would repeat. */
   void handleRecord(byte kind, int length) {
-    if (kind == RecordKind.PAGE || kind == RecordKind.OFFER) {
+    if (kind == RecordKind.PAGE || kind == RecordKind.QUERY || kind == RecordKind.OFFER) {
       roundBytes += length;
     }
   }

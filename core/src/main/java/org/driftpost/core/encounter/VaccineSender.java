@@ -33,29 +33,34 @@ final class VaccineSender {
     maxCount = forwarding.getPayloadBudgetBytes() / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
-  /**
-   * Queues the vaccines that match {@code table}, and reports each match.
-   *
-   * @param announcement whether the table holds only the zones that an announcement covers
-   */
-  void addMatches(
-      ValueTable table, AddressPrf salt, boolean announcement, ValueTable.MatchHandler handler) {
+  /** Queues the vaccine for an offered envelope, and returns whether there is one. */
+  boolean addOffered(int prefix) {
     for (Label label : forwarding.getDisclosure().labels()) {
       CopyIndex index = copies.getVaccines(label);
-      table.scan(
-          index,
-          announcement ? forwarding.findAnnounced(index) : null,
-          salt,
-          (slot, position) -> {
-            if (!index.hasFlag(slot, CopyIndex.DELAYED)) {
-              handler.handleMatch(slot, position);
-              long address = index.getAddress(slot);
-              if (matchedAddresses.size() < maxCount && matchedAddresses.add(address)) {
-                pendingAddresses.addLast(address);
-              }
-            }
-          });
+      int slot = index.findPrefix(prefix);
+      if (slot != CopyIndex.ABSENT && addVaccine(index, slot)) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  void addAnnounced(ValueTable table, AddressPrf salt) {
+    for (Label label : forwarding.getDisclosure().labels()) {
+      CopyIndex index = copies.getVaccines(label);
+      table.scan(index, forwarding.findTested(index), salt, slot -> addVaccine(index, slot));
+    }
+  }
+
+  /** Returns whether links may see the vaccine. */
+  private boolean addVaccine(CopyIndex index, int slot) {
+    boolean released = !index.hasFlag(slot, CopyIndex.DELAYED);
+    if (released
+        && matchedAddresses.size() < maxCount
+        && matchedAddresses.add(index.getAddress(slot))) {
+      pendingAddresses.addLast(index.getAddress(slot));
+    }
+    return released;
   }
 
   byte @Nullable [] pollRecord() {

@@ -2,10 +2,10 @@ package org.driftpost.core.encounter;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The peer's salted hashes, by position, as a table for lookups that nearly always miss. Their top
@@ -15,11 +15,6 @@ final class ValueTable {
   static final int ABSENT = -1;
   private static final int MIN_BUCKET_BITS = 10;
   private static final int SCAN_CHUNK = 256;
-
-  /** Receives a slot of a scanned index, and the position of a value that its address has. */
-  interface MatchHandler {
-    void handleMatch(int slot, int position);
-  }
 
   final int valueBits;
   private int[] values = new int[0];
@@ -78,29 +73,21 @@ final class ValueTable {
         : findFrom((int) (bucket >>> Integer.SIZE) - 1, value);
   }
 
-  /** Reports each match of {@code slots}, or of all if null. The handler must move no slot. */
-  void scan(CopyIndex index, @Nullable IntArrayList slots, AddressPrf salt, MatchHandler handler) {
-    int total = size == 0 ? 0 : slots == null ? index.getSize() : slots.size();
+  /** Passes each of {@code slots} that matches to {@code handler}, which must move no slot. */
+  void scan(CopyIndex index, IntArrayList slots, AddressPrf salt, IntConsumer handler) {
+    int total = size == 0 ? 0 : slots.size();
     long[] hashes = new long[Math.min(total, SCAN_CHUNK)];
     int[] candidates = new int[hashes.length + 1];
     for (int start = 0; start < total; start += SCAN_CHUNK) {
       int count = Math.min(SCAN_CHUNK, total - start);
-      if (slots == null) {
-        salt.apply(index.getAddresses(), start, count, hashes, 0);
-      } else {
-        for (int i = 0; i < count; i++) {
-          hashes[i] = index.getAddress(slots.buffer[start + i]);
-        }
-        salt.apply(hashes, 0, count, hashes, 0);
+      for (int i = 0; i < count; i++) {
+        hashes[i] = index.getAddress(slots.buffer[start + i]);
       }
+      salt.apply(hashes, 0, count, hashes, 0);
       int candidateCount = filterHashes(hashes, count, candidates);
       for (int i = 0; i < candidateCount; i++) {
-        int value = Page.getValue(hashes[candidates[i]], valueBits);
-        int slot = slots == null ? start + candidates[i] : slots.buffer[start + candidates[i]];
-        for (int position = find(value);
-            position != ABSENT;
-            position = findFrom(links[position] - 1, value)) {
-          handler.handleMatch(slot, position);
+        if (find(Page.getValue(hashes[candidates[i]], valueBits)) != ABSENT) {
+          handler.accept(slots.buffer[start + candidates[i]]);
         }
       }
     }

@@ -110,6 +110,7 @@ public final class LoadedNode implements EncounterHost {
     policy =
         Policies.createRoutingPolicy(
             network, role, records, clock, copies, movement, usage, platform);
+    policy.setPrivateTravel(preferences.privateTravel());
     HandoffLedger ledger =
         new HandoffLedger(
             copies,
@@ -225,6 +226,7 @@ public final class LoadedNode implements EncounterHost {
       commit();
       preferences = changed;
       usage.setLimits(changed.limits());
+      policy.setPrivateTravel(changed.privateTravel());
     }
   }
 

@@ -88,8 +88,10 @@ final class OwnCopies implements Carrier {
     count += policy.adjustsInitialCount() ? ledger.sampleAdjustment(count / 2) : 0;
     int slot = copies.addAuthored(envelope, count);
     if (slot != CopyIndex.ABSENT) {
-      copies.getCopies(Label.PRIVATE).setWeight(slot, policy.getInitialWeight(control));
-      copies.getCopies(Label.PRIVATE).setFlag(slot, CopyIndex.CONTROL, control);
+      CopyIndex index = copies.getCopies(Label.PRIVATE);
+      index.setWeight(slot, policy.getInitialWeight(control));
+      index.setFlag(slot, CopyIndex.CONTROL, control);
+      index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     }
     committer.requestCommit();
     changeCount++;

@@ -109,7 +109,8 @@ final class ReceivedCopies implements CopyReceiver {
     long remainingSeconds = Envelope.getExpirySeconds(buffer, offset) - clock.getNowSeconds();
     return remainingSeconds > 0
         && (remainingSeconds <= Envelope.MAX_REMAINING_SECONDS || !clock.isTrusted())
-        && Envelope.getZone(buffer, offset) < zoneCount;
+        && Envelope.getZone(buffer, offset) < zoneCount
+        && !copies.getCopies(Label.LOCAL).isCrowded(Envelope.getAddress(buffer, offset));
   }
 
   @Override

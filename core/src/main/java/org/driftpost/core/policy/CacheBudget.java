@@ -133,6 +133,9 @@ final class CacheBudget {
         index,
         bytes,
         slot -> {
+          if (index.hasFlag(slot, CopyIndex.URGENT)) {
+            return 1;
+          }
           int destination = index.getZone(slot);
           float hubUtility =
               index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.HUB_UTILITY / 2;

@@ -10,23 +10,22 @@ import org.driftpost.core.carry.Label;
  *
  * @param labels the copies and vaccines that the link sees, and that decide the answers to offers
  * @param authoredCopies whether it sees this node's own envelopes, though not the private label
- * @param requests whether this node requests its own messages
+ * @param resident whether this node requests its own messages, and floods urgent envelopes
+ * @param queries whether it may do so by a query, which names its zones and which a peer can keep
  */
-public record Disclosure(List<Label> labels, boolean authoredCopies, boolean requests) {
+public record Disclosure(
+    List<Label> labels, boolean authoredCopies, boolean resident, boolean queries) {
   /** For a network whose every device has every key. */
-  static Disclosure createUnrestricted(boolean requests) {
-    return new Disclosure(Label.VALUES, false, requests);
-  }
+  static final Disclosure UNRESTRICTED = new Disclosure(Label.VALUES, false, true, true);
 
   /**
    * Returns the row for a peer that has proved at least the worker key.
    *
    * @param staying whether a fix confirms the zone. Otherwise a local copy may be from elsewhere
-   * @param receiving whether contacts address envelopes to this zone
    * @param withoutResidents whether the node has long had no resident link to take its envelopes
    */
   static Disclosure select(
-      LinkClass peerClass, boolean staying, boolean receiving, boolean withoutResidents) {
+      LinkClass peerClass, boolean staying, boolean withoutResidents, boolean privateTravel) {
     boolean resident = peerClass == LinkClass.RESIDENT;
     List<Label> labels = new ArrayList<>(2);
     if (staying) {
@@ -35,6 +34,7 @@ public record Disclosure(List<Label> labels, boolean authoredCopies, boolean req
     if (resident) {
       labels.add(Label.PRIVATE);
     }
-    return new Disclosure(labels, !resident && withoutResidents, resident && receiving);
+    return new Disclosure(
+        labels, !resident && withoutResidents, resident, resident && !privateTravel);
   }
 }

@@ -18,7 +18,7 @@ final class LinkBudget {
   private static final double NEEDED_DUTY_CYCLE = 0.02;
 
   /** At the owner's limit, a round carries little more than the two phones' own envelopes. */
-  private static final int EXHAUSTED_DIVISOR = 32;
+  private static final int EXHAUSTED_DIVISOR = 80;
 
   private static final double MAX_EXHAUSTED_BYTES_PER_SECOND = 20_000;
 

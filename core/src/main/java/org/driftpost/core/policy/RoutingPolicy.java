@@ -27,7 +27,8 @@ public interface RoutingPolicy {
   /** Returns the most copies that the node keeps of one envelope. */
   int getCountCap();
 
-  Claim createClaim(LinkProperties link);
+  /** {@code enrolled} is whether this node has proved the zone key on the link. */
+  Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled);
 
   /** Starts a round with a peer that has proved at least the worker key. */
   Forwarding createForwarding(LinkProperties link, LinkClass peerClass, Claim own, Claim peer);
@@ -44,6 +45,8 @@ public interface RoutingPolicy {
   default boolean reserveCached(int length) {
     return false;
   }
+
+  default void setPrivateTravel(boolean value) {}
 
   /** Applies what time and movement have made due. Cheap if nothing is. */
   default void runDueTasks() {}

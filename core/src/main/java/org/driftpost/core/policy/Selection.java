@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
 
@@ -67,6 +68,10 @@ public final class Selection {
     private final IntArrayList keys = new IntArrayList(1024);
     private final int[] rankStarts = new int[RANK_COUNT + 1];
 
+    Builder(CopyStore copies) {
+      this(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+    }
+
     Builder(CopyIndex localIndex, CopyIndex privateIndex) {
       this.localIndex = localIndex;
       this.privateIndex = privateIndex;
@@ -80,23 +85,31 @@ public final class Selection {
     /**
      * Adds the copies at {@code slots}, the heaviest first, but with so much jitter that the next
      * link gets others. The jitter depends only on {@code seed} and the address.
-     *
-     * @param secondary whether these copies follow all that were added without this flag
      */
-    void addJittered(CopyIndex index, IntArrayList slots, long seed, boolean secondary) {
+    void addJittered(CopyIndex index, IntArrayList slots, long seed) {
       keys.ensureCapacity(keys.size() + slots.size());
-      int offset = secondary ? 0 : Weight.CODE_LIMIT / 2;
       for (int i = 0; i < slots.size(); i++) {
         int slot = slots.buffer[i];
         int jitter = (int) (((index.getAddress(slot) ^ seed) * 0x9e3779b97f4a7c15L) >>> 55);
-        addByCode(index, slot, offset + index.getWeightCode(slot) / 4 + jitter);
+        addByCode(index, slot, index.getWeightCode(slot) / 4 + jitter);
       }
     }
 
     private void addByCode(CopyIndex index, int slot, int code) {
-      int rank = (Weight.CODE_LIMIT - 1 - code) / CODES_PER_RANK;
+      addAtRank(index, slot, (Weight.CODE_LIMIT - 1 - code) / CODES_PER_RANK);
+    }
+
+    /** Rank 0 comes first. */
+    void addAtRank(CopyIndex index, int slot, int rank) {
       rankStarts[rank + 1]++;
       keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
+    }
+
+    /** After {@link #build}, returns where each rank starts, and where the last one ends. */
+    int[] getRankStarts(int rankCount, int size) {
+      int[] starts = new int[rankCount + 1];
+      Arrays.setAll(starts, rank -> rank == 0 ? 0 : Math.min(size, rankStarts[rank - 1]));
+      return starts;
     }
 
     Selection build(int maxCount) {

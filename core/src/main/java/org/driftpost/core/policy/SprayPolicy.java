@@ -1,7 +1,5 @@
 package org.driftpost.core.policy;
 
-import com.carrotsearch.hppc.IntArrayList;
-import java.util.function.IntPredicate;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
@@ -13,6 +11,9 @@ import org.driftpost.core.link.LinkProperties;
  * count to each peer that lacks the envelope, and evict the oldest.
  */
 final class SprayPolicy implements RoutingPolicy, Forwarding {
+  private static final int MARGIN_BITS = 12;
+  private static final int FIRST_OFFER_COUNT = 256;
+
   private final CopyStore copies;
   private final CountedEviction eviction;
   private final int initialCount;
@@ -54,7 +55,7 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
   }
 
   @Override
-  public Claim createClaim(LinkProperties link) {
+  public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
     return Claim.STATIONARY;
   }
 
@@ -71,27 +72,26 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
 
   @Override
   public Disclosure getDisclosure() {
-    return Disclosure.createUnrestricted(true);
+    return Disclosure.UNRESTRICTED;
+  }
+
+  @Override
+  public Listing getListing() {
+    return new Listing(0, 0, MARGIN_BITS, FIRST_OFFER_COUNT);
   }
 
   @Override
   public Selection selectAnnounced() {
-    return selectByCount(count -> true);
+    Selection.Builder builder = new Selection.Builder(copies);
+    collectNewestFirst(0, builder::add);
+    return builder.build(Integer.MAX_VALUE);
   }
 
   @Override
-  public int getAnnouncementMarginBits() {
-    return 12;
-  }
-
-  @Override
-  public IntArrayList findAnnounced(CopyIndex index) {
-    return index.findAll();
-  }
-
-  @Override
-  public Selection selectOffered() {
-    return selectByCount(count -> count > 1);
+  public OfferQueue selectOffered(boolean whole) {
+    OfferQueue.Builder builder = new OfferQueue.Builder(copies);
+    collectNewestFirst(2, builder::add);
+    return builder.build(0, 0, 0);
   }
 
   @Override
@@ -104,20 +104,21 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
     return availableCount / 2;
   }
 
-  /** Orders by the remaining lifetime, so newest first. */
-  private Selection selectByCount(IntPredicate filter) {
-    Selection.Builder builder =
-        new Selection.Builder(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+  private void collectNewestFirst(int minCount, Collector collector) {
     int nowHour = copies.getNowHour();
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
       for (int slot = 0; slot < index.getSize(); slot++) {
         int remainingHours = index.getExpiryHour(slot) - nowHour;
-        if (remainingHours > 0 && filter.test(copies.getAvailableCount(index, slot))) {
-          builder.add(index, slot, Valuation.getAgeFactor(remainingHours));
+        if (remainingHours > 0 && copies.getAvailableCount(index, slot) >= minCount) {
+          // The value doubles with each 4 hours, and is 8 for a new message.
+          collector.add(index, slot, Math.scalb(1f, remainingHours / 4 - 16));
         }
       }
     }
-    return builder.build(Integer.MAX_VALUE);
+  }
+
+  private interface Collector {
+    void add(CopyIndex index, int slot, float value);
   }
 }

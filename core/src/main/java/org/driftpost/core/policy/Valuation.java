@@ -84,6 +84,14 @@ final class Valuation {
         : routes.getCosts(headingZone);
   }
 
+  int getZoneCount() {
+    return costs.length;
+  }
+
+  int resolveZone(int destination) {
+    return routes.resolveZone(destination);
+  }
+
   boolean isLocal(int destination) {
     return destination == zone || zone == NO_ZONE;
   }

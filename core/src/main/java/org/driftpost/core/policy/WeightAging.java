@@ -6,7 +6,6 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
-import org.driftpost.core.model.Position;
 import org.driftpost.core.routing.MovementTracker;
 
 /** Changes weights for what time and the node's own movement say about an envelope's rarity. */
@@ -24,13 +23,9 @@ final class WeightAging {
 
   private static final float FULL_RENEWAL = 5;
 
-  /** After a move this long a phone meets other peers, so offers that found none wanting resume. */
-  private static final int BACKOFF_RESET_METRES = 300;
-
   private final CopyStore copies;
   private final MovementTracker movement;
   private int renewedZone;
-  private Position backoffPosition = new Position(0, 0);
 
   WeightAging(CopyStore copies, MovementTracker movement) {
     this.copies = copies;
@@ -52,23 +47,6 @@ final class WeightAging {
       CopyIndex vaccines = copies.getVaccines(label);
       for (int slot = 0; slot < vaccines.getSize(); slot++) {
         vaccines.setWeight(slot, vaccines.getWeight(slot) * VACCINE_DECAY);
-      }
-    }
-  }
-
-  void resetBackoffsIfMoved() {
-    Position position = movement.getLatestPosition();
-    if (position != null && position.getDistanceMetres(backoffPosition) > BACKOFF_RESET_METRES) {
-      backoffPosition = position;
-      resetBackoffs();
-    }
-  }
-
-  void resetBackoffs() {
-    for (Label label : Label.VALUES) {
-      CopyIndex index = copies.getCopies(label);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        index.setBackoff(slot, 0);
       }
     }
   }

@@ -39,6 +39,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final CacheBudget cacheBudget;
   private final WeightAging aging;
   private final boolean blindRelay;
+  private boolean privateTravel;
   private int sweepNumber;
   private long gatewayEndMillis = Long.MIN_VALUE;
 
@@ -102,12 +103,24 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public Claim createClaim(LinkProperties link) {
+  public void setPrivateTravel(boolean value) {
+    privateTravel = value;
+  }
+
+  /** Without the zone key, a peer learns nothing but what the proofs have shown. */
+  @Override
+  public Claim createClaim(LinkProperties link, LinkClass peerClass, boolean enrolled) {
+    return peerClass == LinkClass.RESIDENT || link.isGateway()
+        ? createClaim(link)
+        : new Claim(enrolled, Heading.NONE, 0, 0, enrolled ? 1 : 0);
+  }
+
+  private Claim createClaim(LinkProperties link) {
     long nowMillis = platform.clock().getMonotonicMillis();
     if (link.isGateway()) {
       gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
     }
-    int throttle = usage.getThrottle(link);
+    int throttle = getThrottle(link);
     float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
     if (getZone() == NO_ZONE) {
       return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
@@ -130,10 +143,10 @@ final class ZonedPolicy implements RoutingPolicy {
     if (linkClasses) {
       disclosure =
           Disclosure.select(
-              peerClass, getZone() != NO_ZONE, own.resident(), history.isWithoutResidents());
+              peerClass, getZone() != NO_ZONE, history.isWithoutResidents(), privateTravel);
       history.recordLink(peerClass);
     } else {
-      disclosure = Disclosure.createUnrestricted(own.resident() || privacyDelaySeconds == 0);
+      disclosure = Disclosure.UNRESTRICTED;
     }
     int peerZone = peer.heading().zone();
     float[] remoteCosts =
@@ -144,8 +157,8 @@ final class ZonedPolicy implements RoutingPolicy {
         copies,
         disclosure,
         valuation,
-        new LinkBudget(network, link, Math.max(own.throttle(), peer.throttle())),
-        new WeightedForwarding.Sides(own, peer, remoteCosts),
+        new LinkBudget(network, link, Math.max(getThrottle(link), peer.throttle())),
+        new WeightedForwarding.Sides(own, peer, remoteCosts, linkClasses),
         platform.random().nextLong());
   }
 
@@ -182,13 +195,9 @@ final class ZonedPolicy implements RoutingPolicy {
     // A clock that jumps ahead must not cost more than a day of sweeps.
     for (int i = Math.min(currentSweep - sweepNumber, 24 / WeightAging.SWEEP_HOURS); i > 0; i--) {
       aging.sweep(createValuation());
-      if (movement.getLatestPosition() == null) {
-        aging.resetBackoffs();
-      }
       cacheBudget.handleSweep();
     }
     sweepNumber = currentSweep;
-    aging.resetBackoffsIfMoved();
   }
 
   @Override
@@ -198,6 +207,10 @@ final class ZonedPolicy implements RoutingPolicy {
     aging.renewInNewZone(createValuation());
     cacheBudget.handleStayEnded();
     usage.reset();
+  }
+
+  private int getThrottle(LinkProperties link) {
+    return link.isGateway() ? 0 : usage.getThrottle(link);
   }
 
   private long getCountedLimitBytes() {

@@ -2,6 +2,7 @@ package org.driftpost.core.carry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,13 +33,15 @@ class CopyIndexPropertyTest {
       }
       if (step % 100 == 0) {
         index.trimToSize();
+        int[] minWeightCodes = new int[1 << Character.SIZE];
+        Arrays.setAll(minWeightCodes, zone -> zone == 3 ? -1 : Weight.CODE_LIMIT);
         assertThat(readEntries(index)).isEqualTo(expected);
         assertThat(index.getCacheBytes())
             .isEqualTo(
                 expected.values().stream()
                     .mapToLong(entry -> entry.length + CacheState.ENTRY_BYTES)
                     .sum());
-        assertThat(index.findByZone(3, false).size())
+        assertThat(index.findHeavier(minWeightCodes, Integer.MAX_VALUE, 0).size())
             .isEqualTo(expected.values().stream().filter(entry -> entry.zone == 3).count());
       }
     }

@@ -2,11 +2,14 @@ package org.driftpost.core.encounter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Design;
@@ -20,7 +23,9 @@ import org.junit.jupiter.api.Test;
 class UnlinkabilityTest {
   private static final int ENVELOPE_COUNT = 1000;
   private static final int PAIR_COUNT = 60;
-  private static final int FAST_LINK_MARGIN_BITS = 14;
+
+  /** The width of the values of a fast link's padded announcement. */
+  private static final int VALUE_BITS = 29;
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(1).build(), 1);
   private final List<byte[]> envelopes = network.createEnvelopes(ENVELOPE_COUNT, 0, 0);
@@ -38,6 +43,20 @@ class UnlinkabilityTest {
         .isTrue();
     // Each clone even repeats the same random sequence, so only the peer's key is fresh.
     assertThat(isAtChance(() -> readAnnouncement(new TestDevice(phone, 5)))).isTrue();
+  }
+
+  @Test
+  void queriesAreUnlinkable() {
+    TestDevice phone = network.addPhone(0);
+    network.sealMessages(phone, 3, 1);
+    Set<Integer> values = new HashSet<>();
+    for (int i = 0; i < 4; i++) {
+      Query query = network.createPeer(0, 0).visit(new TestDevice(phone, 5)).queries.get(0);
+      Arrays.stream(query.values()).forEach(values::add);
+    }
+
+    // Chance repeats one value in eight such tests.
+    assertThat(values).hasSizeGreaterThan(4 * Query.MAX_VALUE_COUNT - 4);
   }
 
   @Test
@@ -93,10 +112,7 @@ class UnlinkabilityTest {
     for (int pair = 0; pair < PAIR_COUNT; pair++) {
       Set<Integer> current = announcements.get();
       assertThat(current.size()).isGreaterThan(ENVELOPE_COUNT / 2);
-      expectedCount +=
-          Math.scalb(
-              (double) previous.size() * current.size(),
-              -Page.getValueBits(ENVELOPE_COUNT, FAST_LINK_MARGIN_BITS));
+      expectedCount += Math.scalb((double) previous.size() * current.size(), -VALUE_BITS);
       sharedCount += current.stream().filter(previous::contains).count();
       previous = current;
     }

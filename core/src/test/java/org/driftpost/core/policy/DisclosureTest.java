@@ -45,6 +45,12 @@ class DisclosureTest {
     assertThat(peer.isAnnounced(envelope)).isEqualTo(visible);
     assertThat(peer.answers.contains(Offer.HELD)).isEqualTo(visible);
     assertThat(peer.offeredEnvelopes).hasSize(visible ? 1 : 0);
+    assertThat(
+            createPeer(linkClass)
+                .query(List.of(envelope), network.getZone(HOME_SITE))
+                .visit(phone)
+                .replies)
+        .hasSize(visible ? 1 : 0);
   }
 
   @ParameterizedTest
@@ -113,9 +119,8 @@ class DisclosureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, RESIDENT, true", "0, WORKER, false", "1, RESIDENT, false"})
-  void requestsAreRealOnlyOnAResidentLinkInAReceivingZone(
-      int site, LinkClass linkClass, boolean real) {
+  @CsvSource({"0, RESIDENT, true", "0, WORKER, false", "1, RESIDENT, true"})
+  void requestsAndQueriesAreRealOnlyOnAResidentLink(int site, LinkClass linkClass, boolean real) {
     sealMessageToPhone();
     phone.moveTo(site);
 
@@ -124,6 +129,19 @@ class DisclosureTest {
 
     assertThat(phone.node.getCounters().get(Counter.ADDRESS_TESTS) > 0).isEqualTo(real);
     assertThat(real || peer.requests.isEmpty()).isTrue();
+    assertThat(peer.queries.get(0).zones().length > 0).isEqualTo(real);
+  }
+
+  @Test
+  void peerWithoutTheZoneKeyGetsAConstantClaim() {
+    TestDevice traveller = network.addPhone(1);
+    traveller.setFix(HOME_SITE);
+
+    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims)
+        .isNotEqualTo(createPeer(LinkClass.RESIDENT).visit(phone).claims);
+    assertThat(createPeer(LinkClass.WORKER).visit(traveller).claims)
+        .hasSize(1)
+        .isEqualTo(createPeer(LinkClass.WORKER).visit(phone).claims);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.LinkAdapter;
@@ -18,12 +19,14 @@ import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.encounter.wire.Salt;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
@@ -40,6 +43,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
 
   public final List<Page> pages = new ArrayList<>();
   public final List<Request> requests = new ArrayList<>();
+  public final List<Query> queries = new ArrayList<>();
+  public final List<Offer> offers = new ArrayList<>();
+
+  /** The envelopes with which the node replied to a query or a request. */
+  public final List<byte[]> replies = new ArrayList<>();
+
   public final List<Claim> claims = new ArrayList<>();
 
   /** The envelopes that the node offered. */
@@ -64,6 +73,9 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   private final ArrayDeque<byte[]> items = new ArrayDeque<>();
   private Page announcement = createPage(31, 1, 2, 3, 4, 5, 6, 7, 8);
   private final List<byte[]> probedEnvelopes = new ArrayList<>();
+  private final List<Long> queriedAddresses = new ArrayList<>();
+  private int[] queriedZones = new int[0];
+  private boolean answering = true;
   private boolean accepting;
   private boolean batchOpen;
   private int storedCount;
@@ -107,7 +119,11 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
 
   /** Sends cache copies of {@code weight}, without an offer. */
   public ScriptedPeer sendCopies(List<byte[]> envelopes, float weight) {
-    byte[] prefix = {(byte) Weight.encodeCoarse(weight), (byte) CopyIndex.NO_HINT};
+    return sendCopies(envelopes, new Share(weight, false, false));
+  }
+
+  public ScriptedPeer sendCopies(List<byte[]> envelopes, Share share) {
+    byte[] prefix = {share.encode(network.random), (byte) CopyIndex.NO_HINT};
     return addItems(
         RecordKind.COPIES,
         envelopes,
@@ -122,6 +138,13 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
   /** Offers the envelopes, to learn the node's {@link #answers}, but never sends them. */
   public ScriptedPeer probe(List<byte[]> envelopes) {
     probedEnvelopes.addAll(envelopes);
+    return this;
+  }
+
+  /** Queries for the envelopes in {@code zones}, instead of asking for an announcement. */
+  public ScriptedPeer query(List<byte[]> envelopes, int... zones) {
+    queriedAddresses.addAll(TestNetwork.getAddresses(envelopes));
+    queriedZones = zones;
     return this;
   }
 
@@ -141,6 +164,12 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
 
   public List<Long> getOfferedAddresses() {
     return TestNetwork.getAddresses(offeredEnvelopes);
+  }
+
+  /** Leaves the node's offers unanswered, so that its weights stay as they are. */
+  public ScriptedPeer ignoreOffers() {
+    answering = false;
+    return this;
   }
 
   /** Acknowledges the node's batches, which are otherwise logged and declined. */
@@ -203,17 +232,27 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
     ByteBuffer claim = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     new Claim(true, Heading.NONE, 0, 0, 0).encode(claim);
     if (!probedEnvelopes.isEmpty()) {
-      AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
-      int[] entries =
+      int[] prefixes =
           TestNetwork.getAddresses(probedEnvelopes).stream()
-              .mapToInt(
-                  address ->
-                      Offer.createEntry(salt.apply(address), false, Weight.encodeCoarse(0.1f)))
+              .mapToInt(CopyIndex::getPrefix)
               .toArray();
-      records.addFirst(new Offer(entries).encode());
+      byte[] shares = new byte[prefixes.length];
+      Arrays.fill(shares, (byte) Weight.encodeCoarse(0.1f));
+      records.addFirst(new Offer(prefixes, shares).encode());
     }
+    AddressPrf salt = new AddressPrf(Salt.deriveAnnouncementSalt(handshakeHash, initiator, 0));
+    int[] values =
+        queriedAddresses.stream()
+            .mapToInt(address -> Page.getValue(salt.apply(address), Query.VALUE_BITS))
+            .toArray();
+    records.addFirst(new Query(queriedZones, values.length == 0, values).encode());
     records.addFirst(announcement.encode(RecordKind.PAGE));
     records.addFirst(claim.array());
+    byte[] signature = proof.createSignature();
+    records.addFirst(
+        RecordKind.createRecord(
+            RecordKind.SIGNATURE,
+            signature == null ? new byte[ZoneKey.SIGNATURE_BYTES] : signature));
     records.addFirst(
         new Hello(role, 0, Hello.toCoarseTime(nowSeconds), proof.createCodes(network.random))
             .encode());
@@ -238,8 +277,15 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
           claims.add(Claim.decode(body, network.file.getZoneMap().getZoneCount()));
       case RecordKind.PAGE -> addPage(Page.decode(body));
       case RecordKind.REQUEST -> requests.add(Request.decode(body));
-      case RecordKind.OFFER ->
-          records.add(Offer.encodeAnswers(new byte[Offer.decode(body).entries().length]));
+      case RecordKind.QUERY -> queries.add(Query.decode(body));
+      case RecordKind.REPLY -> replies.add(RecordKind.readBytes(body, body.remaining()));
+      case RecordKind.OFFER -> {
+        Offer offer = Offer.decode(body);
+        offers.add(offer);
+        if (answering) {
+          records.add(Offer.encodeAnswers(new byte[offer.prefixes().length]));
+        }
+      }
       case RecordKind.COPIES -> addOffered(Batch.decodeCopies(body));
       case RecordKind.BATCH -> {
         Batch batch = Batch.decodeHandoffs(body);

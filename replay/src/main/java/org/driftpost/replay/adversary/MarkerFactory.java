@@ -2,7 +2,7 @@ package org.driftpost.replay.adversary;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.Weight;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.RandomSource;
@@ -63,7 +63,8 @@ final class MarkerFactory {
             destination);
     byte[] item =
         ByteBuffer.allocate(prefixBytes + envelope.length).put(prefixBytes, envelope).array();
-    Batch.writeAttributes(item, prefixBytes, Weight.encodeCoarse(weight), true, CopyIndex.NO_HINT);
+    Batch.writeAttributes(
+        item, prefixBytes, new Share(weight, true, false).encode(random), CopyIndex.NO_HINT);
     return item;
   }
 }

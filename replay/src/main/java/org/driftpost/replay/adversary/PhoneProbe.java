@@ -8,16 +8,18 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.driftpost.core.carry.Weight;
-import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Claim;
@@ -64,7 +66,7 @@ final class PhoneProbe {
     // A gateway names its own zone, and is worth an offer for any destination.
     try (ProbeLink link = openLink(channel, new Claim(true, new Heading(site.zone, 1), 0, 0, 1))) {
       int[] markers = Cookie.listRecentMarkers(visit.timeSeconds);
-      link.addRecord(createCookieOffer(link, markers));
+      link.addRecord(createCookieOffer(markers));
       IntHashSet offeredValues = new IntHashSet();
       for (List<Received> records = link.exchangeRecords();
           !records.isEmpty();
@@ -74,8 +76,7 @@ final class PhoneProbe {
         }
       }
       if (visit.announcement != null) {
-        HashedSet offered =
-            new HashedSet(new AddressPrf(link.deriveSalt(false)), Offer.VALUE_BITS, offeredValues);
+        HashedSet offered = new HashedSet(null, Integer.SIZE, offeredValues);
         tracers.collectMatches(
             visit.timeSeconds / Itinerary.DAY_SECONDS,
             List.of(visit.announcement.decode(), offered),
@@ -86,15 +87,11 @@ final class PhoneProbe {
   }
 
   /** The answer to an offer tells whether the phone holds an envelope, and so is a merge oracle. */
-  private static byte[] createCookieOffer(ProbeLink link, int[] markers) {
-    AddressPrf salt = new AddressPrf(link.deriveSalt(true));
-    int[] entries = new int[markers.length];
-    Arrays.setAll(
-        entries,
-        i ->
-            Offer.createEntry(
-                salt.apply(Cookie.getAddress(markers[i])), false, Weight.COARSE_CODE_LIMIT - 1));
-    return new Offer(entries).encode();
+  private byte[] createCookieOffer(int[] markers) {
+    Offer offer = new Offer(new int[markers.length], new byte[markers.length]);
+    Arrays.setAll(offer.prefixes(), i -> CopyIndex.getPrefix(Cookie.getAddress(markers[i])));
+    Arrays.fill(offer.shares(), Share.NONE.encode(random));
+    return offer.encode();
   }
 
   private void handleRecord(
@@ -105,7 +102,7 @@ final class PhoneProbe {
           .filter(i -> answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY)
           .forEach(i -> visit.heldCookie.addMarker(markers[i]));
     } else if (record.kind() == RecordKind.OFFER) {
-      link.addRecord(answerOffer(Offer.decode(record.getBody()).entries(), offeredValues));
+      link.addRecord(answerOffer(Offer.decode(record.getBody()), offeredValues));
     } else if (record.kind() == RecordKind.BATCH) {
       link.addRecord(new BatchAnswer(0).encode(RecordKind.ACKNOWLEDGMENT));
     }
@@ -114,15 +111,16 @@ final class PhoneProbe {
   /**
    * Wants the first offer's heaviest copies. "Vaccinated" leaves the others' weights as they are.
    */
-  private static byte[] answerOffer(int[] entries, IntHashSet offeredValues) {
+  private static byte[] answerOffer(Offer offer, IntHashSet offeredValues) {
+    byte[] entries = offer.shares();
     byte[] answers = new byte[entries.length];
     Arrays.fill(answers, (byte) Offer.VACCINATED);
     IntStream.range(0, entries.length)
         .boxed()
-        .sorted(Comparator.comparingDouble(i -> -Offer.getShare(entries[i])))
+        .sorted(Comparator.comparingDouble(i -> -Share.decode(entries[i]).weight()))
         .limit(offeredValues.isEmpty() ? MAX_WANTED_COUNT : 0)
         .forEach(i -> answers[i] = Offer.WANTED);
-    Arrays.stream(entries).map(Offer::getValue).forEach(offeredValues::add);
+    offeredValues.addAll(offer.prefixes());
     return Offer.encodeAnswers(answers);
   }
 
@@ -211,12 +209,13 @@ final class PhoneProbe {
     claim.encode(record);
     byte[] signature = proof.createSignature();
     link.addRecord(
-        signature == null
-            ? record.array()
-            : ByteBuffer.allocate(record.capacity() + signature.length)
-                .put(record.array())
-                .put(signature)
-                .array());
+        RecordKind.createRecord(
+            RecordKind.SIGNATURE,
+            signature == null ? new byte[ZoneKey.SIGNATURE_BYTES] : signature));
+    link.addRecord(record.array());
+    if (channel.getProperties().isFast()) {
+      link.addRecord(new Query(new int[0], true, new int[0]).encode());
+    }
     return link;
   }
 }

@@ -7,8 +7,8 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 
 /**
@@ -36,9 +36,9 @@ final class AnnouncementChecker implements Device.Observer {
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
     byte kind = buffer[offset];
     ByteBuffer body = ByteBuffer.wrap(buffer, offset + 1, length - 1);
-    if (sent && kind == RecordKind.OFFER) {
-      IntStream values = Arrays.stream(Offer.decode(body).entries()).map(Offer::getValue);
-      compareValues(Statistic.COMPARED_OFFER_PAIRS, values, Offer.VALUE_BITS);
+    if (sent && kind == RecordKind.QUERY) {
+      IntStream values = Arrays.stream(Query.decode(body).values());
+      compareValues(Statistic.COMPARED_QUERY_PAIRS, values, Query.VALUE_BITS);
     } else if (sent && kind == RecordKind.PAGE) {
       Page page = Page.decode(body);
       compareValues(

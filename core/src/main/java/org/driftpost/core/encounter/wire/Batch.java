@@ -2,13 +2,13 @@ package org.driftpost.core.encounter.wire;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
-import org.driftpost.core.carry.Weight;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
  * The envelopes of a record, which start at {@code offsets} of {@code buffer}. Each follows its
- * coarse weight and its progress hint, and in a handoff those follow the number of copies given.
+ * share and its progress hint, and in a handoff those follow the number of copies given.
  */
 public record Batch(byte[] buffer, int[] offsets) {
   /** The most handoffs in one record. */
@@ -20,25 +20,17 @@ public record Batch(byte[] buffer, int[] offsets) {
   public static final int COPY_PREFIX_BYTES = 2;
   public static final int HANDOFF_PREFIX_BYTES = 1 + COPY_PREFIX_BYTES;
 
-  private static final int AT_RELAY_BIT = 0x40;
-
   public int getGivenCount(int item) {
     return buffer[offsets[item] - 3] & 0xff;
   }
 
-  public float getShare(int item) {
-    return Weight.decodeCoarse(buffer[offsets[item] - 2] & 0xff);
-  }
-
-  /** Returns whether a relay of this zone is known to have had the envelope. */
-  public boolean isAtRelay(int item) {
-    return (buffer[offsets[item] - 2] & AT_RELAY_BIT) != 0;
+  public Share getShare(int item) {
+    return Share.decode(buffer[offsets[item] - 2]);
   }
 
   /** Writes the two bytes before the envelope at {@code offset}. */
-  public static void writeAttributes(
-      byte[] target, int offset, int coarseWeight, boolean atRelay, int hint) {
-    target[offset - 2] = (byte) (coarseWeight | (atRelay ? AT_RELAY_BIT : 0));
+  public static void writeAttributes(byte[] target, int offset, byte share, int hint) {
+    target[offset - 2] = share;
     target[offset - 1] = (byte) hint;
   }
 

@@ -1,17 +1,15 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
-import org.driftpost.core.carry.Weight;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.model.MalformedDataException;
 
 /**
- * Asks whether the peer lacks some envelopes. An entry is, from the high bits: a salted hash of the
- * address (25), whether a relay of this zone has had the envelope (1), and the coarse weight that
- * the peer gets (6).
+ * Asks whether the peer lacks some envelopes: the prefix of each address, and its {@link Share}.
  */
-public record Offer(int[] entries) {
-  public static final int MAX_ENTRY_COUNT = 2040;
-  public static final int VALUE_BITS = 25;
+public record Offer(int[] prefixes, byte[] shares) {
+  public static final int MAX_ENTRY_COUNT = 1024;
+  public static final int ENTRY_BYTES = Integer.BYTES + 1;
 
   // The answers, 2 bits for each entry.
   public static final int WANTED = 0;
@@ -21,42 +19,23 @@ public record Offer(int[] entries) {
   /** The peer has a vaccine, which follows. */
   public static final int VACCINATED = 3;
 
-  private static final int VALUE_SHIFT = Integer.SIZE - VALUE_BITS;
-  private static final int AT_RELAY_BIT = 0x40;
   private static final int ANSWERS_PER_BYTE = 4;
 
-  public static int createEntry(long hash, boolean atRelay, int coarseWeight) {
-    return Page.getValue(hash, VALUE_BITS) << VALUE_SHIFT
-        | (atRelay ? AT_RELAY_BIT : 0)
-        | coarseWeight;
-  }
-
-  public static int getValue(int entry) {
-    return entry >>> VALUE_SHIFT;
-  }
-
-  public static boolean isAtRelay(int entry) {
-    return (entry & AT_RELAY_BIT) != 0;
-  }
-
-  public static float getShare(int entry) {
-    return Weight.decodeCoarse(entry & (Weight.COARSE_CODE_LIMIT - 1));
-  }
-
   public byte[] encode() {
-    ByteBuffer record = ByteBuffer.allocate(1 + entries.length * Integer.BYTES);
-    record.put(RecordKind.OFFER).asIntBuffer().put(entries);
+    ByteBuffer record = ByteBuffer.allocate(1 + prefixes.length * ENTRY_BYTES);
+    record.put(RecordKind.OFFER).put(shares).asIntBuffer().put(prefixes);
     return record.array();
   }
 
   /** Decodes what follows the kind byte. */
   public static Offer decode(ByteBuffer body) {
-    if (body.remaining() % Integer.BYTES != 0) {
+    if (body.remaining() % ENTRY_BYTES != 0) {
       throw new MalformedDataException("offer of " + body.remaining() + " bytes has a part entry");
     }
-    int[] entries = new int[body.remaining() / Integer.BYTES];
-    body.asIntBuffer().get(entries);
-    return new Offer(entries);
+    int[] prefixes = new int[body.remaining() / ENTRY_BYTES];
+    byte[] shares = RecordKind.readBytes(body, prefixes.length);
+    body.asIntBuffer().get(prefixes);
+    return new Offer(prefixes, shares);
   }
 
   public static byte[] encodeAnswers(byte[] answers) {

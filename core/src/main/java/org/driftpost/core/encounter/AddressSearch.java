@@ -1,0 +1,111 @@
+package org.driftpost.core.encounter;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Page;
+import org.driftpost.core.encounter.wire.Query;
+import org.driftpost.core.encounter.wire.Request;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.Disclosure;
+
+/** The recipient's side of a round: turns its expected addresses into a query, or into requests. */
+final class AddressSearch {
+  /** Bounds the work that following a chain of matches can cause. */
+  private static final int MAX_FOLLOWING_TESTS = 4096;
+
+  /** In an announcement with a smaller margin, too many addresses match by chance. */
+  private static final int MIN_MARGIN_BITS = 8;
+
+  private final Endpoint endpoint;
+  private final Counters counters;
+  private final RandomSource random;
+  private final Role peerRole;
+  private final LongArrayList addresses = new LongArrayList();
+  private final LongArrayList hashes = new LongArrayList();
+  private final BitSet matchedAddresses = new BitSet();
+  private int maxTestCount;
+
+  AddressSearch(Endpoint endpoint, Counters counters, RandomSource random, Role peerRole) {
+    this.endpoint = endpoint;
+    this.counters = counters;
+    this.random = random;
+    this.peerRole = peerRole;
+  }
+
+  /** The likeliest addresses are in every query, and the others take turns in its last quarter. */
+  Query createQuery(Disclosure disclosure, int maxCount, AddressPrf salt) {
+    IntArrayList zones = new IntArrayList();
+    LongArrayList expected = new LongArrayList();
+    if (disclosure.queries()) {
+      endpoint.collectReceivingZones(zones);
+      endpoint.collectExpectedAddresses(Role.RELAY, expected);
+    }
+    long[] inputs = Arrays.copyOf(expected.buffer, Math.min(maxCount, Query.MAX_VALUE_COUNT));
+    long seed = random.nextLong();
+    if (expected.size() > inputs.length) {
+      int fixedCount = inputs.length * 3 / 4;
+      int start = fixedCount + (int) ((seed >>> 1) % (expected.size() - inputs.length + 1));
+      System.arraycopy(expected.buffer, start, inputs, fixedCount, inputs.length - fixedCount);
+    }
+    for (int i = expected.size(); i < inputs.length; i++) {
+      inputs[i] = random.nextLong();
+    }
+    salt.apply(inputs, 0, inputs.length, inputs, 0);
+    int[] values = new int[inputs.length];
+    Arrays.setAll(values, i -> Page.getValue(inputs[i], Query.VALUE_BITS));
+    return new Query(zones.toArray(), disclosure.resident() && !disclosure.queries(), values);
+  }
+
+  /** Returns the request for the latest page: all matches, and a decoy half the time. */
+  Request createRequest(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
+    if (maxTestCount == 0) {
+      endpoint.collectExpectedAddresses(peerRole, addresses);
+      maxTestCount = addresses.size() + MAX_FOLLOWING_TESTS;
+      counters.add(Counter.ANNOUNCEMENTS_TESTED, 1);
+    }
+    IntArrayList positions = findMatches(table, salt);
+    positions.resize(Math.min(positions.size(), Request.MAX_ENTRY_COUNT - 1));
+    if (withDecoy && page.values().length > 0 && random.nextInt(2) == 0) {
+      positions.add(table.getSize() - 1 - random.nextInt(page.values().length));
+    }
+    // Sorted, so that the order does not tell matches from decoys.
+    return new Request(
+        Arrays.stream(positions.toArray())
+            .mapToLong(
+                position -> Request.toEntry(position / Page.ENTRY_COUNT, table.getValue(position)))
+            .sorted()
+            .distinct()
+            .toArray());
+  }
+
+  /** Returns the position of each new match. */
+  private IntArrayList findMatches(ValueTable table, AddressPrf salt) {
+    IntArrayList positions = new IntArrayList();
+    if (table.getSize() > 1L << (table.valueBits - MIN_MARGIN_BITS)) {
+      return positions;
+    }
+    for (int i = 0; i < addresses.size(); i++) {
+      if (i == hashes.size()) {
+        counters.add(Counter.ADDRESS_TESTS, addresses.size() - i);
+        hashes.resize(addresses.size());
+        salt.apply(addresses.buffer, i, addresses.size() - i, hashes.buffer, i);
+      }
+      int position = table.find(Page.getValue(hashes.buffer[i], table.valueBits));
+      if (position != ValueTable.ABSENT && !matchedAddresses.get(i)) {
+        matchedAddresses.set(i);
+        positions.add(position);
+        if (addresses.size() < maxTestCount) {
+          endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+        }
+      }
+    }
+    return positions;
+  }
+}

@@ -1,0 +1,239 @@
+package org.driftpost.core.policy;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.BitSet;
+import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Weight;
+
+/**
+ * Orders one round's offers and copies, and stops offering where the peer lacks too little.
+ *
+ * <p>The candidates are stratified by value, by age and by how often their last offers found them
+ * held. Each stratum is offered in a pseudorandom order, so its answers so far estimate the share
+ * that the peer lacks. Two phones that have just met therefore exchange a small sample, with no
+ * state that could identify either. journal/phone-round.md has the measurements.
+ */
+public final class OfferQueue {
+  public static final int NONE = -1;
+
+  /** Level 0 is for flooded copies. Each further level halves the value. */
+  public static final int LEVEL_COUNT = 32;
+
+  private static final int LEVEL_SHIFT = 8;
+
+  /** Recent copies that no offer has found held, other recent ones, and two classes of older. */
+  private static final int CLASS_COUNT = 4;
+
+  private static final int FIRST_OLDER_CLASS = 2;
+  private static final int LAST_CLASS_BACKOFF = 3;
+
+  /** A peer that lacks this many older copies of a sample is worth a pass over the whole store. */
+  private static final int MAX_SAMPLED_WANTED_COUNT = 48;
+
+  private static final int STRATUM_COUNT = LEVEL_COUNT * CLASS_COUNT;
+
+  /** Bounds a round's memory. It is more than Wi-Fi carries in half a minute. */
+  private static final int MAX_CANDIDATE_COUNT = 49_152;
+
+  /**
+   * The cost of an offer's entry and its answer, in envelopes of mean length. It is three times the
+   * bytes, for the lookups on both sides.
+   */
+  private static final float ENTRY_COST = 0.1f;
+
+  /** The useful answers that a stratum is assumed to have before its first offer. */
+  private static final float PRIOR_USEFUL_COUNT = 0.5f;
+
+  /** A vaccine saves this share of a transfer that its copy would have caused. */
+  private static final float VACCINE_USEFULNESS = 0.5f;
+
+  /** A flooded copy is looked for as long as one of this multiple of the price. */
+  private static final float FLOOD_PRICE_RATIO = 30;
+
+  /** Flooding gets one byte for this many others: a fifth of the link. */
+  private static final int FLOOD_DIVISOR = 4;
+
+  /** A prime above the size of any stratum, so that its multiples visit every position. */
+  private static final long STRIDE = 1_000_003;
+
+  private final Selection selection;
+  private final int[] starts;
+  private final float price;
+  private final long floodAllowanceBytes;
+  private final int rotation;
+  private final boolean sampled;
+  private final int[] offeredCounts = new int[STRATUM_COUNT];
+  private final float[] usefulCounts = new float[STRATUM_COUNT];
+  private final BitSet wanted = new BitSet();
+  private int olderWantedCount;
+  private long floodBytes;
+  private long ordinaryBytes;
+
+  private OfferQueue(Builder builder, float price, long floodAllowanceBytes, long seed) {
+    this.price = price;
+    this.floodAllowanceBytes = floodAllowanceBytes;
+    selection = builder.candidates.build(MAX_CANDIDATE_COUNT);
+    starts = builder.candidates.getRankStarts(STRATUM_COUNT, selection.getSize());
+    sampled = builder.sampled;
+    rotation = (int) (seed >>> (Integer.SIZE + 1));
+  }
+
+  public Selection getSelection() {
+    return selection;
+  }
+
+  /** Returns whether the candidates are a sample of a store of which the peer lacks much. */
+  public boolean needsWholeStore() {
+    return sampled && olderWantedCount >= MAX_SAMPLED_WANTED_COUNT;
+  }
+
+  /** Takes over the round from {@code previous}, whose wanted copies are offered again. */
+  public OfferQueue continueFrom(OfferQueue previous) {
+    floodBytes = previous.floodBytes;
+    ordinaryBytes = previous.ordinaryBytes;
+    return this;
+  }
+
+  /** Returns whether an offer is due: fewer than {@code count} wanted copies are as valuable. */
+  public boolean needsOffer(int count) {
+    int stratum = findBestStratum(false);
+    if (stratum == NONE) {
+      return false;
+    }
+    int end = starts[(stratum / CLASS_COUNT + 1) * CLASS_COUNT];
+    int position = peekWanted();
+    for (int i = 1; i < count && position != NONE && position < end; i++) {
+      position = wanted.nextSetBit(position + 1);
+    }
+    return position == NONE || position >= end;
+  }
+
+  /**
+   * Returns the positions of the next offer. Until their answers they count as held.
+   *
+   * @param padded whether the offer has {@code maxCount} entries anyway, so that each one is free
+   */
+  public IntArrayList pollOffered(int maxCount, boolean padded) {
+    IntArrayList positions = new IntArrayList(maxCount);
+    int stratum;
+    while (positions.size() < maxCount && (stratum = findBestStratum(padded)) != NONE) {
+      int size = starts[stratum + 1] - starts[stratum];
+      int offered = offeredCounts[stratum];
+      int end = Math.min(size, offered + Math.min(4 + offered / 4, maxCount - positions.size()));
+      for (int i = offered; i < end; i++) {
+        positions.add(starts[stratum] + (int) ((rotation + i * STRIDE) % size));
+      }
+      offeredCounts[stratum] = end;
+    }
+    return positions;
+  }
+
+  public void handleWanted(int position) {
+    int stratum = findStratum(position);
+    usefulCounts[stratum]++;
+    olderWantedCount += stratum % CLASS_COUNT >= FIRST_OLDER_CLASS ? 1 : 0;
+    wanted.set(position);
+  }
+
+  public void handleVaccinated(int position) {
+    usefulCounts[findStratum(position)] += VACCINE_USEFULNESS;
+  }
+
+  /** Returns the position of the most valuable wanted copy that may leave now, or none. */
+  public int peekWanted() {
+    return wanted.nextSetBit(starts[getFirstStratum()]);
+  }
+
+  /** Records that the wanted copy has taken {@code length} bytes of the link. */
+  public void handleSent(int position, int length) {
+    wanted.clear(position);
+    if (position < starts[CLASS_COUNT]) {
+      floodBytes += length;
+    } else {
+      ordinaryBytes += length;
+    }
+  }
+
+  /** Returns the level of {@link #peekWanted}, or {@link #LEVEL_COUNT} if there is none. */
+  public int getWantedLevel() {
+    int position = peekWanted();
+    return position == NONE ? LEVEL_COUNT : findStratum(position) / CLASS_COUNT;
+  }
+
+  private int getFirstStratum() {
+    boolean flooding = floodBytes < Math.max(floodAllowanceBytes, ordinaryBytes / FLOOD_DIVISOR);
+    return flooding ? 0 : CLASS_COUNT;
+  }
+
+  /** Returns the stratum whose next entries move the most value per byte, if they pay at all. */
+  private int findBestStratum(boolean free) {
+    int best = NONE;
+    float bestScore = 0;
+    for (int stratum = getFirstStratum(); stratum < STRATUM_COUNT; stratum++) {
+      if (offeredCounts[stratum] < starts[stratum + 1] - starts[stratum]) {
+        int level = stratum / CLASS_COUNT;
+        float value = Weight.decode(Weight.CODE_LIMIT - (level << LEVEL_SHIFT));
+        float lacked = (usefulCounts[stratum] + PRIOR_USEFUL_COUNT) / (offeredCounts[stratum] + 1);
+        float efficiency = lacked / (lacked + ENTRY_COST);
+        // Every candidate is above its own price, so it is worth at least one offer in two.
+        float minEfficiency = level == 0 ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, price / value);
+        if ((free || efficiency > minEfficiency) && efficiency * value > bestScore) {
+          best = stratum;
+          bestScore = efficiency * value;
+        }
+      }
+    }
+    return best;
+  }
+
+  private int findStratum(int position) {
+    int low = 0;
+    for (int high = STRATUM_COUNT; high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (starts[middle] <= position) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Collects the candidates. Their slots must not move before {@link #build}. */
+  static final class Builder {
+    private final Selection.Builder candidates;
+    private boolean sampled;
+
+    Builder(CopyStore copies) {
+      candidates = new Selection.Builder(copies);
+    }
+
+    void add(CopyIndex index, int slot, float value) {
+      int level = 1 + ((Weight.CODE_LIMIT - 1 - Weight.encode(value)) >> LEVEL_SHIFT);
+      addAtLevel(index, slot, Math.min(LEVEL_COUNT - 1, level));
+    }
+
+    void addFlooded(CopyIndex index, int slot) {
+      addAtLevel(index, slot, 0);
+    }
+
+    void markSampled() {
+      sampled = true;
+    }
+
+    /** Flooding may take {@code floodAllowanceBytes}, however little else is sent. */
+    OfferQueue build(float price, long floodAllowanceBytes, long seed) {
+      return new OfferQueue(this, price, floodAllowanceBytes, seed);
+    }
+
+    private void addAtLevel(CopyIndex index, int slot, int level) {
+      int backoff = index.getBackoff(slot);
+      int copyClass =
+          index.isRecent(slot)
+              ? Math.min(backoff, 1)
+              : FIRST_OLDER_CLASS + (backoff < LAST_CLASS_BACKOFF ? 0 : 1);
+      candidates.addAtRank(index, slot, level * CLASS_COUNT + copyClass);
+    }
+  }
+}

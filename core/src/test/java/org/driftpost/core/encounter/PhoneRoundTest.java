@@ -1,0 +1,180 @@
+package org.driftpost.core.encounter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.carry.Share;
+import org.driftpost.core.encounter.wire.Query;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.ScriptedPeer;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What two phones exchange, in which order, and at what cost in bytes. */
+class PhoneRoundTest {
+  private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 1000, 22_000);
+  private static final int SIZE_CLASS = 3;
+  private static final Share URGENT = new Share(1e-6f, false, true);
+
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
+  private final TestDevice first = addPhone();
+  private final TestDevice second = addPhone();
+
+  @Test
+  void equalStoresExchangeOnlyASample() {
+    List<byte[]> common = createEnvelopes(40_000);
+    store(first, common, 0.02f);
+    store(second, common, 0.02f);
+
+    meet(60);
+
+    assertThat(first.node.getCounters().get(Counter.OFFER_BYTES)).isLessThan(40_000L / 4);
+  }
+
+  @Test
+  void peerGetsTheTwentiethThatItLacksOfALargeStore() {
+    List<byte[]> common = createEnvelopes(57_000);
+    List<byte[]> lacked = createEnvelopes(3000);
+    for (int i = 0; i < 100; i++) {
+      store(first, common.subList(570 * i, 570 * (i + 1)), 0.02f);
+      store(first, lacked.subList(30 * i, 30 * (i + 1)), 0.02f);
+    }
+    store(second, common, 0.02f);
+
+    meet(60);
+
+    assertThat(countHeld(second, lacked)).isGreaterThan(2400);
+  }
+
+  @Test
+  void moreValuableDirectionGetsAShortLink() {
+    List<byte[]> rare = createEnvelopes(3000);
+    List<byte[]> common = createEnvelopes(3000);
+    store(first, rare, 1);
+    store(second, common, 0.02f);
+
+    meet(10);
+
+    assertThat(countHeld(second, rare)).isGreaterThan(1200);
+    assertThat(countHeld(first, common)).isLessThan(150);
+  }
+
+  @Test
+  void recipientFetchesInAnotherZoneWhatIsTooLightForAnOffer() {
+    List<byte[]> sealed = network.sealMessages(first, 2, 3);
+    store(second, createEnvelopes(2000), 1e-6f);
+    store(second, sealed, 1e-6f);
+    first.moveTo(1);
+    second.moveTo(1);
+
+    meet(10);
+
+    assertThat(first.receiveTexts()).hasSize(6);
+    assertThat(first.getCounts()).isEmpty();
+  }
+
+  @Test
+  void phoneWithPrivateTravelNamesNoZoneAndReadsAnAnnouncement() {
+    List<byte[]> sealed = network.sealMessages(first, 1, 1);
+    store(second, createEnvelopes(2000), 1e-6f);
+    store(second, sealed, 1e-6f);
+    first.node.setPrivateTravel(true);
+
+    Query query = network.createPeer(0, 0).visit(first).queries.get(0);
+    meet(10);
+
+    assertThat(query.zones()).isEmpty();
+    assertThat(first.receiveTexts()).hasSize(1);
+    assertThat(second.node.getCounters().get(Counter.REQUEST_BYTES)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstListsHaveOneLength(boolean fast) {
+    store(second, createEnvelopes(5000), 0.1f);
+    network.sealMessages(second, 5, 1);
+    List<List<Integer>> lengths = new ArrayList<>();
+    for (TestDevice phone : List.of(first, second)) {
+      ScriptedPeer peer =
+          new ScriptedPeer(network, Role.PHONE, fast ? BLE : TestLink.RADIO).visit(phone);
+      lengths.add(
+          List.of(
+              peer.queries.stream().mapToInt(query -> query.values().length).sum(),
+              peer.pages.stream().mapToInt(page -> page.values().length).sum(),
+              peer.offers.get(0).prefixes().length));
+    }
+
+    assertThat(lengths.get(0)).isEqualTo(lengths.get(1));
+  }
+
+  @Test
+  void urgentEnvelopeIsFloodedWhateverItsWeightAndDestination() {
+    store(first, createEnvelopes(2000), 1e-6f);
+    List<byte[]> urgent = network.createEnvelopes(10, SIZE_CLASS, network.getZone(5));
+    network.createPeer(0, 0).sendCopies(urgent, URGENT).visit(first);
+    first.restart();
+    store(second, createEnvelopes(2000), 1e-6f);
+
+    meet(10);
+
+    assertThat(network.createPeer(0, 0).visit(second).getOfferedAddresses())
+        .containsExactlyInAnyOrderElementsOf(TestNetwork.getAddresses(urgent));
+  }
+
+  @Test
+  void floodingGetsAFifthOfALink() {
+    List<byte[]> ordinary = createEnvelopes(6000);
+    List<byte[]> urgent = createEnvelopes(6000);
+    store(first, ordinary, 0.1f);
+    network.createPeer(0, 0).sendCopies(urgent, URGENT).visit(first);
+
+    meet(30);
+
+    assertThat(countHeld(second, urgent)).isPositive();
+    assertThat(4 * countHeld(second, urgent)).isLessThan(countHeld(second, ordinary) + 100);
+  }
+
+  @Test
+  void envelopesThatShareAPrefixAreRefusedBeyondAFew() {
+    List<byte[]> forged = new ArrayList<>();
+    long expirySeconds = network.clock.getWallMillis() / 1000 + Envelope.MAX_TTL_SECONDS;
+    for (int i = 0; i < 100; i++) {
+      forged.add(Envelope.create(SIZE_CLASS, (7L << Integer.SIZE) + i, expirySeconds, 0));
+    }
+
+    store(first, forged, 1);
+
+    assertThat(first.getCounts()).hasSize(4);
+  }
+
+  private TestDevice addPhone() {
+    return network.addDevice(Role.PHONE, 0, 64_000_000, NodeListener.NONE);
+  }
+
+  private List<byte[]> createEnvelopes(int count) {
+    return network.createEnvelopes(count, SIZE_CLASS, network.getZone(0));
+  }
+
+  private void store(TestDevice phone, List<byte[]> envelopes, float weight) {
+    network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(phone);
+  }
+
+  private void meet(int seconds) {
+    new TestLink(first, second, BLE).runFor(seconds, true).close();
+  }
+
+  private static int countHeld(TestDevice phone, List<byte[]> envelopes) {
+    return (int)
+        TestNetwork.getAddresses(envelopes).stream().filter(phone.getCounts()::containsKey).count();
+  }
+}
