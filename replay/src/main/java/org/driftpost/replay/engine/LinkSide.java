@@ -14,7 +14,7 @@ final class LinkSide {
   /** A side yields the channel after this many frames and this much airtime, whichever is more. */
   private static final int TURN_FRAME_COUNT = 8;
 
-  private static final long TURN_MICROS = 100_000;
+  private static final long TURN_MICROS = 1_000_000;
 
   private final Participant participant;
   private final LinkSettings model;
@@ -69,19 +69,19 @@ final class LinkSide {
     }
     outgoing.frameCount = 0;
     outgoing.airtimeMicros = 0;
-    boolean silent = !transmit();
-    // While both sides are silent, time jumps to the earlier timeout.
-    while (silent && incoming.silent && !isOver()) {
+    transmit();
+    // While neither side has anything to send, time jumps to the earlier timeout.
+    while (outgoing.airtimeMicros == 0 && incoming.drained && !isOver()) {
       if (isIdle() && incoming.idle) {
-        return finishTurn(true, true);
+        return finishTurn(true);
       }
       advanceTo(Math.max(nowMicros + 1000, Math.min(getDeadlineMicros(), incoming.deadlineMicros)));
-      silent = !transmit();
+      transmit();
       if (incoming.deadlineMicros <= nowMicros) {
         break;
       }
     }
-    return finishTurn(silent, isOver());
+    return finishTurn(isOver());
   }
 
   /** Returns the time for which either side has transmitted. */
@@ -110,11 +110,12 @@ final class LinkSide {
     }
   }
 
-  /** Adds the frames that arrive to {@link #outgoing}, and returns whether any was transmitted. */
-  private boolean transmit() {
+  /** Adds the frames that arrive to {@link #outgoing}. */
+  private void transmit() {
+    outgoing.drained = true;
     Encounter open = encounter;
     if (open == null || isOver()) {
-      return false;
+      return;
     }
     if (open.getDeadlineMillis() <= clock.getMonotonicMillis()) {
       open.handleTimeout();
@@ -126,11 +127,11 @@ final class LinkSide {
       Turn.FrameSlot frame = outgoing.getFreeSlot(model.mtuBytes());
       frame.length = open.pollTransmit(frame.buffer);
       if (frame.length == 0 || !tryTransmit(frame)) {
-        break;
+        return;
       }
       sentCount++;
     }
-    return sentCount > 0;
+    outgoing.drained = false;
   }
 
   private boolean tryTransmit(Turn.FrameSlot frame) {
@@ -151,11 +152,10 @@ final class LinkSide {
     return true;
   }
 
-  private Turn finishTurn(boolean silent, boolean last) {
+  private Turn finishTurn(boolean last) {
     airtimeMicros += outgoing.airtimeMicros;
     outgoing.endMicros = nowMicros;
     outgoing.deadlineMicros = getDeadlineMicros();
-    outgoing.silent = silent;
     outgoing.idle = isIdle();
     outgoing.last = last;
     return outgoing;

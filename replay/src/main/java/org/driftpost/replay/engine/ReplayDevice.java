@@ -182,23 +182,24 @@ final class ReplayDevice {
         return;
       }
     }
-    if (isUrgent(send)) {
+    boolean urgent = selectUrgent(send);
+    if (urgent) {
       log.get(Table.URGENT).add(send.message());
     }
     int sentCount = log.get(Table.SENT).size();
-    callNode(running -> offerMessage(running, send));
+    callNode(running -> offerMessage(running, send, urgent));
     if (log.get(Table.SENT).size() == sentCount) {
       log.get(Table.REFUSED).add(send.message());
     }
   }
 
-  private boolean isUrgent(Event.Send send) {
+  private boolean selectUrgent(Event.Send send) {
     return send.listRow() == Event.Send.NO_LIST
         && Seeds.createRandom(settings.seed(), Seeds.Purpose.URGENT, send.message(), 0).nextDouble()
             < settings.devices().urgentShare();
   }
 
-  private void offerMessage(Node running, Event.Send send) {
+  private void offerMessage(Node running, Event.Send send, boolean urgent) {
     byte[] text =
         Seeds.createRandom(settings.seed(), Seeds.Purpose.TEXT, send.message(), 0)
             .nextBytes(send.sizeBytes());
@@ -210,8 +211,13 @@ final class ReplayDevice {
         toList ? ChannelSetup.getListName(getIndex()) : Integer.toString(send.recipient());
     long id;
     try {
-      id = running.getMessenger().send(name, text, ttlSeconds, null);
-    } catch (RefusedException expected) {
+      id = running.getMessenger().send(name, text, ttlSeconds, null, urgent);
+    } catch (RefusedException e) {
+      if (urgent && e.getCode().equals("urgent_limit")) {
+        // Past the daily limit, the owner sends an ordinary message.
+        log.get(Table.URGENT).removeLast();
+        offerMessage(running, send, false);
+      }
       return;
     }
     if (!toList) {

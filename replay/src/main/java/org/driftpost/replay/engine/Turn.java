@@ -12,7 +12,7 @@ import java.util.List;
  * is neither allocated nor copied.
  */
 public final class Turn {
-  private static final int SILENT_FLAG = 1;
+  private static final int DRAINED_FLAG = 1;
   private static final int IDLE_FLAG = 2;
   private static final int LAST_FLAG = 4;
 
@@ -40,8 +40,8 @@ public final class Turn {
   /** When the sender's next timeout is due. */
   long deadlineMicros = Long.MAX_VALUE;
 
-  /** Whether the sender transmitted nothing. */
-  boolean silent;
+  /** Whether the sender has nothing more to transmit until a frame or a timeout. */
+  boolean drained;
 
   /** Whether the sender has nothing left to do. */
   boolean idle;
@@ -74,7 +74,7 @@ public final class Turn {
   }
 
   public void write(ByteBuffer target) {
-    int flags = (silent ? SILENT_FLAG : 0) | (idle ? IDLE_FLAG : 0) | (last ? LAST_FLAG : 0);
+    int flags = (drained ? DRAINED_FLAG : 0) | (idle ? IDLE_FLAG : 0) | (last ? LAST_FLAG : 0);
     target.putLong(airtimeMicros).putLong(endMicros).putLong(deadlineMicros);
     target.put((byte) flags).putInt(frameCount);
     for (FrameSlot frame : slots.subList(0, frameCount)) {
@@ -88,7 +88,7 @@ public final class Turn {
     turn.endMicros = source.getLong();
     turn.deadlineMicros = source.getLong();
     int flags = source.get();
-    turn.silent = (flags & SILENT_FLAG) != 0;
+    turn.drained = (flags & DRAINED_FLAG) != 0;
     turn.idle = (flags & IDLE_FLAG) != 0;
     turn.last = (flags & LAST_FLAG) != 0;
     for (int count = source.getInt(); turn.frameCount < count; turn.frameCount++) {

@@ -1,0 +1,306 @@
+package org.driftpost.cli.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.driftpost.cli.Main;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+/**
+ * Runs each option that changes a replay's result. Four villages lie in a row, in two areas. Phone
+ * 0 commutes through them once a day, phone 1 moves to the last, and nobody else travels.
+ */
+class ReplayOptionsTest {
+  private static final int VILLAGE_COUNT = 4;
+  private static final int PHONE_COUNT = 4 * VILLAGE_COUNT;
+  private static final int VILLAGE_SPACING_METRES = 6_000;
+  private static final int DAY_SECONDS = 86_400;
+  private static final int DURATION_SECONDS = 3 * DAY_SECONDS;
+
+  private static final String DELIVERED = "/delivery/all/within_ttl";
+  private static final String RADIO_SECONDS = "/phone_airtime_s_per_day/radio/mean";
+  private static final String WIFI_SECONDS = "/phone_airtime_s_per_day/wifi/mean";
+
+  /** Added to a report: the deliveries before 10,000 s. */
+  private static final String EARLY_DELIVERIES = "early_deliveries";
+
+  /** Other random draws in the nodes move the delivered share by less than this. */
+  private static final double SHARE_TOLERANCE = 0.05;
+
+  /** {@link ReplayCommandTest} and the adversary's tests run these. */
+  private static final Set<String> OTHER_OPTIONS =
+      Set.of(
+          "--out",
+          "--seed",
+          "--load",
+          "--no-lists",
+          "--threads",
+          "--memory",
+          "--workers",
+          "--local-workers",
+          "--token-file",
+          "--worker-timeout",
+          "--no-checkpoints");
+
+  @TempDir static Path scenario;
+  @TempDir static Path output;
+  private static JsonNode defaultReport;
+
+  private record OptionCase(String options, Consumer<JsonNode> check) {
+    @Override
+    public String toString() {
+      return options;
+    }
+  }
+
+  @BeforeAll
+  static void replayWithDefaults() throws IOException {
+    writeScenario();
+    defaultReport = runReplay("--hardware=scenario");
+  }
+
+  static Stream<OptionCase> listCases() {
+    return Stream.of(
+        new OptionCase(
+            "--hardware=scenario",
+            report -> {
+              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(0.6);
+              assertThat(report.at("/payload_share").asDouble()).isStrictlyBetween(0.0, 1.0);
+              assertThat(report.at("/reenrollments").asInt()).isOne();
+              assertThat(report.at("/delivery/urgent/offered").asInt(-1)).isZero();
+            }),
+        new OptionCase(
+            "--hardware=android",
+            report -> {
+              // The commuter also travels at night, half of the time without a fix.
+              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(0.7);
+              assertThat(report.at(WIFI_SECONDS).asDouble()).isZero();
+              assertThat(report.at("/devices/phone_storage_bytes").asLong()).isEqualTo(128_000_000);
+              assertThat(report.at("/devices/clock_skew_seconds").asInt()).isEqualTo(120);
+            }),
+        new OptionCase(
+            "--hardware=android --relay-wifi --clock-skew=0",
+            report -> {
+              assertThat(report.at(WIFI_SECONDS).asDouble()).isPositive();
+              assertThat(report.at("/links").asText()).isEqualTo("ble");
+              assertThat(report.at("/devices/clock_skew_seconds").asInt(-1)).isZero();
+            }),
+        new OptionCase(
+            "--links=ble",
+            report -> {
+              assertUnchangedDelivery(report);
+              assertThat(report.at(WIFI_SECONDS).asDouble()).isPositive();
+              assertHigher(report, "/phone_bytes_per_day/mean", 1);
+            }),
+        new OptionCase(
+            "--links=lora-default",
+            report -> {
+              assertLower(report, "/phone_bytes_per_day/mean", 1);
+              assertHigher(report, RADIO_SECONDS, 1);
+            }),
+        new OptionCase(
+            "--phone-storage=1MB --load=100",
+            report -> assertThat(report.at("/failures/refused").asInt()).isPositive()),
+        new OptionCase(
+            "--phone-storage=16MB --load=100",
+            report -> assertThat(report.at("/failures/refused").asInt(-1)).isZero()),
+        new OptionCase("--missing-fixes=1", report -> assertLower(report, DELIVERED, 0.9)),
+        new OptionCase("--fix-error=20000", report -> assertLower(report, DELIVERED, 0.9)),
+        new OptionCase("--clock-skew=2", ReplayOptionsTest::assertUnchangedDelivery),
+        new OptionCase("--clock-skew=120", ReplayOptionsTest::assertUnchangedDelivery),
+        new OptionCase(
+            "--invited-channels=1",
+            report -> {
+              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(0.3);
+              assertLower(report, "/" + EARLY_DELIVERIES, 0.9);
+            }),
+        new OptionCase(
+            "--couriers=0.07",
+            report -> assertHigher(report, "/relay_counters/frame_bytes_received", 1)),
+        new OptionCase("--private-travel=1", report -> assertLower(report, DELIVERED, 0.95)),
+        new OptionCase(
+            "--no-reenrollment",
+            report -> assertThat(report.at("/reenrollments").asInt(-1)).isZero()),
+        new OptionCase(
+            "--gateways", report -> assertHigher(report, "/delivery/other_area/within_24h", 1.03)),
+        new OptionCase(
+            "--gateways --gateway-bytes=1MB",
+            report ->
+                assertThat(report.at("/gateway_bytes_per_day/mean").asDouble())
+                    .isStrictlyBetween(0.0, 1.05e6)),
+        new OptionCase(
+            "--urgent=10%",
+            report -> {
+              assertThat(
+                      report.at("/delivery/urgent/offered").asDouble()
+                          / report.at("/delivery/all/offered").asDouble())
+                  .isCloseTo(0.1, within(0.04));
+              assertThat(report.at("/delivery/urgent/within_ttl").asDouble())
+                  .isBetween(0.5, report.at("/flooding_bound/urgent/within_ttl").asDouble());
+            }),
+        new OptionCase(
+            "--urgent=1",
+            report -> {
+              // Past three a day, a message is sent as an ordinary one.
+              assertThat(report.at("/delivery/urgent/offered").asInt())
+                  .isBetween(PHONE_COUNT, 6 * PHONE_COUNT);
+              assertThat(report.at("/failures/refused").asInt(-1)).isZero();
+            }),
+        new OptionCase(
+            "--design=baseline",
+            report -> {
+              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(0.4);
+              assertThat(report.at("/counters/receipts_sent").asInt(-1)).isZero();
+            }),
+        new OptionCase(
+            "--set=relay_stream_bytes=10000",
+            report -> assertLower(report, "/relay_counters/frame_bytes_sent", 0.8)),
+        new OptionCase("--restart-hours=5", ReplayOptionsTest::assertUnchangedDelivery));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void optionHasItsEffect(OptionCase optionCase) {
+    optionCase.check().accept(runReplay(optionCase.options()));
+  }
+
+  @Test
+  void everyOptionHasACase() {
+    List<String> coveredOptions =
+        listCases()
+            .flatMap(optionCase -> Arrays.stream(optionCase.options().split("[ =]")))
+            .toList();
+
+    assertThat(new CommandLine(new ReplayCommand()).getCommandSpec().optionsMap().keySet())
+        .allMatch(
+            name ->
+                coveredOptions.contains(name)
+                    || OTHER_OPTIONS.contains(name)
+                    || name.startsWith("--adversary"));
+  }
+
+  private static void assertUnchangedDelivery(JsonNode report) {
+    assertThat(report.at(DELIVERED).asDouble())
+        .isCloseTo(defaultReport.at(DELIVERED).asDouble(), within(SHARE_TOLERANCE));
+  }
+
+  private static void assertLower(JsonNode report, String pointer, double factor) {
+    assertThat(report.requiredAt(pointer).asDouble())
+        .as(pointer)
+        .isLessThan(factor * defaultReport.requiredAt(pointer).asDouble());
+  }
+
+  private static void assertHigher(JsonNode report, String pointer, double factor) {
+    assertThat(report.requiredAt(pointer).asDouble())
+        .as(pointer)
+        .isGreaterThan(factor * defaultReport.requiredAt(pointer).asDouble());
+  }
+
+  /** Returns report.json of a run without a violation, in which each village is a zone. */
+  private static JsonNode runReplay(String options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("replay", scenario.toString(), "--out=" + output));
+    arguments.addAll(List.of("--threads=2", "--set=min_zone_population=1"));
+    arguments.addAll(List.of(options.split(" ")));
+    StringWriter text = new StringWriter();
+    int status =
+        Main.execute(
+            new PrintWriter(text), new PrintWriter(text), arguments.toArray(String[]::new));
+    assertThat(status).as(text.toString()).isZero();
+    try {
+      long earlyCount =
+          Files.readAllLines(output.resolve("deliveries.csv")).stream()
+              .filter(row -> row.matches(".*,delivered,\\d{1,4}"))
+              .count();
+      return new ObjectMapper()
+          .readValue(output.resolve("report.json").toFile(), ObjectNode.class)
+          .put(EARLY_DELIVERIES, earlyCount);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static int getVillage(int phone, int timeSeconds) {
+    if (phone == 0) {
+      return List.of(0, 1, 2, 3, 2, 1).get(timeSeconds / (4 * 3600) % 6);
+    }
+    return phone == 1 && timeSeconds > 2 * 3600 ? VILLAGE_COUNT - 1 : phone / 4;
+  }
+
+  private static void writeScenario() throws IOException {
+    Files.writeString(
+        scenario.resolve("scenario.toml"),
+        """
+        duration_s = %d
+        message_ttl_s = %d
+        measure_from_s = 43200
+        measure_to_s = 129600
+        links.radio = {bytes_per_s = 2700, mtu_bytes = 255, packet_overhead_bytes = 16, loss = 0.05}
+        links.wifi = {bytes_per_s = 99000, mtu_bytes = 1200, packet_overhead_bytes = 60, loss = 0}
+        """
+            .formatted(DURATION_SECONDS, DURATION_SECONDS / 2));
+    List<String> nodes = new ArrayList<>(List.of("node,role,storage_bytes,area,x_m,y_m"));
+    List<String> channels = new ArrayList<>(List.of("node_a,node_b"));
+    for (int node = 0; node < PHONE_COUNT + VILLAGE_COUNT; node++) {
+      int village = node < PHONE_COUNT ? node / 4 : node - PHONE_COUNT;
+      nodes.add(
+          "%d,%s,4000000,%d,%d,0"
+              .formatted(
+                  node,
+                  node < PHONE_COUNT ? "phone" : "relay",
+                  village / 2,
+                  village * VILLAGE_SPACING_METRES));
+      for (int peer = node + 1; peer < PHONE_COUNT; peer++) {
+        channels.add(node + "," + peer);
+      }
+    }
+    List<String> encounters = new ArrayList<>(List.of("start_s,end_s,node_a,node_b,link,x_m,y_m"));
+    List<String> messages = new ArrayList<>(List.of("time_s,sender,recipient,size_bytes"));
+    Random random = new Random(1);
+    for (int time = 0; time < DURATION_SECONDS; time += 50) {
+      int phone = random.nextInt(PHONE_COUNT);
+      int peer = (phone + 1 + random.nextInt(PHONE_COUNT - 1)) % PHONE_COUNT;
+      int village = getVillage(phone, time);
+      if (time % 200 == 0 && time < DURATION_SECONDS / 2) {
+        messages.add("%d,%d,%d,60".formatted(time, phone, peer));
+      }
+      boolean withRelay = random.nextInt(16) == 0;
+      if (withRelay || getVillage(peer, time) == village) {
+        encounters.add(
+            "%d,%d,%d,%d,%s,%d,0"
+                .formatted(
+                    time,
+                    time + 30,
+                    phone,
+                    withRelay ? PHONE_COUNT + village : peer,
+                    random.nextInt(4) == 0 ? "wifi" : "radio",
+                    village * VILLAGE_SPACING_METRES));
+      }
+    }
+    Files.write(scenario.resolve("nodes.csv"), nodes);
+    Files.write(scenario.resolve("channels.csv"), channels);
+    Files.write(scenario.resolve("encounters.csv"), encounters);
+    Files.write(scenario.resolve("messages.csv"), messages);
+  }
+}
