@@ -27,12 +27,14 @@ public final class NodeClient implements Closeable {
   private static final long CONNECT_TIMEOUT_MILLIS = 30_000;
 
   private final DataDirectory directory;
+  private final DataDirectory openedDirectory;
   private final SecretSource secretSource;
   private @Nullable HostedNode localNode;
   private boolean restored;
 
   public NodeClient(DataDirectory directory, SecretSource secretSource) {
     this.directory = directory;
+    openedDirectory = directory.isWritable() ? directory : directory.toReadOnly();
     this.secretSource = secretSource;
   }
 
@@ -46,10 +48,13 @@ public final class NodeClient implements Closeable {
 
   /** A failure is an {@link ApiError}, or the exception of the node itself. */
   public JsonNode execute(Route route, ObjectNode parameters) throws IOException {
+    if (!route.getMethod().equals("GET")) {
+      openedDirectory.checkWritable();
+    }
     RetryTimer timer = new RetryTimer(CONNECT_TIMEOUT_MILLIS);
     do {
       if (localNode == null) {
-        localNode = HostedNode.tryOpen(directory, secretSource, NodeListener.NONE);
+        localNode = HostedNode.tryOpen(openedDirectory, secretSource, NodeListener.NONE);
       }
       if (localNode != null) {
         restored |=

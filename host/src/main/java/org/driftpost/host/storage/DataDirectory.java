@@ -29,9 +29,15 @@ public final class DataDirectory {
   }
 
   private final Path path;
+  private final boolean readOnly;
 
   private DataDirectory(Path path) {
+    this(path, false);
+  }
+
+  private DataDirectory(Path path, boolean readOnly) {
     this.path = path;
+    this.readOnly = readOnly;
   }
 
   /** Returns an initialized directory. A missing one is an error, never a new identity. */
@@ -95,8 +101,31 @@ public final class DataDirectory {
     return path;
   }
 
+  public boolean isWritable() {
+    return !readOnly && Files.isWritable(getStorePath());
+  }
+
+  /** Refuses a directory on a read-only disk. */
+  public void checkWritable() {
+    if (!isWritable()) {
+      throw new RefusedException(
+          "data directory "
+              + path
+              + " is read-only; 'driftpost backup export' still saves it to another disk");
+    }
+  }
+
+  /** Returns a view that writes nothing: its node's changes are discarded. */
+  public DataDirectory toReadOnly() {
+    return new DataDirectory(path, true);
+  }
+
   /** Returns null if a daemon or another command uses the directory. */
   public @Nullable DirectoryLock tryLock() throws IOException {
+    if (readOnly) {
+      return DirectoryLock.tryAcquire(path, true);
+    }
+    checkWritable();
     DirectoryLock lock = DirectoryLock.tryAcquire(path);
     try {
       // A killed daemon leaves its address, whose port another program may own by now.
@@ -114,7 +143,7 @@ public final class DataDirectory {
 
   /** Opens the store. The caller holds the lock. */
   public StoreFiles openStore(KeyWrapper wrapper) throws IOException {
-    return StoreFiles.open(getStorePath(), wrapper);
+    return StoreFiles.open(getStorePath(), wrapper, readOnly);
   }
 
   /** Returns the API token, after creating one if the owner deleted the file to revoke it. */

@@ -26,6 +26,11 @@ public final class DirectoryLock implements Closeable {
 
   /** Returns null if the directory is in use. */
   public static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
+    return tryAcquire(directory, false);
+  }
+
+  /** A {@code shared} lock excludes only writers, and can be taken on a read-only disk. */
+  static @Nullable DirectoryLock tryAcquire(Path directory, boolean shared) throws IOException {
     Path file = directory.toRealPath().resolve(FILE_NAME);
     if (!LOCKED_FILES.add(file)) {
       return null;
@@ -33,8 +38,8 @@ public final class DirectoryLock implements Closeable {
     FileChannel channel = null;
     boolean locked = false;
     try {
-      channel = PrivateFiles.openOrCreate(file);
-      locked = channel.tryLock() != null;
+      channel = shared ? FileChannel.open(file) : PrivateFiles.openOrCreate(file);
+      locked = channel.tryLock(0, Long.MAX_VALUE, shared) != null;
       return locked ? new DirectoryLock(file, channel) : null;
     } finally {
       if (!locked) {

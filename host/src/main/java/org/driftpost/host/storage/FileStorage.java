@@ -35,6 +35,7 @@ public final class FileStorage implements ManagedStorage, Closeable {
   private static final int MAX_OPEN_CACHE_FILES = 256;
 
   private final Path directory;
+  private final boolean writable;
   private final @Nullable WatermarkFile watermarkFile;
 
   /** A log file stays open, so that a snapshot can read it after its deletion. */
@@ -56,7 +57,10 @@ public final class FileStorage implements ManagedStorage, Closeable {
   FileStorage(Path directory, @Nullable WatermarkFile watermarkFile) throws IOException {
     this.directory = directory;
     this.watermarkFile = watermarkFile;
-    Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
+    writable = Files.isWritable(directory);
+    if (writable) {
+      Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
+    }
   }
 
   /** Returns whether the file holds only disposable cache copies. */
@@ -191,7 +195,7 @@ public final class FileStorage implements ManagedStorage, Closeable {
     FileChannel channel = channels.get(name);
     if (channel == null) {
       Path file = directory.resolve(name);
-      channel = create ? PrivateFiles.openOrCreate(file) : FileChannel.open(file, READ, WRITE);
+      channel = create ? PrivateFiles.openOrCreate(file) : FileChannel.open(file, READ, writable ? WRITE : READ);
       channels.put(name, channel);
       if (cacheChannels.size() > MAX_OPEN_CACHE_FILES) {
         closeChannel(cacheChannels.keySet().iterator().next());

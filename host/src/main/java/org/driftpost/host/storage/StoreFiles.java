@@ -9,18 +9,21 @@ import org.jspecify.annotations.Nullable;
 /** An open {@code store} directory: the node's storage, its encryption and its watermark. */
 public final class StoreFiles implements Closeable {
   private final Path directory;
-  private final WatermarkFile watermarkFile;
+  private final @Nullable WatermarkFile watermarkFile;
+  private final Storage storage;
   private final FileStorage files;
   private final @Nullable EncryptedStorage encrypted;
 
-  private StoreFiles(Path directory, @Nullable KeyFile keyFile) throws IOException {
+  private StoreFiles(Path directory, @Nullable KeyFile keyFile, boolean inMemory) throws IOException {
     this.directory = directory;
     StoreKeys keys = keyFile == null ? null : keyFile.read();
-    watermarkFile = new WatermarkFile(directory);
+    watermarkFile = inMemory ? null : new WatermarkFile(directory);
     files = new FileStorage(directory, watermarkFile);
     encrypted = keyFile == null || keys == null ? null : new EncryptedStorage(files, keyFile, keys);
+    Storage onDisk = encrypted == null ? files : encrypted;
+    storage = inMemory ? new MemoryCopy(onDisk) : onDisk;
     try {
-      if (encrypted != null) {
+      if (encrypted != null && !inMemory) {
         encrypted.finishRotation();
       }
     } catch (IOException ignored) {
@@ -31,20 +34,21 @@ public final class StoreFiles implements Closeable {
   static StoreFiles create(Path directory, @Nullable KeyWrapper wrapper) throws IOException {
     PrivateFiles.createDirectory(directory);
     if (wrapper == null) {
-      return new StoreFiles(directory, null);
+      return new StoreFiles(directory, null, false);
     }
     KeyFile keyFile = new KeyFile(directory, wrapper);
     keyFile.write(StoreKeys.generate());
-    return new StoreFiles(directory, keyFile);
+    return new StoreFiles(directory, keyFile, false);
   }
 
-  static StoreFiles open(Path directory, KeyWrapper wrapper) throws IOException {
+  /** With {@code inMemory}, the node gets a copy, and its changes are discarded. */
+  static StoreFiles open(Path directory, KeyWrapper wrapper, boolean inMemory) throws IOException {
     return new StoreFiles(
-        directory, KeyFile.exists(directory) ? new KeyFile(directory, wrapper) : null);
+        directory, KeyFile.exists(directory) ? new KeyFile(directory, wrapper) : null, inMemory);
   }
 
   public Storage getStorage() {
-    return encrypted == null ? files : encrypted;
+    return storage;
   }
 
   /** Captures the files. Call it between two calls on the node, and close the result. */
@@ -63,12 +67,14 @@ public final class StoreFiles implements Closeable {
 
   /** Returns whether the directory is a copy of the one that the node last used. */
   public boolean isRestored() {
-    return watermarkFile.isRestored();
+    return watermarkFile != null && watermarkFile.isRestored();
   }
 
   /** Marks the directory as the original, and so every earlier copy of it as old. */
   public void renewMarker() throws IOException {
-    watermarkFile.markOriginal();
+    if (watermarkFile != null) {
+      watermarkFile.markOriginal();
+    }
   }
 
   /** Makes every append fail, or succeed again. */

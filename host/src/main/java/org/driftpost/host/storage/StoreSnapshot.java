@@ -33,7 +33,7 @@ public final class StoreSnapshot implements Closeable {
     this.storage = storage;
     try {
       for (String name : storage.listFiles()) {
-        if (!name.equals(RecordStore.RESERVE_FILE_NAME) && !FileStorage.isCacheFile(name)) {
+        if (isLogFile(name)) {
           // This also opens the file.
           sizesByName.put(name, storage.getSize(name));
         }
@@ -42,6 +42,10 @@ public final class StoreSnapshot implements Closeable {
       files.close();
       throw e;
     }
+  }
+
+  static boolean isLogFile(String name) {
+    return !name.equals(RecordStore.RESERVE_FILE_NAME) && !FileStorage.isCacheFile(name);
   }
 
   /** Returns an upper bound on the size of the archive. */

@@ -66,7 +66,7 @@ class StoreFilesTest {
   void erasureRotatesTheKeySoThatOldPagesAreUndecryptable() throws IOException {
     Path oldSegment = listSegments().get(0);
     byte[] oldPages = Files.readAllBytes(oldSegment);
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       byte[] plaintext = readFile(files.getStorage(), oldSegment.getFileName().toString());
       files.getStorage().append("cache-1.log", plaintext, 0, plaintext.length);
       eraseFirstRecord(files);
@@ -77,7 +77,7 @@ class StoreFilesTest {
     }
     assertThat(countRecords()).isEqualTo(RECORD_COUNT - 1);
     assertThat(new KeyFile(directory, wrapper).read().previousLogKey()).isNull();
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       assertThat(readFile(files.getStorage(), "cache-1.log")[0]).isEqualTo((byte) 0xd1);
     }
   }
@@ -87,7 +87,7 @@ class StoreFilesTest {
     List<Path> segments = listSegments();
     Path unrotated = segments.get(1);
     byte[] oldContent = Files.readAllBytes(unrotated);
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       wrapper.wrapCountUntilFailure = 1;
       assertThatThrownBy(() -> eraseFirstRecord(files)).hasMessageContaining("injected");
     }
@@ -117,7 +117,7 @@ class StoreFilesTest {
     byte[] content = new byte[1000];
     new Random(1).nextBytes(content);
     int fileCount = 300;
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       Storage storage = files.getStorage();
       for (int i = 0; i < 2 * fileCount; i++) {
         storage.append("cache-" + i % fileCount + ".log", content, i / fileCount * 500, 500);
@@ -135,13 +135,13 @@ class StoreFilesTest {
   @Test
   void brokenCacheFilesAffectNeitherOpeningNorRotationNorBackups() throws IOException {
     byte[] archive;
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       archive = Backup.createArchive(files);
     }
     Files.write(directory.resolve("cache-1.log"), new byte[5]);
     Files.createDirectory(directory.resolve("cache-2.log"));
 
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       assertThat(files.isRestored()).isFalse();
       assertThat(Backup.createArchive(files)).hasSameSizeAs(archive);
       eraseFirstRecord(files);
@@ -154,7 +154,7 @@ class StoreFilesTest {
   }
 
   private int countRecords() throws IOException {
-    try (StoreFiles files = StoreFiles.open(directory, wrapper)) {
+    try (StoreFiles files = StoreFiles.open(directory, wrapper, false)) {
       RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
       assertThat(store.isRollbackPossible()).isFalse();
       List<Integer> ids = new ArrayList<>();

@@ -1,0 +1,82 @@
+package org.driftpost.host.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.testing.SettableClock;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that has become read-only in the middle of a commit. */
+class ReadOnlyDiskTest {
+  private final SettableClock clock = new SettableClock();
+  private final KeyWrapper wrapper = KeyWrapper.fromSecret(() -> "secret".getBytes(UTF_8));
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeIsReadAndBackedUpWithoutAWrite(boolean encrypted) throws IOException {
+    DataDirectory directory =
+        StoredNode.create(
+            root.resolve("node"),
+            encrypted ? wrapper : null,
+            clock,
+            Role.PHONE,
+            1_000_000,
+            TestNetwork.createBuilder(1).build(),
+            node -> node.getMessenger().importChannel("bob", new byte[32], true, 0));
+    for (Path file : listFiles()) {
+      if (file.getFileName().toString().endsWith(".log")) {
+        Files.write(file, new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
+      }
+    }
+    Map<Path, String> expected = describeFiles();
+    clock.advanceSeconds(86_400);
+
+    Backup backup;
+    try (StoredNode node = openNode(directory.toReadOnly())) {
+      assertThat(node.getNode().getMessenger().listContacts()).hasSize(1);
+      backup = new Backup(Backup.createArchive(node.getStore()));
+    }
+
+    assertThat(describeFiles()).isEqualTo(expected);
+    assertThatThrownBy(directory.toReadOnly()::checkWritable).hasMessageContaining("read-only");
+    try (StoredNode node = openNode(StoredNode.restore(root.resolve("new"), null, clock, backup))) {
+      assertThat(node.getNode().getMessenger().listContacts()).hasSize(1);
+    }
+  }
+
+  private StoredNode openNode(DataDirectory directory) throws IOException {
+    return StoredNode.tryOpen(directory, wrapper, clock, NodeListener.NONE);
+  }
+
+  private Map<Path, String> describeFiles() throws IOException {
+    Map<Path, String> descriptions = new TreeMap<>();
+    for (Path file : listFiles()) {
+      descriptions.put(
+          file, Files.getLastModifiedTime(file) + " " + Arrays.hashCode(Files.readAllBytes(file)));
+    }
+    return descriptions;
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+}
