@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.driftpost.cli.node.Converters;
 import org.driftpost.host.storage.PrivateFiles;
@@ -54,7 +55,7 @@ final class NetworkHealthCommand extends OperatorCommand {
       printLine(table.formatTotals());
       printLine("Map: " + mapFile);
     }
-    String html = table.renderHtml(directory.getState().createLayout());
+    String html = table.renderHtml(directory.getState().createLayout(), Instant.now());
     PrivateFiles.replaceFile(mapFile, html.getBytes(UTF_8));
     if (relays.stream().anyMatch(RelayHealth::needsAttention)) {
       markFailed();

@@ -186,7 +186,7 @@ final class ConditionOptions {
         urgentShare,
         !noReenrollment,
         !noLists && design != Design.BASELINE,
-        Map.of());
+        1);
   }
 
   /** Returns the options for report.json. */

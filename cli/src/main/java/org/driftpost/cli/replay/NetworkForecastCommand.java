@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.TerminalText;
 import org.driftpost.cli.operator.DirectoryOptions;
@@ -18,6 +20,7 @@ import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.forecast.Assumptions;
 import org.driftpost.replay.forecast.Deployment;
 import org.driftpost.replay.forecast.Forecast;
+import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +41,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NetworkForecastCommand implements Callable<Integer> {
   private static final int MAX_DAILY_MESSAGES = 1_000;
+  private static final long MIN_DEFAULT_STORAGE_BYTES = 32_000_000;
 
   @Spec private CommandSpec spec;
   @Mixin private DirectoryOptions directory;
@@ -59,15 +63,22 @@ public final class NetworkForecastCommand implements Callable<Integer> {
   @Option(
       names = "--phone-storage",
       paramLabel = "SIZE",
-      defaultValue = "32MB",
       converter = ResourceOptions.StorageConverter.class,
-      description = "A phone's capacity (default: ${DEFAULT-VALUE}).")
-  private long phoneStorageBytes;
+      description = "A phone's capacity (default: 128MB for android, else 32MB).")
+  private @Nullable Long phoneStorageBytes;
+
+  @Option(
+      names = "--hardware",
+      paramLabel = "scenario|android",
+      defaultValue = "android",
+      description =
+          "The phones: the app on BLE (default), or a 2,700 bytes/s radio with Wi-Fi at relays.")
+  private Hardware hardware;
 
   @Option(
       names = "--links",
       paramLabel = "lora-default|ble",
-      description = "The phones' radio (default: 2,700 bytes/s without a duty cycle).")
+      description = "The phones' radio (default: that of --hardware).")
   private @Nullable RadioPreset radio;
 
   @Option(
@@ -113,18 +124,22 @@ public final class NetworkForecastCommand implements Callable<Integer> {
     }
     OperatorState state = directory.readState();
     Deployment current = new Deployment(state.createLayout(), state.network(), state.couriers(), 0);
-    Deployment changed = createVariant(current);
+    List<String> changes = describeChanges();
+    Deployment changed = changes.isEmpty() ? null : createVariant(current);
+    long storageBytes =
+        Objects.requireNonNullElse(
+            phoneStorageBytes, Math.max(MIN_DEFAULT_STORAGE_BYTES, hardware.phoneStorageBytes));
     JsonNode report;
     try (ProgressDisplay progress =
         new ProgressDisplay(
             spec.commandLine().getErr(), Forecast.computeTotalSeconds(changed != null))) {
       report =
           new Forecast(
-                  new Assumptions(dailyMessages, phoneStorageBytes, radio, quick, seed),
+                  new Assumptions(hardware, dailyMessages, storageBytes, radio, quick, seed),
                   new LocalReplay(
                       resources.threadCount, resources.memoryBytes, outputDirectory, progress),
                   outputDirectory)
-              .writeReport(current, changed);
+              .writeReport(current, changed, changes);
     }
     PrintWriter out = spec.commandLine().getOut();
     Forecast.summarize(report).forEach(sentence -> out.println(TerminalText.escape(sentence)));
@@ -132,14 +147,21 @@ public final class NetworkForecastCommand implements Callable<Integer> {
     return report.path("promise_violations").asLong() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  /** Returns null without a what-if option. */
-  private @Nullable Deployment createVariant(Deployment current) {
-    if (addedCouriers.isEmpty()
-        && addedGateways.isEmpty()
-        && courierShare == 0
-        && spreadsheet == null) {
-      return null;
+  private List<String> describeChanges() {
+    List<String> changes = new ArrayList<>();
+    addedCouriers.forEach(route -> changes.add("a courier through " + route.replace(";", ", ")));
+    addedGateways.forEach(village -> changes.add("a gateway at " + village));
+    if (courierShare > 0) {
+      changes.add(
+          String.format(Locale.ROOT, "%.1f%% of the workers as couriers", 100 * courierShare));
     }
+    if (spreadsheet != null) {
+      changes.add("the relays and routes of " + spreadsheet.getFileName());
+    }
+    return changes;
+  }
+
+  private Deployment createVariant(Deployment current) {
     List<Courier> couriers = new ArrayList<>(current.couriers());
     for (String route : addedCouriers) {
       List<String> stops =

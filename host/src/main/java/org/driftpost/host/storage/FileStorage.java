@@ -195,7 +195,10 @@ public final class FileStorage implements ManagedStorage, Closeable {
     FileChannel channel = channels.get(name);
     if (channel == null) {
       Path file = directory.resolve(name);
-      channel = create ? PrivateFiles.openOrCreate(file) : FileChannel.open(file, READ, writable ? WRITE : READ);
+      channel =
+          create
+              ? PrivateFiles.openOrCreate(file)
+              : FileChannel.open(file, READ, writable ? WRITE : READ);
       channels.put(name, channel);
       if (cacheChannels.size() > MAX_OPEN_CACHE_FILES) {
         closeChannel(cacheChannels.keySet().iterator().next());

@@ -14,7 +14,8 @@ public final class StoreFiles implements Closeable {
   private final FileStorage files;
   private final @Nullable EncryptedStorage encrypted;
 
-  private StoreFiles(Path directory, @Nullable KeyFile keyFile, boolean inMemory) throws IOException {
+  private StoreFiles(Path directory, @Nullable KeyFile keyFile, boolean inMemory)
+      throws IOException {
     this.directory = directory;
     StoreKeys keys = keyFile == null ? null : keyFile.read();
     watermarkFile = inMemory ? null : new WatermarkFile(directory);

@@ -14,16 +14,28 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.testing.SettableClock;
-import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has become read-only in the middle of a commit. */
 class ReadOnlyDiskTest {
-  private final SettableClock clock = new SettableClock();
+  private long nowMillis = 1_800_000_000_000L;
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getWallMillis() {
+          return nowMillis;
+        }
+
+        @Override
+        public long getMonotonicMillis() {
+          return nowMillis;
+        }
+      };
   private final KeyWrapper wrapper = KeyWrapper.fromSecret(() -> "secret".getBytes(UTF_8));
 
   @TempDir Path root;
@@ -38,7 +50,7 @@ class ReadOnlyDiskTest {
             clock,
             Role.PHONE,
             1_000_000,
-            TestNetwork.createBuilder(1).build(),
+            new NetworkBuilder(new byte[32], new byte[32]).build(),
             node -> node.getMessenger().importChannel("bob", new byte[32], true, 0));
     for (Path file : listFiles()) {
       if (file.getFileName().toString().endsWith(".log")) {
@@ -46,7 +58,7 @@ class ReadOnlyDiskTest {
       }
     }
     Map<Path, String> expected = describeFiles();
-    clock.advanceSeconds(86_400);
+    nowMillis += 86_400_000;
 
     Backup backup;
     try (StoredNode node = openNode(directory.toReadOnly())) {

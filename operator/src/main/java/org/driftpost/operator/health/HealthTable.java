@@ -2,6 +2,7 @@ package org.driftpost.operator.health;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +12,8 @@ import java.util.stream.Stream;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.operator.health.RelayHealth.DatedReport;
-import org.driftpost.operator.map.MapPage;
+import org.driftpost.operator.map.HtmlPage;
+import org.driftpost.operator.map.VillageMap;
 import org.driftpost.operator.plan.RelayLayout;
 
 /** The relays' health as text, and as a page with a map. */
@@ -70,14 +72,20 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
         + (versions.isEmpty() ? "." : ". Releases: " + versions + ".");
   }
 
-  public String renderHtml(RelayLayout layout) {
-    MapPage page = new MapPage("Relay health", layout, network);
-    page.addParagraph(formatTotals());
+  public String renderHtml(RelayLayout layout, Instant now) {
+    String time = now.truncatedTo(ChronoUnit.MINUTES).atOffset(ZoneOffset.UTC).toString();
+    HtmlPage page = new HtmlPage("Relay health at " + time, List.of(formatTotals()));
+    VillageMap map = new VillageMap(layout, network.getZoneMap());
     for (RelayHealth.State state : RelayHealth.State.values()) {
-      page.addLegend(state.getLabel(), state.getLabel());
+      map.addLegend(state.getLabel(), state.getLabel() + ": " + state.meaning);
     }
-    relays.forEach(r -> page.markRelay(r.name(), r.state().getLabel(), r.state().getLabel()));
-    return page.addTable("Relays", listRows()).renderHtml();
+    map.addLegend("route", "listed route");
+    map.addLegend("route added", "route added from positions");
+    relays.forEach(r -> map.markVillage(r.name(), r.state().getLabel(), r.state().getLabel()));
+    page.addWideSection(
+        "Map", "A colored area is a zone, whose ID follows each name.", map.renderHtml());
+    page.addTextTable("Relays", listRows(), relays.size());
+    return page.render();
   }
 
   private List<List<String>> listRows() {

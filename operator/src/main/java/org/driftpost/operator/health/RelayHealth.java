@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 public record RelayHealth(String name, State state, @Nullable DatedReport latest) {
   /** In the order in which relays are listed. */
   public enum State {
-    SILENT,
-    WARNING,
-    WAITING,
-    OK,
-    UNPROVISIONED;
+    SILENT("no recent report"),
+    WARNING("check its clock, disk or keys"),
+    WAITING("no report yet"),
+    OK("no problem reported"),
+    UNPROVISIONED("not set up");
+
+    final String meaning;
+
+    State(String meaning) {
+      this.meaning = meaning;
+    }
 
     String getLabel() {
       return name().toLowerCase(Locale.ROOT);

@@ -1,6 +1,6 @@
 package org.driftpost.operator.map;
 
-import static org.driftpost.operator.map.MapPage.escapeHtml;
+import static org.driftpost.operator.map.HtmlPage.escape;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,15 +9,14 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
-import org.driftpost.operator.map.MapPage.Mark;
+import org.driftpost.operator.map.VillageMap.Site;
 import org.driftpost.operator.map.VoronoiCell.Bounds;
 import org.driftpost.operator.map.VoronoiCell.Vertex;
-import org.driftpost.operator.plan.RelayLayout;
-import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
 import org.jspecify.annotations.Nullable;
 
@@ -32,19 +31,20 @@ final class ZoneDrawing {
 
   private static final double MAX_ROUTE_PIXELS = 6;
 
-  private final RelayLayout layout;
-  private final ZoneMap zoneMap;
+  private static final Set<String> URGENT_CLASSES =
+      Set.of("weak", "silent", "warning", "band-0", "band-50");
+
+  private final List<Site> villages;
   private final List<Position> sites;
   private final int[] zones;
   private final Bounds bounds;
   private final double unitsPerMetre;
   private final StringBuilder svg = new StringBuilder();
 
-  private ZoneDrawing(RelayLayout layout, NetworkFile network) {
-    this.layout = layout;
-    zoneMap = network.getZoneMap();
-    sites = layout.getPositions().stream().map(zoneMap::findSitePosition).toList();
-    zones = sites.stream().mapToInt(zoneMap::findZone).toArray();
+  private ZoneDrawing(List<Site> villages, @Nullable ZoneMap zoneMap) {
+    this.villages = villages;
+    sites = villages.stream().map(Site::position).toList();
+    zones = zoneMap == null ? new int[0] : sites.stream().mapToInt(zoneMap::findZone).toArray();
     IntSummaryStatistics x = sites.stream().mapToInt(Position::xMetres).summaryStatistics();
     IntSummaryStatistics y = sites.stream().mapToInt(Position::yMetres).summaryStatistics();
     double extent = Math.max(1000, Math.max(x.getMax() - x.getMin(), y.getMax() - y.getMin()));
@@ -55,45 +55,43 @@ final class ZoneDrawing {
     unitsPerMetre = SIDE_UNITS / (extent + 2 * margin);
   }
 
-  /** {@code marks} is keyed by relay name. */
-  static String drawSvg(RelayLayout layout, NetworkFile network, Map<String, Mark> marks) {
-    return new ZoneDrawing(layout, network).drawLayers(marks);
+  static String drawSvg(List<Site> villages, List<SiteRoute> routes, @Nullable ZoneMap zoneMap) {
+    return new ZoneDrawing(villages, zoneMap).drawLayers(routes);
   }
 
-  private String drawLayers(Map<String, Mark> marks) {
+  private String drawLayers(List<SiteRoute> routes) {
     append(
         "<svg role='img' aria-label='Map' viewBox='0 0 %d %d' data-metres-per-unit='%s'>",
         toMapX(bounds.east()), toMapY(bounds.south()), 1 / unitsPerMetre);
     List<List<Vertex>> cells = new ArrayList<>();
-    for (int site = 0; site < sites.size(); site++) {
+    for (int site = 0; site < zones.length; site++) {
       cells.add(VoronoiCell.computeCell(sites, site, bounds));
     }
     drawAreas(cells);
     drawBorders(cells);
-    drawRoutes();
-    drawSites(marks);
+    drawRoutes(routes);
+    drawSites();
     return svg.append("</svg>").toString();
   }
 
   private void drawAreas(List<List<Vertex>> cells) {
     // Greedy coloring: each zone takes the first fill that no bordering zone has.
-    List<List<Integer>> borderingZones = new ArrayList<>();
-    for (int zone = 0; zone < zoneMap.getZoneCount(); zone++) {
-      borderingZones.add(new ArrayList<>());
-    }
+    Map<Integer, List<Integer>> borderingZones = new TreeMap<>();
     for (int site = 0; site < cells.size(); site++) {
+      List<Integer> others = borderingZones.computeIfAbsent(zones[site], zone -> new ArrayList<>());
       for (Vertex vertex : cells.get(site)) {
         if (isBorder(site, vertex)) {
-          borderingZones.get(zones[site]).add(zones[vertex.neighborSite()]);
+          others.add(zones[vertex.neighborSite()]);
         }
       }
     }
-    int[] colors = new int[zoneMap.getZoneCount()];
-    for (int zone = 0; zone < colors.length; zone++) {
-      BitSet usedColors = new BitSet();
-      borderingZones.get(zone).forEach(other -> usedColors.set(colors[other]));
-      colors[zone] = usedColors.nextClearBit(1);
-    }
+    int[] colors = new int[IntStream.of(zones).max().orElse(0) + 1];
+    borderingZones.forEach(
+        (zone, others) -> {
+          BitSet usedColors = new BitSet();
+          others.forEach(other -> usedColors.set(colors[other]));
+          colors[zone] = usedColors.nextClearBit(1);
+        });
     for (int site = 0; site < cells.size(); site++) {
       String fill = FILLS.get((colors[zones[site]] - 1) % FILLS.size());
       append("<polygon fill='%1$s' stroke='%1$s' points='", fill);
@@ -125,8 +123,7 @@ final class ZoneDrawing {
         && zones[vertex.neighborSite()] != zones[site];
   }
 
-  private void drawRoutes() {
-    List<SiteRoute> routes = layout.connectSites();
+  private void drawRoutes(List<SiteRoute> routes) {
     int maxTrips = routes.stream().mapToInt(SiteRoute::dailyTrips).max().orElse(0);
     for (SiteRoute route : routes) {
       Position start = sites.get(route.first());
@@ -140,34 +137,36 @@ final class ZoneDrawing {
                   * Math.sqrt(Math.max(0.0, route.dailyTrips() - 1) / Math.max(1, maxTrips)),
           formatPoint(start.xMetres(), start.yMetres()),
           formatPoint(end.xMetres(), end.yMetres()),
-          escapeHtml(getRow(route.first()).name()),
-          escapeHtml(getRow(route.second()).name()),
+          escape(villages.get(route.first()).name()),
+          escape(villages.get(route.second()).name()),
           added ? "added from positions" : route.dailyTrips() + " trips a day");
     }
   }
 
-  /** Orders the labels by their priority in the page's script: marked, then large villages. */
-  private void drawSites(Map<String, Mark> marks) {
-    IntStream.range(0, sites.size())
-        .forEach(site -> drawMarker(site, marks.get(getRow(site).name())));
-    IntStream.range(0, sites.size())
-        .boxed()
-        .sorted(
-            Comparator.comparing((Integer site) -> !marks.containsKey(getRow(site).name()))
-                .thenComparingInt(site -> -getRow(site).workers()))
-        .forEach(this::drawLabel);
+  /** The page's script drops a label that overlaps an earlier one, so urgent ones come first. */
+  private void drawSites() {
+    List<Integer> order =
+        IntStream.range(0, sites.size())
+            .boxed()
+            .sorted(
+                Comparator.comparing(
+                        (Integer site) -> !URGENT_CLASSES.contains(villages.get(site).styleClass()))
+                    .thenComparingInt(site -> -villages.get(site).workers()))
+            .toList();
+    for (int rank = order.size() - 1; rank >= 0; rank--) {
+      drawMarker(villages.get(order.get(rank)));
+    }
+    order.forEach(this::drawLabel);
   }
 
-  private void drawMarker(int site, @Nullable Mark mark) {
+  private void drawMarker(Site site) {
     append(
-        "<g class='site %s' transform='translate(%s)'><circle r='4'/>",
-        mark == null ? "" : mark.styleClass(),
-        formatPoint(sites.get(site).xMetres(), sites.get(site).yMetres()));
-    append(
-        "<title>%s: %d workers%s</title></g>\n",
-        escapeHtml(getRow(site).name()),
-        getRow(site).workers(),
-        mark == null ? "" : ", " + escapeHtml(mark.remark()));
+        "<g class='site %s' transform='translate(%s)'><circle r='4'/><title>%s: %d workers%s</title></g>\n",
+        site.styleClass(),
+        formatPoint(site.position().xMetres(), site.position().yMetres()),
+        escape(site.name()),
+        site.workers(),
+        site.remark().isEmpty() ? "" : ", " + escape(site.remark()));
   }
 
   private void drawLabel(int site) {
@@ -175,12 +174,8 @@ final class ZoneDrawing {
         "<g class='label' data-x='%1$d' data-y='%2$d' transform='translate(%1$d %2$d)'>",
         toMapX(sites.get(site).xMetres()), toMapY(sites.get(site).yMetres()));
     append(
-        "<text y='-10'>%s <tspan>%d</tspan></text></g>\n",
-        escapeHtml(getRow(site).name()), zones[site]);
-  }
-
-  private RelayRow getRow(int site) {
-    return layout.getRows().get(site);
+        "<text y='-10'>%s <tspan>%s</tspan></text></g>\n",
+        escape(villages.get(site).name()), zones.length == 0 ? "" : zones[site]);
   }
 
   private String formatPoint(double xMetres, double yMetres) {

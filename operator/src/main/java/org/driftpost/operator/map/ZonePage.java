@@ -16,42 +16,45 @@ import org.driftpost.operator.plan.SiteRoute;
 
 /** The page on which the operator checks the zones and the routes. */
 public final class ZonePage {
-  private static final int LISTED_ROUTE_COUNT = 20;
+  private static final int VISIBLE_ROUTE_COUNT = 20;
 
   private final RelayLayout layout;
   private final ZoneMap map;
-  private final MapPage page;
+  private final HtmlPage page;
 
   private ZonePage(RelayLayout layout, NetworkFile network) {
     this.layout = layout;
     map = network.getZoneMap();
-    page = new MapPage("Zones of network file " + network.getSerialNumber(), layout, network);
+    page = new HtmlPage("Zones of network file " + network.getSerialNumber(), List.of());
   }
 
   public static String renderHtml(RelayLayout layout, NetworkFile network) {
     ZonePage zones = new ZonePage(layout, network);
-    zones.page.addParagraph(
-        "A colored area is a zone, and the number after a village is its zone ID. Messages follow"
-            + " the routes, so check that people travel there. Positions are rounded; north is up.");
-    zones.page.addLegend("route", "listed route, wider with more trips");
-    zones.page.addLegend("route added", "route added from positions");
-    zones.page.addLegend("weak", "village that few trips reach");
-    zones.addWeakVillages();
+    zones.addVillages();
     zones.addWeakRoutes();
     zones.addZones();
-    return zones.page.renderHtml();
+    return zones.page.render();
   }
 
-  private void addWeakVillages() {
+  private void addVillages() {
+    VillageMap villages = new VillageMap(layout, map);
+    villages.addLegend("route", "listed route, wider with more trips");
+    villages.addLegend("route added", "route added from positions");
+    villages.addLegend("weak", "village that few trips reach");
     LayoutChecker checker = new LayoutChecker(layout);
     List<List<String>> rows = new ArrayList<>(List.of(List.of("Village", "Trips a day")));
     for (int relay : checker.findWeakRelays()) {
       String dailyTrips = Long.toString(checker.getDailyTrips(relay));
       rows.add(List.of(getName(relay), dailyTrips));
-      page.markRelay(getName(relay), "weak", dailyTrips + " trips a day");
+      villages.markVillage(getName(relay), "weak", dailyTrips + " trips a day");
     }
+    page.addWideSection(
+        "Map",
+        "A colored area is a zone, and the number after a village is its zone ID. Messages follow"
+            + " the routes, so check that people travel there. Positions are rounded; north is up.",
+        villages.renderHtml());
     if (rows.size() > 1) {
-      page.addTable("Villages that few trips reach", rows);
+      page.addTextTable("Villages that few trips reach", rows, rows.size());
     }
   }
 
@@ -63,7 +66,6 @@ public final class ZonePage {
         .sorted(
             Comparator.comparingInt(SiteRoute::dailyTrips)
                 .thenComparingDouble(route -> -layout.getLengthMetres(route)))
-        .limit(LISTED_ROUTE_COUNT)
         .forEach(
             route ->
                 rows.add(
@@ -73,7 +75,7 @@ public final class ZonePage {
                         route.dailyTrips() == 0 ? "unknown (added)" : "" + route.dailyTrips(),
                         String.format(Locale.ROOT, "%.0f", layout.getLengthMetres(route) / 1000))));
     if (rows.size() > 1) {
-      page.addTable("The weakest routes between zones", rows);
+      page.addTextTable("Routes between zones, weakest first", rows, VISIBLE_ROUTE_COUNT);
     }
   }
 
@@ -95,7 +97,7 @@ public final class ZonePage {
                   String.join("; ", names),
                   formatNeighbors(zone)));
         });
-    page.addTable("Zones", rows);
+    page.addTextTable("Zones", rows, rows.size());
   }
 
   private String formatNeighbors(int zone) {

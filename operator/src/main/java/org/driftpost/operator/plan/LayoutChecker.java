@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Finds what is valid in a spreadsheet, but probably mistyped or bad for delivery. */
@@ -18,6 +20,8 @@ public final class LayoutChecker {
    * Below one degree of latitude, so that a wrong digit there is reported in a tiny network too.
    */
   private static final double MAX_OUTLIER_METRES = 90_000;
+
+  private static final double MAX_DISTRICT_METRES = 300_000;
 
   /** With fewer trips a day, a message often waits a day for a carrier to its last zone. */
   private static final int MIN_DAILY_TRIPS = 3;
@@ -53,6 +57,17 @@ public final class LayoutChecker {
 
   public List<String> listWarnings() {
     List<String> warnings = listOutliers();
+    List<String> gaps =
+        layout.connectSites().stream()
+            .filter(route -> route.dailyTrips() == 0 && layout.hasListedRoutes())
+            .map(route -> getName(route.first()) + " - " + getName(route.second()))
+            .toList();
+    if (!gaps.isEmpty()) {
+      warnings.add(
+          "no chain of open routes joins these villages, so no message will cross: "
+              + NameList.formatNames(gaps)
+              + ". List a route, or plan a courier or gateways");
+    }
     List<String> weakNames =
         findWeakRelays().stream().map(i -> getName(i) + " (" + dailyTrips[i] + ")").toList();
     if (!weakNames.isEmpty()) {
@@ -77,17 +92,45 @@ public final class LayoutChecker {
         Arrays.stream(shortestMetres).sorted().toArray()[(shortestMetres.length - 1) / 2];
     double limitMetres =
         Math.min(MAX_OUTLIER_METRES, Math.max(MIN_OUTLIER_METRES, OUTLIER_FACTOR * medianMetres));
+    DisjointSets clusters = new DisjointSets(dailyTrips.length);
+    List<SiteRoute> longRoutes = new ArrayList<>();
+    for (SiteRoute route : layout.connectSites()) {
+      if (layout.getLengthMetres(route) > limitMetres) {
+        longRoutes.add(route);
+      } else {
+        clusters.join(route.first(), route.second());
+      }
+    }
+    longRoutes.sort(Comparator.comparingDouble(layout::getLengthMetres));
+    Map<Integer, List<String>> namesByCluster = new TreeMap<>();
+    for (int index = 0; index < dailyTrips.length; index++) {
+      namesByCluster
+          .computeIfAbsent(clusters.findRoot(index), root -> new ArrayList<>())
+          .add(getName(index));
+    }
     List<String> warnings = new ArrayList<>();
-    for (int index = 0; index < shortestMetres.length; index++) {
-      if (shortestMetres[index] > limitMetres && Double.isFinite(shortestMetres[index])) {
-        warnings.add(
-            String.format(
-                Locale.ROOT,
-                "%s is %.0f km from the nearest relay that it adjoins (median %.0f km);"
-                    + " check its latitude and longitude",
-                getName(index),
-                shortestMetres[index] / 1000,
-                medianMetres / 1000));
+    for (SiteRoute route : longRoutes) {
+      int first = clusters.findRoot(route.first());
+      int second = clusters.findRoot(route.second());
+      for (int cluster : first == second ? List.<Integer>of() : List.of(first, second)) {
+        List<String> names = namesByCluster.remove(cluster);
+        // A larger cluster may be a distant district, but only within a day's drive.
+        if (names != null
+            && (names.size() == 1
+                || (names.size() <= dailyTrips.length / 2
+                    && layout.getLengthMetres(route) > MAX_DISTRICT_METRES))) {
+          warnings.add(
+              String.format(
+                  Locale.ROOT,
+                  "%s %s %.0f km from the nearest relay that %s (median %.0f km);"
+                      + " check %s latitude and longitude",
+                  NameList.formatNames(names),
+                  names.size() == 1 ? "is" : "are",
+                  layout.getLengthMetres(route) / 1000,
+                  names.size() == 1 ? "it adjoins" : "they adjoin",
+                  medianMetres / 1000,
+                  names.size() == 1 ? "its" : "their"));
+        }
       }
     }
     return warnings;

@@ -2,8 +2,10 @@ package org.driftpost.operator.plan;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Projection;
@@ -18,6 +20,7 @@ public final class RelayLayout {
   private final List<RelayRow> rows;
   private final List<Position> positions;
   private final List<SiteRoute> listedRoutes = new ArrayList<>();
+  private final Set<SiteRoute> closedRoutes = new HashSet<>();
   private @Nullable List<SiteRoute> allRoutes;
 
   public RelayLayout(List<RelayRow> rows, Projection projection) {
@@ -29,12 +32,14 @@ public final class RelayLayout {
       RelayRow row = rows.get(index);
       for (Map.Entry<String, Integer> route : row.adjoining().entrySet()) {
         int other = indexByName.getOrDefault(route.getKey(), index);
-        // A route that both of its rows list counts once, with the larger estimate.
+        // A route that both of its rows list counts once, with the larger estimate. Either closes
+        // it with 0.
         Integer reverseTrips = rows.get(other).adjoining().get(row.name());
-        if (reverseTrips == null) {
-          listedRoutes.add(new SiteRoute(index, other, route.getValue()));
-        } else if (index < other) {
-          listedRoutes.add(new SiteRoute(index, other, Math.max(route.getValue(), reverseTrips)));
+        int trips = Math.max(route.getValue(), reverseTrips == null ? 0 : reverseTrips);
+        if (route.getValue() == 0) {
+          closedRoutes.add(new SiteRoute(Math.min(index, other), Math.max(index, other), 0));
+        } else if (reverseTrips == null || (reverseTrips > 0 && index < other)) {
+          listedRoutes.add(new SiteRoute(index, other, trips));
         }
       }
     }
@@ -78,9 +83,14 @@ public final class RelayLayout {
   /** Returns the listed routes, then with 0 trips those that the planner adds from positions. */
   public List<SiteRoute> connectSites() {
     if (allRoutes == null) {
-      allRoutes = SiteGraph.connectSites(positions, listedRoutes);
+      allRoutes = SiteGraph.connectSites(positions, listedRoutes, closedRoutes);
     }
     return allRoutes;
+  }
+
+  /** Returns whether the spreadsheet has routes. If so, nobody travels on an added one. */
+  public boolean hasListedRoutes() {
+    return !listedRoutes.isEmpty() || !closedRoutes.isEmpty();
   }
 
   public double getLengthMetres(SiteRoute route) {

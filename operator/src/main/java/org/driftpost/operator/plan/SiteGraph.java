@@ -3,6 +3,7 @@ package org.driftpost.operator.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.driftpost.core.model.Position;
 
 /** Decides which relay sites adjoin. */
@@ -11,10 +12,12 @@ final class SiteGraph {
 
   /**
    * Returns a connected graph: the Gabriel graph of the sites if there are no {@code routes}, else
-   * the routes and the shortest edges that join their components.
+   * the routes and the shortest edges that join their components. It has one of {@code
+   * closedRoutes}, each with its lower index first, only if nothing else joins two components.
    */
-  static List<SiteRoute> connectSites(List<Position> sites, List<SiteRoute> routes) {
-    if (routes.isEmpty()) {
+  static List<SiteRoute> connectSites(
+      List<Position> sites, List<SiteRoute> routes, Set<SiteRoute> closedRoutes) {
+    if (routes.isEmpty() && closedRoutes.isEmpty()) {
       return findGabrielEdges(sites);
     }
     DisjointSets components = new DisjointSets(sites.size());
@@ -22,7 +25,9 @@ final class SiteGraph {
     List<SiteRoute> edges = new ArrayList<>(routes);
     if (components.getSetCount() > 1) {
       List<SiteRoute> candidates = findGabrielEdges(sites);
-      candidates.sort(Comparator.comparingLong(route -> getSquaredLength(sites, route)));
+      candidates.sort(
+          Comparator.<SiteRoute, Boolean>comparing(closedRoutes::contains)
+              .thenComparingLong(route -> getSquaredLength(sites, route)));
       for (SiteRoute candidate : candidates) {
         if (components.join(candidate.first(), candidate.second())) {
           edges.add(candidate);

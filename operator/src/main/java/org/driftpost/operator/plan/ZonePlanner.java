@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.RelaySite;
@@ -43,7 +44,7 @@ public final class ZonePlanner {
   /** Adds the relays, with their indexes, and the routes to the builder, and returns it. */
   public NetworkBuilder planZones() {
     List<Position> positions = relays.stream().map(RelaySite::position).toList();
-    List<SiteRoute> edges = SiteGraph.connectSites(positions, routes);
+    List<SiteRoute> edges = SiteGraph.connectSites(positions, routes, Set.of());
     int minimum = (int) Math.ceil(builder.getSetting(Setting.MIN_ZONE_POPULATION));
     SiteGroups groups = new SiteGroups(relays);
     groups.mergeSmallGroups(edges.stream().filter(this::isInsidePreviousZone).toList(), minimum);

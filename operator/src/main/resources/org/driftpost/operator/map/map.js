@@ -2,7 +2,7 @@
 // Leaves room for the labels' outline.
 const LABEL_GAP_PIXELS = 3;
 const SELECTION_METRES_PER_PIXEL = 40;
-const svg = document.querySelector('svg');
+const svg = document.querySelector('#frame svg');
 const search = document.getElementById('search');
 const { width: mapWidth, height: mapHeight } = svg.viewBox.baseVal;
 const metresPerUnit = Number(svg.dataset.metresPerUnit);
@@ -91,7 +91,12 @@ function searchSites() {
   const site = sites.find(candidate => toSearchKey(candidate.name) === key)
     || sites.find(candidate => toSearchKey(candidate.name).includes(key));
   document.getElementById('message').textContent = site ? '' : 'No village has this name.';
-  if (key && site) selectSite(site);
+  if (key && site) {
+    selectSite(site);
+  } else {
+    selectedSite = null;
+    showAll();
+  }
 }
 
 function linkTableCells() {
@@ -125,5 +130,7 @@ document.getElementById('zoom-out').addEventListener('click', () => zoomView(0.5
 document.getElementById('show-all').addEventListener('click', showAll);
 window.addEventListener('resize', renderView);
 document.getElementById('names').append(...sites.map(site => site.name).sort().map(name => new Option(name)));
-linkTableCells();
-showAll();
+document.addEventListener('DOMContentLoaded', () => {
+  linkTableCells();
+  showAll();
+});

@@ -1,8 +1,6 @@
 package org.driftpost.replay.engine;
 
-import java.util.Map;
 import org.driftpost.replay.scenario.Hardware;
-import org.driftpost.replay.scenario.LinkType;
 
 /**
  * How the simulated devices and their owners differ from what the scenario states.
@@ -19,8 +17,8 @@ import org.driftpost.replay.scenario.LinkType;
  * @param urgentShare the share of messages, broadcasts aside, that are urgent
  * @param reenrollment whether a worker enrolls again after two nights in another zone
  * @param lists whether a broadcast is one list message, and not a message for each row
- * @param airtimeShares by link, the share of an encounter after its first second that can be used;
- *     below 1 where the scenario has only a sample of the load
+ * @param loadShare below 1 where the scenario has only a sample of the load, which then gets only
+ *     that share of the airtime
  */
 public record DeviceOptions(
     Hardware hardware,
@@ -34,7 +32,7 @@ public record DeviceOptions(
     double urgentShare,
     boolean reenrollment,
     boolean lists,
-    Map<LinkType, Double> airtimeShares) {
+    double loadShare) {
   public static final DeviceOptions DEFAULT = create(Hardware.SCENARIO);
 
   /** Returns the defaults of {@code hardware}. */
@@ -51,13 +49,14 @@ public record DeviceOptions(
         0,
         true,
         true,
-        Map.of());
+        1);
   }
 
-  public DeviceOptions withSampling(double couriers, Map<LinkType, Double> airtime) {
+  /** The phones get the capacities of nodes.csv, which a sample has scaled. */
+  public DeviceOptions withSampling(double couriers, double sampledLoadShare) {
     return new DeviceOptions(
         hardware,
-        phoneStorageBytes,
+        0,
         missingFixShare,
         fixErrorMetres,
         clockSkewSeconds,
@@ -67,6 +66,6 @@ public record DeviceOptions(
         urgentShare,
         reenrollment,
         lists,
-        airtime);
+        sampledLoadShare);
   }
 }

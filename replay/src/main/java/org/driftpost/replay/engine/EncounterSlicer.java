@@ -95,7 +95,7 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
     return new Event.EncounterSlice(
         encounterCount++,
         slice.startSeconds,
-        scaleAirtime(takeAirtimeMillis(slice), row.link()),
+        scaleAirtime(takeAirtimeMillis(slice), row),
         row.nodeA(),
         row.nodeB(),
         row.link(),
@@ -149,10 +149,14 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
     open.add(slice);
   }
 
-  /** The first second is for the handshake and the other costs that do not grow with the load. */
-  private int scaleAirtime(int airtimeMillis, LinkType link) {
-    double share = settings.devices().airtimeShares().getOrDefault(link, 1.0);
-    return Math.min(airtimeMillis, 1_000 + (int) (share * airtimeMillis));
+  /**
+   * The handshake and a relay's fixed upload do not grow with the load, so they keep their time.
+   */
+  private int scaleAirtime(int airtimeMillis, EncounterRow row) {
+    boolean withRelay = isRelay.test(row.nodeA()) || isRelay.test(row.nodeB());
+    int fixedMillis = withRelay && row.link() == LinkType.RADIO ? 4_000 : 1_000;
+    double scaledMillis = settings.devices().loadShare() * (airtimeMillis - fixedMillis);
+    return Math.min(airtimeMillis, fixedMillis + (int) Math.max(0, scaledMillis));
   }
 
   /** Returns the part of {@code slice} that passes before its contact's first frame. */

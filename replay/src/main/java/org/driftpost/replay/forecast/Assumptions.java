@@ -3,13 +3,16 @@ package org.driftpost.replay.forecast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
+import org.driftpost.replay.engine.DeviceOptions;
 import org.driftpost.replay.report.Figures;
-import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
+import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.WifiUse;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
 import org.driftpost.replay.scenario.highlands.MapSpec;
 import org.jspecify.annotations.Nullable;
@@ -18,17 +21,18 @@ import org.jspecify.annotations.Nullable;
  * What a forecast assumes beyond the spreadsheet, and how much of the network it simulates.
  *
  * @param dailyMessages the mean number of messages that a worker sends in a day
- * @param radio the phones' slow link, or null for that of the generated scenarios
+ * @param radio the link between phones, or null for that of {@code hardware}
  * @param quick whether to simulate a smaller sample
  */
 public record Assumptions(
+    Hardware hardware,
     double dailyMessages,
     long phoneStorageBytes,
     @Nullable RadioPreset radio,
     boolean quick,
     long seed) {
-  /** The trips of a route that the spreadsheet does not list. */
-  static final double UNLISTED_DAILY_TRIPS = 1;
+  /** The trips between near villages, if the spreadsheet lists no route at all. */
+  private static final double UNLISTED_DAILY_TRIPS = 1;
 
   static final long RELAY_STORAGE_BYTES = 8_000_000;
 
@@ -38,55 +42,51 @@ public record Assumptions(
   /** A village's part of the network file. */
   private static final long STORAGE_BYTES_PER_VILLAGE = 100;
 
-  /** A phone's encounters that remain after {@link #computeGapHours}. */
-  private static final double THINNED_ENCOUNTER_SHARE = 0.25;
-
   private static final long MIN_STORAGE_BYTES = 100_000;
 
   /** Up to this many trips a day, every traveller is simulated, since each one matters. */
   private static final double UNSAMPLED_DAILY_TRIPS = 20;
 
   Assumptions withDoubleLoad() {
-    return new Assumptions(2 * dailyMessages, phoneStorageBytes, radio, quick, seed);
+    return new Assumptions(hardware, 2 * dailyMessages, phoneStorageBytes, radio, quick, seed);
   }
 
-  /** Returns the share of the workers that get a simulated phone. */
-  double computePhoneShare(Deployment deployment) {
-    return Math.min(1, (quick ? 1_000.0 : 6_000.0) / Math.max(1, deployment.countWorkers()));
-  }
-
-  /** Returns the share of the messages that are simulated. Storage shrinks in proportion. */
-  double computeMessageShare(Deployment deployment) {
-    return Math.min(
-        1, (quick ? 4_000 : 40_000) / (dailyMessages * Math.max(1, deployment.countWorkers())));
+  /** Returns the share of the workers and messages that are simulated. */
+  private double computeSampleShare(Deployment deployment) {
+    return Math.min(1, (quick ? 500.0 : 3_000.0) / Math.max(1, deployment.countWorkers()));
   }
 
   /** Most encounters repeat a recent one, and have little to pass under a sampled load. */
   private int computeGapHours(Deployment deployment) {
-    return !isSampled(deployment) ? 0 : quick ? 6 : 2;
-  }
-
-  private boolean isSampled(Deployment deployment) {
-    return computeMessageShare(deployment) < 1 || computePhoneShare(deployment) < 1;
+    return computeSampleShare(deployment) == 1 ? 0 : quick ? 6 : 2;
   }
 
   long scaleStorage(long storageBytes, Deployment deployment) {
     long fixedBytes =
         FIXED_STORAGE_BYTES + STORAGE_BYTES_PER_VILLAGE * deployment.layout().getRows().size();
-    long scaledBytes = fixedBytes + (long) (computeMessageShare(deployment) * storageBytes);
+    long scaledBytes = fixedBytes + (long) (computeSampleShare(deployment) * storageBytes);
     return Math.min(storageBytes, Math.max(MIN_STORAGE_BYTES, scaledBytes));
   }
 
-  /** Keeps the airtime for each simulated message near that of the whole network. */
-  Map<LinkType, Double> computeAirtimeShares(Deployment deployment) {
-    double share = computeMessageShare(deployment);
-    return Map.of(
-        LinkType.RADIO,
-        Math.min(1, share / THINNED_ENCOUNTER_SHARE),
-        LinkType.WIFI,
-        share,
-        LinkType.INTERNET,
-        share);
+  /** Keeps the airtime and storage for each simulated message near those of the whole network. */
+  DeviceOptions createDeviceOptions(Deployment deployment) {
+    return DeviceOptions.create(hardware)
+        .withSampling(deployment.courierShare(), computeSampleShare(deployment));
+  }
+
+  /** Phones with BLE use it at relays too, as the app does. */
+  Scenario applyLinks(Scenario scenario) {
+    RadioPreset preset = getRadio();
+    return (preset == null ? scenario : scenario.withRadio(preset))
+        .withWifi(hasWifi() ? scenario.getWifiUse() : WifiUse.NONE);
+  }
+
+  private @Nullable RadioPreset getRadio() {
+    return radio == null && hardware == Hardware.ANDROID ? RadioPreset.BLE : radio;
+  }
+
+  private boolean hasWifi() {
+    return hardware == Hardware.SCENARIO && radio != RadioPreset.BLE;
   }
 
   /**
@@ -94,7 +94,7 @@ public record Assumptions(
    */
   MapSpec createMap(Deployment deployment, double tripFactor) {
     RelayLayout layout = deployment.layout();
-    double phoneShare = computePhoneShare(deployment);
+    double phoneShare = computeSampleShare(deployment);
     int[] districts = Districts.assignVillages(layout);
     List<MapSpec.MapVillage> villages = new ArrayList<>();
     for (RelayRow row : layout.getRows()) {
@@ -113,7 +113,9 @@ public record Assumptions(
           layout.getRows().get(route.first()).workers()
               + layout.getRows().get(route.second()).workers();
       double trips =
-          Math.min(tripFactor * getDailyTrips(route), Math.max(UNSAMPLED_DAILY_TRIPS, workerCount));
+          Math.min(
+              tripFactor * getDailyTrips(layout, route),
+              Math.max(UNSAMPLED_DAILY_TRIPS, workerCount));
       routes.add(
           new MapSpec.MapRoute(
               route.first(),
@@ -125,7 +127,7 @@ public record Assumptions(
             Math.ceil(
                 dailyMessages
                     * Math.max(1, deployment.countWorkers())
-                    * computeMessageShare(deployment));
+                    * computeSampleShare(deployment));
     return new MapSpec(
         villages,
         routes,
@@ -136,16 +138,12 @@ public record Assumptions(
         3_600 * computeGapHours(deployment));
   }
 
-  static double getDailyTrips(SiteRoute route) {
-    return route.dailyTrips() > 0 ? route.dailyTrips() : UNLISTED_DAILY_TRIPS;
+  static double getDailyTrips(RelayLayout layout, SiteRoute route) {
+    return layout.hasListedRoutes() ? route.dailyTrips() : UNLISTED_DAILY_TRIPS;
   }
 
   /** Returns the assumptions as sentences. */
   List<String> describe(Deployment deployment) {
-    long unlistedCount =
-        deployment.layout().connectSites().stream()
-            .filter(route -> route.dailyTrips() == 0)
-            .count();
     List<String> sentences =
         new ArrayList<>(
             List.of(
@@ -154,7 +152,9 @@ public record Assumptions(
                     + MapGenerator.MAX_WALK_METRES / 1_000
                     + " km and otherwise by vehicle. A courier drives its route and back every day.",
                 "The low figure has half of those trips and twice the messages. The high one has twice the trips.",
-                "Plan with the low figure. On a synthetic mountain region, the expected figure of a quick forecast was 14 points above a full replay.",
+                "An interval is the 95% range of chance, from "
+                    + Estimate.RUN_COUNT
+                    + " runs. It does not cover errors in the spreadsheet or in these assumptions, so plan with the low figure.",
                 "Workers live in hamlets around their relay, work in teams by day, and come to the relay on some days. Their radios are on about half of the day, and three relays in ten have no power at night.",
                 String.format(
                     Locale.ROOT,
@@ -166,23 +166,18 @@ public record Assumptions(
                     + " for Driftpost, and a relay "
                     + Figures.formatBytes(RELAY_STORAGE_BYTES)
                     + ".",
-                "Most encounters with a relay use Wi-Fi. Most between phones use "
-                    + (radio == null
-                        ? "a radio of 2,700 bytes/s without a duty cycle"
-                        : radio.toString())
-                    + "."));
-    if (unlistedCount > 0) {
-      sentences.add(
-          unlistedCount
-              + " routes are not in the spreadsheet. They join near villages, with one trip a day.");
+                "Phones use "
+                    + Objects.toString(getRadio(), "a radio of 2,700 bytes/s without a duty cycle")
+                    + (hasWifi() ? ", and mostly Wi-Fi at relays." : ", also at relays.")));
+    if (!deployment.layout().hasListedRoutes()) {
+      sentences.add("The spreadsheet has no routes, so near villages get one trip a day.");
     }
-    if (isSampled(deployment)) {
+    if (computeSampleShare(deployment) < 1) {
       sentences.add(
           String.format(
               Locale.ROOT,
-              "To save time, %.0f%% of the workers and %.1f%% of the messages are simulated, with storage and airtime reduced like the messages, and two phones meet at most once in %d hours. ",
-              100 * computePhoneShare(deployment),
-              100 * computeMessageShare(deployment),
+              "To save time, %.0f%% of the workers and messages are simulated, with storage and airtime reduced alike, and two phones meet at most once in %d hours.",
+              100 * computeSampleShare(deployment),
               computeGapHours(deployment)));
     }
     return sentences;

@@ -1,6 +1,7 @@
 package org.driftpost.replay.forecast;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.RefusedException;
@@ -35,7 +36,16 @@ public record Deployment(
               + " villages, but the network has "
               + villageCount);
     }
-    couriers.forEach(courier -> courier.stops().forEach(stop -> findVillage(layout, stop)));
+    // The rows' order would otherwise decide the random draws.
+    layout =
+        new RelayLayout(
+            layout.getRows().stream().sorted(Comparator.comparing(RelayRow::name)).toList(),
+            network.getProjection());
+    for (Courier courier : couriers) {
+      for (String stop : courier.stops()) {
+        findVillage(layout, stop);
+      }
+    }
   }
 
   int countWorkers() {

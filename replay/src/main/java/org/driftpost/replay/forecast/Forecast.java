@@ -1,23 +1,20 @@
 package org.driftpost.replay.forecast;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.driftpost.replay.engine.DeviceOptions;
+import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.engine.ProgressListener;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.report.ReportWriter;
-import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +29,7 @@ public final class Forecast {
   private final Assumptions assumptions;
   private final LocalReplay replay;
   private final Path outputDirectory;
+  private final ObjectNode report = JsonNodeFactory.instance.objectNode();
   private int finishedRunCount;
 
   /**
@@ -45,44 +43,34 @@ public final class Forecast {
   }
 
   public static int computeTotalSeconds(boolean withChanges) {
-    return (withChanges ? 4 : 3) * MapGenerator.DURATION_SECONDS;
+    return ((withChanges ? 2 : 1) * Estimate.RUN_COUNT + 2) * MapGenerator.DURATION_SECONDS;
   }
 
   /**
-   * Writes report.json and report.html, and returns the report. {@code changed} is the what-if
-   * network.
+   * Writes report.json and report.html, and returns the report.
+   *
+   * @param changed the what-if network
+   * @param changes how that differs, one phrase for each change
    */
-  public JsonNode writeReport(Deployment current, @Nullable Deployment changed)
+  public JsonNode writeReport(
+      Deployment current, @Nullable Deployment changed, List<String> changes)
       throws IOException, InterruptedException {
     Files.createDirectories(outputDirectory);
-    Map<String, JsonNode> runs = new LinkedHashMap<>();
-    ObjectNode expected = runReplay(current, assumptions, 1);
-    runs.put("low", runReplay(current, assumptions.withDoubleLoad(), LOW_TRIP_FACTOR));
-    runs.put("high", runReplay(current, assumptions, HIGH_TRIP_FACTOR));
+    PooledRuns expected = runReplicates(current);
+    report.setAll(expected.toJson());
+    report.set("routes", expected.poolRoutes());
+    JsonNode low = runReplay(current, assumptions.withDoubleLoad(), LOW_TRIP_FACTOR, 0);
+    report.set("low", new PooledRuns(low, expected).toJson());
+    JsonNode high = runReplay(current, assumptions, HIGH_TRIP_FACTOR, 0);
+    report.set("high", new PooledRuns(high, expected).toJson());
     if (changed != null) {
-      runs.put("what_if", runReplay(changed, assumptions, 1));
+      PooledRuns variant = runReplicates(changed);
+      ObjectNode whatIf = variant.toJson().set("gain", variant.computeGains(expected));
+      changes.forEach(whatIf.putArray("changes")::add);
+      report.set("what_if", whatIf);
     }
-    ObjectNode report =
-        expected
-            .deepCopy()
-            .retain(
-                "version",
-                "message_ttl_s",
-                "delivery",
-                "flooding_bound",
-                "delivery_by_village",
-                "routes");
     assumptions.describe(current).forEach(report.putArray("assumptions")::add);
-    long violationCount = expected.path("promise_violations").asLong();
-    ArrayNode violations = report.putArray("violations").addAll(expected.withArray("violations"));
-    for (Map.Entry<String, JsonNode> run : runs.entrySet()) {
-      ObjectNode figures = run.getValue().deepCopy();
-      violationCount += figures.path("promise_violations").asLong();
-      violations.addAll(figures.withArray("violations"));
-      report.set(run.getKey(), figures.retain("delivery", "flooding_bound", "delivery_by_village"));
-    }
-    report.put("promise_violations", violationCount);
-    ReportWriter.writeFiles(report, ForecastPage.render(report), outputDirectory);
+    ReportWriter.writeFiles(report, ForecastPage.render(report, current.layout()), outputDirectory);
     return report;
   }
 
@@ -91,50 +79,51 @@ public final class Forecast {
     return ForecastPage.listSentences(report);
   }
 
-  private ObjectNode runReplay(Deployment deployment, Assumptions assumed, double tripFactor)
+  private PooledRuns runReplicates(Deployment deployment) throws IOException, InterruptedException {
+    List<JsonNode> runs = new ArrayList<>();
+    while (runs.size() < Estimate.RUN_COUNT) {
+      runs.add(runReplay(deployment, assumptions, 1, runs.size()));
+    }
+    return new PooledRuns(deployment.layout().getRows(), runs);
+  }
+
+  /** Returns the run's report in the form that {@link PooledRuns} takes. */
+  ObjectNode runReplay(Deployment deployment, Assumptions assumed, double tripFactor, int runIndex)
       throws IOException, InterruptedException {
+    long seed = assumed.seed() * Estimate.RUN_COUNT + runIndex;
     Path directory = Files.createTempDirectory(outputDirectory, "scenario");
     try {
-      MapGenerator.generate(assumed.createMap(deployment, tripFactor), assumed.seed(), directory);
+      MapGenerator.generate(assumed.createMap(deployment, tripFactor), seed, directory);
       Scenario generated = Scenario.load(directory);
       int firstRelay = generated.getNodeCount() - deployment.layout().getRows().size();
       Scenario scenario = addLinks(generated, deployment, assumed, firstRelay);
       RunSettings settings =
-          RunSettings.create(scenario, deployment.createReplayNetwork(), assumed.seed())
+          RunSettings.create(scenario, deployment.createReplayNetwork(), seed)
               .withoutRestarts()
-              .withDevices(
-                  DeviceOptions.DEFAULT.withSampling(
-                      deployment.courierShare(), assumed.computeAirtimeShares(deployment)));
+              .withDevices(assumed.createDeviceOptions(deployment));
       ReplayResult result =
           createReplay(finishedRunCount++ * MapGenerator.DURATION_SECONDS)
               .run(scenario, settings, EncounterHook.NONE);
-      ObjectNode report = ReportWriter.createReport(scenario, result);
-      for (JsonNode village : report.path("delivery_by_village")) {
-        ((ObjectNode) village)
-            .put(
-                "workers",
-                deployment
-                    .layout()
-                    .getRows()
-                    .get(village.path("relay").asInt() - firstRelay)
-                    .workers());
-      }
-      return report.set(
+      ObjectNode run = ReportWriter.createReport(scenario, result);
+      report.setAll(run.deepCopy().retain("version", "message_ttl_s"));
+      report.put(
+          "promise_violations",
+          report.path("promise_violations").asLong() + result.getViolationCount());
+      report.withArrayProperty("violations").addAll(run.withArrayProperty("violations"));
+      ObjectNode villages = run.objectNode();
+      run.path("delivery_by_village")
+          .forEach(row -> villages.set(row.path("village").asText(), row));
+      run.set("delivery_by_village", villages);
+      return run.set(
           "routes", RouteLosses.estimate(deployment.layout(), scenario, firstRelay, result));
     } finally {
-      try (Stream<Path> files = Files.list(directory)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(directory);
+      PrivateFiles.deleteTree(directory);
     }
   }
 
   private static Scenario addLinks(
       Scenario scenario, Deployment deployment, Assumptions assumed, int firstRelay) {
-    RadioPreset radio = assumed.radio();
-    Scenario linked = radio == null ? scenario : scenario.withRadio(radio);
+    Scenario linked = assumed.applyLinks(scenario);
     List<Integer> relays =
         deployment.listGatewayVillages().stream().map(village -> firstRelay + village).toList();
     return relays.isEmpty()

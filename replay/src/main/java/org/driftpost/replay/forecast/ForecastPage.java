@@ -1,24 +1,29 @@
 package org.driftpost.replay.forecast;
 
 import static org.driftpost.replay.report.Figures.formatCount;
-import static org.driftpost.replay.report.Figures.formatPercent;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.driftpost.operator.map.HtmlPage;
+import org.driftpost.operator.map.VillageMap;
+import org.driftpost.operator.plan.RelayLayout;
+import org.driftpost.replay.report.DeliveryColors;
 import org.driftpost.replay.report.Figures;
-import org.driftpost.replay.report.HtmlPage;
-import org.driftpost.replay.report.VillageMap;
 
 /** Renders a forecast's report.json. */
 final class ForecastPage {
   private static final int VISIBLE_VILLAGE_COUNT = 15;
   private static final int LISTED_ROUTE_COUNT = 10;
-  private static final int HIGHLIGHTED_ROUTE_COUNT = 3;
+  private static final int NAMED_VILLAGE_COUNT = 3;
+  private static final String TTL_KEY = "within_ttl";
 
   private final JsonNode report;
   private final HtmlPage page;
@@ -33,8 +38,12 @@ final class ForecastPage {
             : List.of("", "/low", "/high");
   }
 
-  static String render(JsonNode report) {
+  static String render(JsonNode report, RelayLayout layout) {
     ForecastPage writer = new ForecastPage(report);
+    writer.page.addWideSection(
+        "Map",
+        "The share of each village's incoming messages that arrive in three days.",
+        DeliveryColors.renderMap(new VillageMap(layout, null), report.path("delivery_by_village")));
     writer.addVillages();
     writer.addRanges();
     writer.addRoutes();
@@ -52,28 +61,49 @@ final class ForecastPage {
   static List<String> listSentences(JsonNode report) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
-        "If the spreadsheet is right, about %s of messages could arrive within three days, in a range from %s to %s; plan with the low figure."
+        "If the spreadsheet is right, %s of messages could arrive within three days. With less travel and more messages it is %s; plan with that figure. With more travel it is %s."
             .formatted(
-                formatPercent(report.at("/delivery/all/within_ttl")),
-                formatPercent(report.at("/low/delivery/all/within_ttl")),
-                formatPercent(report.at("/high/delivery/all/within_ttl"))));
-    JsonNode village = report.at("/delivery_by_village/0");
-    if (!village.isMissingNode()) {
+                formatShare(report.at("/delivery/all"), TTL_KEY),
+                formatShare(report.at("/low/delivery/all"), TTL_KEY),
+                formatShare(report.at("/high/delivery/all"), TTL_KEY)));
+    List<String> worse =
+        report
+            .path("delivery_by_village")
+            .valueStream()
+            .filter(village -> village.path("clearly_worse").asBoolean())
+            .map(village -> village.path("village").asText() + " " + formatShare(village, TTL_KEY))
+            .toList();
+    sentences.add(
+        worse.isEmpty()
+            ? "No village is served worse than the network by more than chance explains."
+            : "Served clearly worse than the network: "
+                + worse.stream().limit(NAMED_VILLAGE_COUNT).collect(Collectors.joining(", "))
+                + (worse.size() > NAMED_VILLAGE_COUNT
+                    ? ", and " + (worse.size() - NAMED_VILLAGE_COUNT) + " more."
+                    : "."));
+    String lossInterval = "/" + RouteLosses.LOSS_KEY + "_interval/";
+    if (report.at("/routes/0" + lossInterval + 0).asDouble()
+        > report.at("/routes/1" + lossInterval + 1).asDouble()) {
       sentences.add(
-          "The worst served village, %s, would receive %s of its messages."
-              .formatted(
-                  village.path("village").asText(), formatPercent(village.path("within_ttl"))));
-    }
-    JsonNode route = report.at("/routes/0");
-    if (route.path("lost_share_of_offered").asDouble() > 0) {
-      sentences.add(
-          "The route between %s and %s holds the most messages back."
-              .formatted(route.path("from").asText(), route.path("to").asText()));
+          "The route %s holds the most messages back."
+              .formatted(formatRoute(report.at("/routes/0"))));
     }
     if (report.has("what_if")) {
+      JsonNode gain = report.at("/what_if/gain/all");
+      JsonNode interval = gain.path(TTL_KEY + "_interval");
       sentences.add(
-          "With your changes, about %s could arrive."
-              .formatted(formatPercent(report.at("/what_if/delivery/all/within_ttl"))));
+          "With your changes (%s), %s could arrive: a difference of %s points%s."
+              .formatted(
+                  report
+                      .at("/what_if/changes")
+                      .valueStream()
+                      .map(JsonNode::asText)
+                      .collect(Collectors.joining("; ")),
+                  formatShare(report.at("/what_if/delivery/all"), TTL_KEY),
+                  formatPoints(gain, TTL_KEY),
+                  interval.path(0).asDouble() * interval.path(1).asDouble() > 0
+                      ? ""
+                      : ", which may be chance"));
     }
     if (report.path("promise_violations").asLong() > 0) {
       sentences.add(
@@ -83,53 +113,32 @@ final class ForecastPage {
   }
 
   private void addVillages() {
-    JsonNode villages = report.path("delivery_by_village");
-    if (villages.isEmpty()) {
-      return;
-    }
-    List<Map<String, JsonNode>> villagesByRun =
-        runPointers.stream().map(this::indexVillages).toList();
-    VillageMap map = new VillageMap(villages);
-    for (int index = 0; index < report.path("routes").size(); index++) {
-      JsonNode route = report.path("routes").get(index);
-      JsonNode from = villagesByRun.get(0).get(route.path("from").asText());
-      JsonNode to = villagesByRun.get(0).get(route.path("to").asText());
-      if (from != null && to != null) {
-        map.addRoute(
-            from,
-            to,
-            index < HIGHLIGHTED_ROUTE_COUNT && route.path("lost_share_of_offered").asDouble() > 0);
+    // Villages that only the variant has come last.
+    Map<String, List<String>> rowsByName = new LinkedHashMap<>();
+    for (int run = 0; run < runPointers.size(); run++) {
+      for (JsonNode village : report.at(runPointers.get(run) + "/delivery_by_village")) {
+        List<String> row = new ArrayList<>(Collections.nCopies(2 + runPointers.size(), "-"));
+        row.set(0, village.path("village").asText());
+        row.set(1, formatCount(village.path("workers")));
+        rowsByName
+            .computeIfAbsent(row.get(0), name -> row)
+            .set(2 + run, formatShare(village, TTL_KEY));
       }
     }
-    page.addSection(
-        "Map",
-        "The share of each village's incoming messages that arrive in three days. The black routes hold the most back.",
-        map.render());
-    List<List<String>> rows = new ArrayList<>();
-    for (JsonNode village : villages) {
-      String name = village.path("village").asText();
-      rows.add(
-          Stream.concat(
-                  Stream.of(name, formatCount(village.path("workers"))),
-                  villagesByRun.stream()
-                      .map(
-                          run ->
-                              formatPercent(
-                                  run.getOrDefault(name, MissingNode.getInstance())
-                                      .path("within_ttl"))))
-              .toList());
-    }
-    page.addSection(
+    page.addWideSection(
         "Villages, worst first",
-        "A small village has few simulated travellers and messages, so chance moves its figures by several points.",
-        HtmlPage.createLongTable(createHeader("Village", "Workers"), rows, VISIBLE_VILLAGE_COUNT));
+        "Where two intervals overlap, the order may be chance. A dash means that no message was simulated.",
+        HtmlPage.createLongTable(
+            createHeader("Village", "Workers"),
+            List.copyOf(rowsByName.values()),
+            VISIBLE_VILLAGE_COUNT));
   }
 
   private void addRanges() {
     List<List<String>> rows = new ArrayList<>();
     for (String range : Figures.RANGES) {
       if (report.at("/delivery/" + range + "/offered").asInt() > 0) {
-        rows.add(createRangeRow(range, "3 days", "within_ttl"));
+        rows.add(createRangeRow(range, "3 days", TTL_KEY));
         rows.add(createRangeRow(range, "1 day", "within_24h"));
       }
     }
@@ -143,7 +152,7 @@ final class ForecastPage {
     return Stream.concat(
             Stream.of(Figures.toPlainLabel(range), period),
             runPointers.stream()
-                .map(run -> formatPercent(report.at(run + "/delivery/" + range + "/" + key))))
+                .map(run -> formatShare(report.at(run + "/delivery/" + range), key)))
         .toList();
   }
 
@@ -156,15 +165,15 @@ final class ForecastPage {
             .map(
                 route ->
                     List.of(
-                        route.path("from").asText() + " – " + route.path("to").asText(),
+                        formatRoute(route),
                         formatCount(route.path("daily_trips"))
-                            + (route.path("listed").asBoolean() ? "" : " (assumed)"),
-                        Figures.formatShare(route.path("lost_share_of_offered"))))
+                            + (route.path("listed").asBoolean() ? "" : " (not listed)"),
+                        formatPoints(route, RouteLosses.LOSS_KEY)))
             .toList();
     page.addWideSection(
         "Routes that hold messages back",
         "Each lost message is divided among the routes on its way, by the wait that it can expect at each. Try a courier on the first ones.",
-        HtmlPage.createTable(List.of("Route", "Trips a day", "Lost, of all messages"), rows));
+        HtmlPage.createTable(List.of("Route", "Trips a day", "Lost, % of all messages"), rows));
   }
 
   private List<String> createHeader(String first, String second) {
@@ -172,10 +181,29 @@ final class ForecastPage {
         .subList(0, 2 + runPointers.size());
   }
 
-  private Map<String, JsonNode> indexVillages(String runPointer) {
-    return report
-        .at(runPointer + "/delivery_by_village")
-        .valueStream()
-        .collect(Collectors.toMap(village -> village.path("village").asText(), village -> village));
+  private static String formatRoute(JsonNode route) {
+    return route.path("from").asText() + " – " + route.path("to").asText();
+  }
+
+  /** Returns a share with its interval, such as "81% (78% to 84%)". */
+  private static String formatShare(JsonNode group, String key) {
+    return formatEstimate(group, key, Figures::formatPercent);
+  }
+
+  private static String formatPoints(JsonNode group, String key) {
+    return formatEstimate(
+        group, key, share -> String.format(Locale.ROOT, "%.1f", 100 * share.asDouble()));
+  }
+
+  private static String formatEstimate(
+      JsonNode group, String key, Function<JsonNode, String> format) {
+    JsonNode interval = group.path(key + "_interval");
+    return interval.isArray()
+        ? "%s (%s to %s)"
+            .formatted(
+                format.apply(group.path(key)),
+                format.apply(interval.get(0)),
+                format.apply(interval.get(1)))
+        : "-";
   }
 }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.SiteRoute;
 import org.driftpost.replay.report.ReplayResult;
@@ -21,7 +20,12 @@ import org.driftpost.replay.scenario.Scenario;
  * quickest path, in proportion to the time that it can expect to need for each.
  */
 final class RouteLosses {
+  static final String LOSS_KEY = "lost_share_of_offered";
+
   private static final double METRES_PER_DAY = 100_000;
+
+  /** Keeps the wait at a closed route finite. */
+  private static final double MIN_DAILY_TRIPS = 0.01;
 
   private record Arrival(int village, double days, int route) {}
 
@@ -42,7 +46,10 @@ final class RouteLosses {
     }
   }
 
-  /** Returns every route, the worst first. Village i has the relay node {@code firstRelay} + i. */
+  /**
+   * Returns every route, in the order of the layout. Village i has the relay node {@code
+   * firstRelay} + i.
+   */
   static ArrayNode estimate(
       RelayLayout layout, Scenario scenario, int firstRelay, ReplayResult result) {
     RouteLosses losses = new RouteLosses(layout);
@@ -92,7 +99,7 @@ final class RouteLosses {
 
   /** Returns the wait for a trip in the right direction, plus the trip. */
   private double estimateDays(int route) {
-    return 2 / Assumptions.getDailyTrips(routes.get(route))
+    return 2 / Math.max(MIN_DAILY_TRIPS, Assumptions.getDailyTrips(layout, routes.get(route)))
         + layout.getLengthMetres(routes.get(route)) / METRES_PER_DAY;
   }
 
@@ -102,18 +109,15 @@ final class RouteLosses {
 
   private ArrayNode toJson(int offeredCount) {
     ArrayNode json = JsonNodeFactory.instance.arrayNode();
-    for (int index :
-        IntStream.range(0, routes.size())
-            .boxed()
-            .sorted(Comparator.comparingDouble(route -> -lostCounts[route]))
-            .toList()) {
+    for (int index = 0; index < routes.size(); index++) {
       SiteRoute route = routes.get(index);
       json.addObject()
           .put("from", layout.getRows().get(route.first()).name())
           .put("to", layout.getRows().get(route.second()).name())
-          .put("daily_trips", Assumptions.getDailyTrips(route))
+          .put("daily_trips", Assumptions.getDailyTrips(layout, route))
           .put("listed", route.dailyTrips() > 0)
-          .put("lost_share_of_offered", lostCounts[index] / offeredCount);
+          .put("offered", offeredCount)
+          .put(LOSS_KEY, lostCounts[index] / offeredCount);
     }
     return json;
   }

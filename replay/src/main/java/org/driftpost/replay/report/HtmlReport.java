@@ -3,12 +3,15 @@ package org.driftpost.replay.report;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatPercent;
 import static org.driftpost.replay.report.Figures.formatShare;
-import static org.driftpost.replay.report.HtmlPage.createTable;
+import static org.driftpost.operator.map.HtmlPage.createTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.driftpost.core.model.Position;
+import org.driftpost.operator.map.HtmlPage;
+import org.driftpost.operator.map.VillageMap;
 import org.driftpost.replay.report.SvgPlot.Series;
 
 /**
@@ -104,12 +107,17 @@ final class HtmlReport {
     if (villages.isEmpty()) {
       return;
     }
-    page.addSection(
+    List<VillageMap.Site> sites = new ArrayList<>();
+    for (JsonNode village : villages) {
+      Position position = new Position(village.path("x_m").asInt(), village.path("y_m").asInt());
+      sites.add(
+          new VillageMap.Site(
+              village.path("village").asText(), position, village.path("phones").asInt(), "", ""));
+    }
+    page.addWideSection(
         "Map",
-        "The share of each village's incoming messages that arrived in "
-            + lifetime
-            + ". A larger circle has more phones.",
-        new VillageMap(villages).render());
+        "The share of each village's incoming messages that arrived in " + lifetime + ".",
+        DeliveryColors.renderMap(new VillageMap(sites), villages));
     List<List<String>> rows =
         villages
             .valueStream()

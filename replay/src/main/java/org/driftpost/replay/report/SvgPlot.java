@@ -1,6 +1,6 @@
 package org.driftpost.replay.report;
 
-import static org.driftpost.replay.report.HtmlPage.escape;
+import static org.driftpost.operator.map.HtmlPage.escape;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;

@@ -3,7 +3,7 @@ package org.driftpost.replay.report;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatShare;
 import static org.driftpost.replay.report.Figures.toLabel;
-import static org.driftpost.replay.report.HtmlPage.createTable;
+import static org.driftpost.operator.map.HtmlPage.createTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleFunction;
 import java.util.stream.Stream;
+import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.replay.report.SvgPlot.Series;
 
 /** The part of report.html that is for developers: delays, privacy, costs and counters. */

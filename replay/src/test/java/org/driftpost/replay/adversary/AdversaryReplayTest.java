@@ -159,7 +159,7 @@ class AdversaryReplayTest {
     RelayObserver observer = new RelayObserver(new Geography(input, keyring), keyring, true, 1);
     DeviceOptions devices =
         new DeviceOptions(
-            Hardware.SCENARIO, 0, 0, 0, 0, 0, 0, privateTravelShare, 0, true, false, Map.of());
+            Hardware.SCENARIO, 0, 0, 0, 0, 0, 0, privateTravelShare, 0, true, false, 1);
     createReplay().run(input.scenario(), input.settings().withDevices(devices), observer);
     return observer.listVisits();
   }

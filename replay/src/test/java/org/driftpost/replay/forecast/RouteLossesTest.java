@@ -39,8 +39,8 @@ class RouteLossesTest {
         RouteLosses.estimate(
             new RelayLayout(rows, RelayLayout.chooseProjection(rows)), scenario, 4, result);
 
-    assertThat(routes.findValuesAsText("to")).containsExactly("Ridge", "Ford");
-    assertThat(routes.at("/0/lost_share_of_offered").asDouble()).isCloseTo(0.49, within(0.005));
-    assertThat(routes.at("/1/lost_share_of_offered").asDouble()).isCloseTo(0.01, within(0.005));
+    assertThat(routes.findValuesAsText("to")).containsExactly("Ford", "Ridge");
+    assertThat(routes.at("/1/lost_share_of_offered").asDouble()).isCloseTo(0.49, within(0.005));
+    assertThat(routes.at("/0/lost_share_of_offered").asDouble()).isCloseTo(0.01, within(0.005));
   }
 }

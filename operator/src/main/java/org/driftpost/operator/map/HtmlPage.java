@@ -1,23 +1,14 @@
-package org.driftpost.replay.report;
+package org.driftpost.operator.map;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 
-/** Builds a page without scripts or outside resources. Arguments are text unless named html. */
+/** Builds a page without outside resources. Arguments are text unless named html. */
 public final class HtmlPage {
-  private static final String STYLE =
-      """
-      body{font:16px/1.45 system-ui,sans-serif;color:#222;max-width:1150px;margin:2em auto;padding:0 1em}
-      .grid{display:grid;grid-template-columns:repeat(auto-fit,minmax(min(100%,440px),1fr));gap:.5em 3em}
-      section{overflow-x:auto}section.wide{grid-column:1/-1}h2{font-size:1.15em;margin-bottom:.2em}
-      p{margin:.2em 0 .7em;color:#555}p.lead{font-size:1.2em;color:#222;max-width:50em}
-      svg{width:100%;font-size:12px}summary{cursor:pointer;margin:.8em 0;color:#0072b2}
-      svg.map text{paint-order:stroke;stroke:#fff;stroke-width:3px}
-      table{border-collapse:collapse;width:100%;font-variant-numeric:tabular-nums;font-size:15px}
-      td,th{padding:.25em .5em;text-align:right;border-bottom:1px solid #ddd}
-      td:first-child,th:first-child{text-align:left}td+td{white-space:nowrap}
-      .legend{text-align:center;font-size:13px}.legend span{border-left:1.2em solid;padding:0 .8em 0 .4em;white-space:nowrap}
-      """;
-
   private final StringBuilder html = new StringBuilder();
   private String closingTags = "</div>";
 
@@ -25,7 +16,8 @@ public final class HtmlPage {
   public HtmlPage(String title, List<String> sentences) {
     html.append("<!DOCTYPE html><html lang='en'><meta charset='utf-8'>");
     html.append("<meta name='viewport' content='width=device-width,initial-scale=1'>");
-    html.append("<title>" + escape(title) + "</title><style>" + STYLE + "</style>");
+    html.append(
+        "<title>" + escape(title) + "</title><style>" + readResource("page.css") + "</style>");
     html.append("<h1>" + escape(title) + "</h1>");
     sentences.forEach(sentence -> html.append("<p class='lead'>" + escape(sentence) + "</p>"));
     html.append("<div class='grid'>");
@@ -43,6 +35,12 @@ public final class HtmlPage {
   public void startDetails(String heading) {
     html.append("</div><details><summary>" + escape(heading) + "</summary><div class='grid'>");
     closingTags = "</div></details>";
+  }
+
+  /** Adds a wide table of left-aligned text. The first of {@code rows} is the header. */
+  public void addTextTable(String title, List<List<String>> rows, int visibleCount) {
+    String table = createLongTable(rows.get(0), rows.subList(1, rows.size()), visibleCount);
+    appendSection("<section class='wide text'>", title, "", table);
   }
 
   public String render() {
@@ -79,6 +77,14 @@ public final class HtmlPage {
         .replace(">", "&gt;")
         .replace("'", "&#39;")
         .replace("\"", "&quot;");
+  }
+
+  static String readResource(String name) {
+    try (InputStream input = Objects.requireNonNull(HtmlPage.class.getResourceAsStream(name))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void appendSection(String tag, String title, String note, String contentHtml) {
