@@ -2,12 +2,15 @@ package org.driftpost.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.driftpost.cli.node.Converters;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.generate.Profile;
 import org.driftpost.replay.scenario.generate.TraceFormat;
 import org.driftpost.replay.scenario.generate.TraceImporter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -91,10 +94,18 @@ final class ScenarioCommand {
     LinkType link = LinkType.RADIO;
 
     @Option(
+        names = "--time-unit",
+        paramLabel = "DURATION",
+        defaultValue = "1s",
+        converter = Converters.DurationConverter.class,
+        description = "The unit of the trace's times, such as 5m for steps of five minutes.")
+    Duration timeUnit;
+
+    @Option(
         names = "--instant-seconds",
         paramLabel = "N",
-        description = "The length given to a zero-length contact.")
-    int instantSeconds = 1;
+        description = "The length given to a zero-length contact. Default: one time unit.")
+    @Nullable Integer instantSeconds;
 
     @Option(
         names = "--daily-messages",
@@ -107,7 +118,12 @@ final class ScenarioCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (instantSeconds < 1 || instantSeconds > 3600) {
+      if (timeUnit.isZero() || timeUnit.compareTo(Duration.ofDays(1)) > 0) {
+        throw new ParameterException(spec.commandLine(), "--time-unit must be from 1ms to 1d");
+      }
+      if (instantSeconds == null) {
+        instantSeconds = (int) Math.max(1, timeUnit.toSeconds());
+      } else if (instantSeconds < 1 || instantSeconds > 3600) {
         throw new ParameterException(
             spec.commandLine(),
             "--instant-seconds must be from 1 to 3600, but is " + instantSeconds);
@@ -117,7 +133,8 @@ final class ScenarioCommand {
             spec.commandLine(), "--daily-messages must be above 0, but is " + dailyMessages);
       }
       String summary =
-          new TraceImporter(format, link, instantSeconds, dailyMessages, seed)
+          new TraceImporter(
+                  format, link, timeUnit.toMillis() / 1000.0, instantSeconds, dailyMessages, seed)
               .importTrace(file, outputDirectory);
       spec.commandLine().getOut().println("Wrote " + summary + " to " + outputDirectory);
       return 0;

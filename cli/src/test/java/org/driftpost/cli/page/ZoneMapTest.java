@@ -54,6 +54,11 @@ class ZoneMapTest {
         .startsWith("<b>Peña 287");
     assertThat(browser.findElement(By.id("scale")).getAttribute("style")).isNotEqualTo(fullScale);
     checkLabelsDoNotOverlap();
+
+    browser.findElement(By.id("search")).sendKeys("x");
+
+    assertThat(browser.findElements(By.cssSelector(".label.selected"))).isEmpty();
+    assertThat(browser.findElement(By.tagName("summary")).getText()).matches("The other \\d+");
   }
 
   /** Returns the number of visible labels. */

@@ -9,6 +9,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.Main;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,12 +61,27 @@ class NetworkForecastCommandTest {
     assertThat(report.at("/what_if/delivery/all/offered"))
         .isEqualTo(report.at("/delivery/all/offered"));
 
+    assertThat(report.at("/what_if/gain/all/within_ttl_interval")).hasSize(2);
+    assertThat(output.toString())
+        .contains("a courier through market, <ridge>; a gateway at Market");
     assertThat(directory.resolve("out/report.html"))
         .content()
-        .contains("&lt;Ridge&gt;", "With changes", "synthetic")
+        .contains("&lt;Ridge&gt;", "With changes", "synthetic", "ble, also at relays")
         .doesNotContain("<Ridge>");
     assertThat(directory.resolve("out").toFile().list())
         .containsExactlyInAnyOrder("report.html", "report.json");
+  }
+
+  @Test
+  void orderOfTheRowsGainsNothing() throws IOException {
+    List<String> lines = Files.readAllLines(directory.resolve("relays.csv"));
+    Collections.reverse(lines.subList(1, lines.size()));
+    Path reversed = Files.write(directory.resolve("reversed.csv"), lines);
+
+    assertThat(runForecast("--daily-messages=2", "--relays=" + reversed)).isZero();
+
+    assertThat(output.toString())
+        .contains("reversed.csv", "0.0 (0.0 to 0.0) points, which may be chance");
   }
 
   @Test

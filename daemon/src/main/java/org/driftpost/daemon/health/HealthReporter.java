@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Counter;
@@ -17,7 +20,10 @@ import org.driftpost.core.platform.Clock;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.host.loop.EventLoop;
 
-/** Sends a relay's operator one health report per UTC day. Runs on the event loop. */
+/**
+ * Sends a relay's operator one health report per UTC day, and one at once for a new warning. Runs
+ * on the event loop.
+ */
 public final class HealthReporter {
   /** The relay's name for its channel to the operator. A relay without it sends nothing. */
   public static final String OPERATOR_CONTACT = "operator";
@@ -26,6 +32,18 @@ public final class HealthReporter {
   private static final Duration CHECK_PERIOD = Duration.ofHours(1);
 
   private static final long DAY_SECONDS = Duration.ofDays(1).toSeconds();
+
+  /** A report waits until the counts cover this long, since many relays are off at night. */
+  private static final Duration MIN_PERIOD = Duration.ofHours(4);
+
+  /** The encounters after which the visitors' clocks are evidence. */
+  private static final int MIN_ENCOUNTER_COUNT = 3;
+
+  /** Compaction removes the traces of damage, but the disk is as bad as before. */
+  private static final int DAMAGE_WARNING_DAYS = 30;
+
+  private static final String DIFFERS = "differs";
+  private static final String DAMAGED = "damaged";
 
   private final Clock clock;
   private final String softwareVersion;
@@ -54,10 +72,25 @@ public final class HealthReporter {
       peakAirtimePercent = Math.max(peakAirtimePercent, 100 * usedMillis / limitMillis);
     }
     NodeStatus status = node.getStatus();
-    if (status.role() != Role.RELAY || !status.clockTrusted() || !isReportDue(node)) {
+    if (status.role() != Role.RELAY
+        || !status.clockTrusted()
+        || node.getMessenger().listContacts().stream()
+            .noneMatch(contact -> contact.name().equals(OPERATOR_CONTACT))) {
       return;
     }
-    byte[] text = createReport(node, status).formatText().getBytes(UTF_8);
+    // The outbox has the last report, and so what the relay knew before a restart.
+    HealthReport last = new HealthReport(Map.of());
+    long lastDay = 0;
+    for (SentMessage message : node.getMessenger().listOutbox(OPERATOR_CONTACT, 1)) {
+      last =
+          Objects.requireNonNullElse(HealthReport.parse(new String(message.text(), UTF_8)), last);
+      lastDay = message.createdSeconds() / DAY_SECONDS;
+    }
+    HealthReport report = createReport(node, status, last);
+    if (!isReportDue(report, last, Math.abs(getDay() - lastDay))) {
+      return;
+    }
+    byte[] text = report.formatText().getBytes(UTF_8);
     node.getMessenger().send(OPERATOR_CONTACT, text, Envelope.MAX_TTL_SECONDS, null);
     periodStartMillis = clock.getMonotonicMillis();
     peakAirtimePercent = -1;
@@ -66,16 +99,22 @@ public final class HealthReporter {
     }
   }
 
-  /** The outbox records the last report, so a relay that restarts often still sends one a day. */
-  private boolean isReportDue(Node node) {
-    long today = clock.getWallMillis() / 1000 / DAY_SECONDS;
-    return node.getMessenger().listContacts().stream()
-            .anyMatch(contact -> contact.name().equals(OPERATOR_CONTACT))
-        && node.getMessenger().listOutbox(OPERATOR_CONTACT, 1).stream()
-            .noneMatch(message -> message.createdSeconds() / DAY_SECONDS == today);
+  private boolean isReportDue(HealthReport report, HealthReport last, long dayCount) {
+    boolean newWarning =
+        Stream.of(HealthReport.CLOCK, HealthReport.DISK)
+            .anyMatch(
+                name ->
+                    last.getFigure(name).equals(HealthReport.OK)
+                        && !report.getFigure(name).equals(HealthReport.OK));
+    boolean longEnough = clock.getMonotonicMillis() - periodStartMillis >= MIN_PERIOD.toMillis();
+    return newWarning || dayCount > 1 || (dayCount == 1 && longEnough);
   }
 
-  private HealthReport createReport(Node node, NodeStatus status) {
+  private long getDay() {
+    return clock.getWallMillis() / 1000 / DAY_SECONDS;
+  }
+
+  private HealthReport createReport(Node node, NodeStatus status, HealthReport last) {
     double hours = (clock.getMonotonicMillis() - periodStartMillis) / 3_600_000.0;
     long storagePercent = roundCoarsely(100 * status.usedBytes() / status.capacityBytes(), 10);
     long sentKilobytes = getIncrease(node, Counter.FRAME_BYTES_SENT) / 1000;
@@ -90,8 +129,19 @@ public final class HealthReporter {
       figures.put(
           HealthReport.AIRTIME_PERCENT, Long.toString(roundCoarsely(peakAirtimePercent, 10)));
     }
-    figures.put(HealthReport.CLOCK, status.peersDisagreeOnTime() ? "differs" : HealthReport.OK);
-    figures.put(HealthReport.DISK, status.damagedRegionCount() > 0 ? "damaged" : HealthReport.OK);
+    boolean clockDiffers =
+        node.getCounters().get(Counter.ENCOUNTERS) < MIN_ENCOUNTER_COUNT
+            ? last.getFigure(HealthReport.CLOCK).equals(DIFFERS)
+            : status.peersDisagreeOnTime();
+    figures.put(HealthReport.CLOCK, clockDiffers ? DIFFERS : HealthReport.OK);
+    String lastDamageDay = last.getFigure(HealthReport.DAMAGE_DAY);
+    long damageDay = lastDamageDay.matches("\\d{1,9}") ? Long.parseLong(lastDamageDay) : 0;
+    damageDay = status.damagedRegionCount() > 0 ? getDay() : damageDay;
+    boolean damaged = Math.abs(getDay() - damageDay) < DAMAGE_WARNING_DAYS;
+    figures.put(HealthReport.DISK, damaged ? DAMAGED : HealthReport.OK);
+    if (damaged) {
+      figures.put(HealthReport.DAMAGE_DAY, Long.toString(damageDay));
+    }
     figures.put(HealthReport.NETWORK, Integer.toString(status.networkSerialNumber()));
     figures.put(HealthReport.VERSION, softwareVersion);
     boolean hasKeys = status.enrollment().state() != State.REVOKED;

@@ -19,6 +19,10 @@ public record HealthReport(Map<String, String> figures) {
   public static final String AIRTIME_PERCENT = "airtime_percent";
   public static final String CLOCK = "clock";
   public static final String DISK = "disk";
+
+  /** The day since the Unix epoch on which the relay last found damage, while it reports that. */
+  public static final String DAMAGE_DAY = "damage_day";
+
   public static final String NETWORK = "network";
   public static final String VERSION = "version";
   public static final String KEYS = "keys";

@@ -1,9 +1,9 @@
 package org.driftpost.replay.report;
 
+import static org.driftpost.operator.map.HtmlPage.createTable;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatShare;
 import static org.driftpost.replay.report.Figures.toLabel;
-import static org.driftpost.operator.map.HtmlPage.createTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;

@@ -54,8 +54,8 @@ final class RecordedTrace {
   private double firstSeconds = Double.POSITIVE_INFINITY;
   private double lastSeconds = Double.NEGATIVE_INFINITY;
 
-  RecordedTrace(Path file, TraceFormat format) throws IOException {
-    reader = new TraceRowReader(file, format);
+  RecordedTrace(Path file, TraceFormat format, double unitSeconds) throws IOException {
+    reader = new TraceRowReader(file, format, unitSeconds);
     reader.forEachRow(
         switch (format) {
           case ONE -> this::addEvent;
@@ -63,7 +63,7 @@ final class RecordedTrace {
               () ->
                   addInterval(
                       1,
-                      reader.getSeconds(0) - SOCIOPATTERNS_INTERVAL_SECONDS,
+                      reader.getSeconds(0) - Math.max(unitSeconds, SOCIOPATTERNS_INTERVAL_SECONDS),
                       reader.getSeconds(0));
           case INTERVALS -> () -> addInterval(0, reader.getSeconds(2), reader.getSeconds(3));
         });
@@ -192,7 +192,7 @@ final class RecordedTrace {
               + (long) seconds
               + " makes the trace longer than "
               + MAX_DAYS
-              + " days; times must be in seconds");
+              + " days; times must be in seconds, or in the unit of --time-unit");
     }
   }
 

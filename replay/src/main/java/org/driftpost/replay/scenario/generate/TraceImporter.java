@@ -22,16 +22,22 @@ import org.driftpost.replay.scenario.ScenarioWriter;
  * Converts a recorded contact trace to a scenario of phones without positions, and adds seeded
  * traffic.
  *
+ * @param unitSeconds the unit of the times that are numbers
  * @param instantSeconds the length given to a zero-length contact
  * @param dailyMessages the mean number of messages that a phone sends in a day
  */
 public record TraceImporter(
-    TraceFormat format, LinkType link, int instantSeconds, double dailyMessages, long seed) {
+    TraceFormat format,
+    LinkType link,
+    double unitSeconds,
+    int instantSeconds,
+    double dailyMessages,
+    long seed) {
   private static final int MAX_MESSAGE_COUNT = 100_000_000;
 
   /** Writes the scenario, unless the trace is malformed, and returns a summary. */
   public String importTrace(Path file, Path outputDirectory) throws IOException {
-    RecordedTrace trace = new RecordedTrace(file, format);
+    RecordedTrace trace = new RecordedTrace(file, format, unitSeconds);
     int nodeCount = trace.listIds().size();
     List<EncounterRow> rows = trace.listEncounters(link, instantSeconds);
     int durationSeconds = rows.stream().mapToInt(EncounterRow::endSeconds).max().orElseThrow();
@@ -70,10 +76,12 @@ public record TraceImporter(
     }
     return String.format(
         Locale.ROOT,
-        "%d phones and %d encounters over %.1f days",
+        "%d phones and %d encounters over %s",
         nodeCount,
         rows.size(),
-        (double) durationSeconds / DAY_SECONDS);
+        durationSeconds < 3 * HOUR_SECONDS
+            ? "only " + durationSeconds + " seconds (set --time-unit if the times are steps)"
+            : String.format(Locale.ROOT, "%.1f days", (double) durationSeconds / DAY_SECONDS));
   }
 
   /** Half of a phone's channels go to people that it meets, by how often, and half to anyone. */

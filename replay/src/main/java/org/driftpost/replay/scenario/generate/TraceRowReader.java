@@ -49,6 +49,7 @@ final class TraceRowReader {
 
   private final Path file;
   private final TraceFormat format;
+  private final double unitSeconds;
   private final int[] fieldIndexes;
   private List<String> fields = List.of();
   private int lineNumber;
@@ -57,7 +58,8 @@ final class TraceRowReader {
   /** 0 without a header. */
   private int headerFieldCount;
 
-  TraceRowReader(Path file, TraceFormat format) {
+  TraceRowReader(Path file, TraceFormat format, double unitSeconds) {
+    this.unitSeconds = unitSeconds;
     this.file = file;
     this.format = format;
     fieldIndexes = IntStream.range(0, format.getColumnCount()).toArray();
@@ -92,7 +94,8 @@ final class TraceRowReader {
   }
 
   /**
-   * Parses seconds, Unix milliseconds, or an ISO 8601 time, which is UTC unless it has an offset.
+   * Parses a number of time units, Unix milliseconds, or an ISO 8601 time, which is UTC unless it
+   * has an offset.
    */
   double getSeconds(int column) {
     String text = getText(column);
@@ -110,7 +113,7 @@ final class TraceRowReader {
     }
     if (NUMBER.matcher(text).matches()) {
       double value = Double.parseDouble(text.replace(',', '.'));
-      return value >= MIN_EPOCH_MILLIS ? value / 1000 : value;
+      return value >= MIN_EPOCH_MILLIS ? value / 1000 : value * unitSeconds;
     }
     try {
       String iso = text.replace(' ', 'T');

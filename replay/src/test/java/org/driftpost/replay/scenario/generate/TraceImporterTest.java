@@ -28,13 +28,14 @@ class TraceImporterTest {
           new EncounterRow(100, 120, 1, 2, LinkType.RADIO, null));
 
   @TempDir Path directory;
+  private double unitSeconds = 1;
 
   private Scenario importTrace(TraceFormat format, String text) throws IOException {
     Path file = directory.resolve("trace");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write(text.replace('~', '\n').getBytes(StandardCharsets.UTF_8));
     }
-    new TraceImporter(format, LinkType.RADIO, 20, 10, 1)
+    new TraceImporter(format, LinkType.RADIO, unitSeconds, 20, 10, 1)
         .importTrace(file, directory.resolve("scenario"));
     return Scenario.load(directory.resolve("scenario"));
   }
@@ -90,9 +91,18 @@ class TraceImporterTest {
     Path trace = Path.of("../../shared/scenarios/workplace_InVS15_tij.dat.gz");
     assumeTrue(Files.exists(trace), "the recorded trace is absent: " + trace);
     assertThat(
-            new TraceImporter(TraceFormat.SOCIOPATTERNS, LinkType.RADIO, 1, 10, 1)
+            new TraceImporter(TraceFormat.SOCIOPATTERNS, LinkType.RADIO, 1, 1, 10, 1)
                 .importTrace(trace, directory))
         .startsWith("217 phones")
         .endsWith("11.5 days");
+  }
+
+  @Test
+  void timeUnitScalesTheSteps() throws IOException {
+    unitSeconds = 300;
+
+    Scenario scenario = importTrace(TraceFormat.SOCIOPATTERNS, "1 7 30~2 7 30~576 30 200");
+
+    assertThat(scenario.getSettings().durationSeconds()).isEqualTo(2 * 86_400);
   }
 }
