@@ -29,7 +29,7 @@ class ArchitectureTest {
       Pattern.compile(
           "org\\.driftpost\\.core\\.(Node|NodeStatus|(model|platform)\\.\\w+"
               + "|channel\\.api\\.\\w+"
-              + "|encounter\\.Encounter|link\\.(LinkProperties|Beacon|Link)"
+              + "|encounter\\.Encounter|link\\.(LinkKind|LinkProperties|Beacon|Link)"
               + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|ZoneMap|Village|Projection|Design)"
               + "|store\\.(ManagedStorage|Watermark)|crypto\\.Kdf)(\\$.*)?");
 
