@@ -224,4 +224,41 @@ class ContactTest extends PageFixture {
     page.type("name", name);
     page.tapButtons("accept.submit");
   }
+
+  @Test
+  void removedContactIsUnblockedAndReconnects() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    page.tap(".chat-title", "");
+    page.tapButtons("contact.remove", "remove.submit", "menu.title", "blocked.title");
+    page.tap("#screen .name", "Clinic");
+    page.tapButtons("blocked.erase_name");
+    page.tap("#screen .name", "A former contact");
+    assertThat(nurse.getCommands().hasTextOnDisk("Clinic")).isFalse();
+    page.tapButtons("unblock.submit");
+    page.sendText("Hello again");
+    nurse.meet(clinic);
+
+    assertThat(clinic.listField(Route.LIST_INBOX, "text")).containsExactly("Hello again");
+  }
+
+  @Test
+  void othersCanBeWarnedAlsoAfterTheNewPhoneHasConnected() throws Exception {
+    TestPhone office = startPhone("Office");
+    startContact(office, "Ram");
+    startContact(office, "Sita");
+    TestPhone newPhone = startPhone("Ram");
+    newPhone.accept(
+        "Office", office.execute(Route.REPLACE_CONTACT, "name", "Ram").path("uri").asText());
+    office.meet(newPhone);
+
+    page.openChat(office, "Ram");
+    page.tap(".chat-title", "");
+    page.waitForText("#screen p", "Connected");
+    page.tapButtons("report.title");
+    page.tap("#screen .name", "Sita");
+    page.tapButtons("report.submit");
+    page.waitForText("#toast", "Sita");
+  }
 }

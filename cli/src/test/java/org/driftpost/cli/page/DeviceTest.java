@@ -2,6 +2,7 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +64,7 @@ class DeviceTest extends PageFixture {
     page.tapButtons("enrollment.title");
     page.type("code", "not a code");
     page.tapButtons("enrollment.submit");
-    page.waitForText(".error", "does not work here");
+    page.waitForText(".error", "not a whole enrollment code");
     page.type("code", code);
     page.tapButtons("enrollment.submit");
     page.waitForText("#screen h2", "not finished");
@@ -79,6 +80,26 @@ class DeviceTest extends PageFixture {
     page.tapButtons("menu.title", "enrollment.title");
     colleague.meet(nurse);
     page.waitForText("#screen h2", "Enrolled: Ghandruk");
+  }
+
+  @Test
+  void issuerSeesTheEnrollmentFinishAndSecondPhoneSeesThatTheCodeIsUsed() throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    TestPhone first = startUnenrolledPhone("First");
+    TestPhone second = startUnenrolledPhone("Second");
+    page.open(nurse);
+    page.tapButtons("menu.title", "enrollment.title", "colleague.title");
+    String code = page.scanQrCode();
+    for (TestPhone phone : List.of(first, second)) {
+      phone.execute(Route.ENROLL_NODE, "code", code);
+      phone.meet(nurse);
+    }
+    page.waitForText("#screen p", "Finished");
+    assertThat(page.listTexts(".qr-code")).isEmpty();
+
+    page.open(second);
+    page.tapButtons("menu.title", "enrollment.title");
+    page.waitForText("#screen .notice", "already used this code");
   }
 
   @Test

@@ -2,7 +2,11 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
 
 /** Teams and announcement lists. */
@@ -50,5 +54,82 @@ class GroupTest extends PageFixture {
     page.tapButtons("introduction.submit", "introduction.submit");
     page.waitForText(".notice", "Only Office writes here");
     assertThat(page.listTexts(".composer")).isEmpty();
+  }
+
+  @Test
+  void removedMemberGetsANoticeAndAnotherLeaves() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    page.openChat(office, "Team");
+    page.tap(".chat-title", "");
+    page.tapButtons("group.change_members");
+    page.tap(".choice", "Ram");
+    page.tapButtons("rename.submit");
+    page.waitForTexts(".members", "Sita");
+    office.meet(ram);
+
+    page.openChat(ram, "Team");
+    page.waitForText(".notice", "You were removed");
+    assertThat(page.listTexts(".composer")).isEmpty();
+
+    page.openChat(sita, "Team");
+    page.tap(".chat-title", "");
+    page.tapButtons("leave.menu", "leave.submit");
+    page.waitForText(".notice", "You left this group");
+    assertThat(page.listTexts(".composer")).isEmpty();
+  }
+
+  @Test
+  void messageListsWhoHasItAndGoesAgainToTheOthers() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+    office.execute(Route.SEND_MESSAGE, "to", "Team", "text", "We start at 9.", "ttl_seconds", 7200);
+    office.meet(sita);
+    String later = Instant.now().plus(Duration.ofHours(3)).toString();
+    for (TestPhone phone : List.of(office, sita, ram)) {
+      phone.execute(Route.SET_CLOCK, "time", later);
+    }
+
+    page.openChat(office, "Team");
+    page.tap(".text", "We start");
+    page.waitForTexts(".recipients li", "Ram\nExpired, not confirmed", "Sita\nDelivered");
+    page.tapButtons("message.resend_others");
+    page.waitForText("#toast", "will go again");
+    office.meet(sita);
+    office.meet(ram);
+
+    assertThat(sita.listField(Route.LIST_INBOX, "text")).containsExactly("We start at 9.");
+    assertThat(ram.listField(Route.LIST_INBOX, "text")).containsExactly("We start at 9.");
+  }
+
+  @Test
+  void memberWhoWasNotInvitedHereHasNoInvitationToShow() throws Exception {
+    TestPhone office = startPhone("Office");
+    TestPhone sita = startContact(office, "Sita");
+    TestPhone ram = startContact(office, "Ram");
+    createTeam(office, sita, ram);
+
+    for (TestPhone member : List.of(sita, ram)) {
+      page.openChat(member, member == sita ? "Ram" : "Sita");
+      assertThat(page.listTexts("[data-key='contact.show_invitation']")).isEmpty();
+      page.tap(".chat-title", "");
+      page.waitForText(".menu-item", "Rename");
+      assertThat(page.listTexts(".menu-item"))
+          .doesNotContain("Show the invitation", "Warn other contacts");
+    }
+  }
+
+  private static void createTeam(TestPhone office, TestPhone sita, TestPhone ram)
+      throws IOException {
+    office.run(node -> node.getMessenger().createGroup("Team", List.of("Sita", "Ram"), false));
+    for (TestPhone member : List.of(sita, ram)) {
+      office.meet(member);
+      member.execute(Route.CONFIRM_CONTACT, "name", "Team");
+      office.meet(member);
+    }
   }
 }

@@ -165,6 +165,29 @@ class MessageTest extends PageFixture {
   }
 
   @Test
+  void threeUrgentMessagesLeaveAndTheFourthStaysAsDraft() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    startContact(nurse, "Clinic");
+    page.openChat(nurse, "Clinic");
+    for (String text : createNumberedTexts(3)) {
+      page.tapButtons("composer.urgent");
+      page.waitForText(".urgent-note", "three a day");
+      page.sendText(text);
+      page.waitForAbsence(".urgent-note");
+    }
+    page.tapButtons("composer.urgent");
+    page.type("text", "fourth");
+    page.tap("#send", "");
+    page.waitForText(".composer .error", "3 urgent messages");
+    page.tapButtons("composer.urgent");
+    page.tap("#send", "");
+
+    page.waitForText(".outgoing .text", "fourth");
+    assertThat(page.listTexts(".meta").stream().map(meta -> meta.contains("Urgent")))
+        .containsExactly(true, true, true, false);
+  }
+
+  @Test
   void usersTextStaysText() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     startContact(nurse, MARKUP).deliver(nurse, MARKUP);

@@ -70,6 +70,10 @@ class ScreenTourTest extends PageFixture {
     page.tapButtons("group.submit");
     page.sendText("We start at 9.");
     checkScreen("chat-group");
+    page.tap(".text", "We start");
+    page.waitForText(".recipients", SITA);
+    checkScreen("recipients");
+    leaveScreens(1);
     page.tap(".chat-title", "");
     checkScreen("group");
     leaveScreens(2);
@@ -101,7 +105,13 @@ class ScreenTourTest extends PageFixture {
 
   private void visitDeviceScreens() throws Exception {
     enterScreen("menu.title");
-    visitScreens("menu.language", "retention.title", "backup.title", "help.title", "menu.wipe");
+    visitScreens(
+        "menu.language",
+        "retention.title",
+        "blocked.title",
+        "backup.title",
+        "help.title",
+        "menu.wipe");
     enterScreen("enrollment.title");
     page.tapButtons("colleague.title");
     page.waitForText(".qr-code", "");
@@ -171,6 +181,8 @@ class ScreenTourTest extends PageFixture {
     page.type("text", "We also need syringes");
     page.waitForText(".text", "school");
     checkScreen("chat");
+    page.tapButtons("composer.urgent");
+    checkScreen("chat-urgent");
     page.tap(".text", "school");
     checkScreen("message");
     enterScreen("message.delete");

@@ -101,7 +101,7 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
       if (messenger.findContact(each.name()) != null) {
         messenger.removeContact(each.name());
       }
-      deleteIf(deleteMessages, each);
+      deleteIf(deleteMessages && !parameters.getFlag("keep_name"), each);
     }
     ObjectNode result = Json.createObject();
     ArrayNode names = result.putArray("removed");

@@ -159,6 +159,7 @@ public final class JsonViews {
         .put("contact_id", formatId(message.contactId()))
         .put("queued_reason", formatOptionalName(message.queuedReason()))
         .put("resent", message.resent())
+        .put("urgent", message.urgent())
         .put("recipient_count", message.recipientCount())
         .put("delivered_count", message.deliveredCount())
         .put("refused_count", message.refusedCount());

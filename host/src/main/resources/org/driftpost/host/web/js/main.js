@@ -11,6 +11,7 @@ import { loadTranslations, translate } from './i18n.js';
 import { goHome, startRouter } from './router.js';
 import { createAcceptScreen, createAddScreen, createInviteScreen } from './screens/add-contact.js';
 import { createBackupScreen } from './screens/backup.js';
+import { createBlockedScreen } from './screens/blocked.js';
 import { createContactScreen } from './screens/contact.js';
 import { createColleagueScreen, createEnrollmentScreen } from './screens/enrollment.js';
 import { createGroupScreen, createMembersScreen } from './screens/group.js';
@@ -38,6 +39,7 @@ const SCREENS = new Map([
   ['accept', createAcceptScreen],
   ['add', createAddScreen],
   ['backup', createBackupScreen],
+  ['blocked', createBlockedScreen],
   ['colleague', createColleagueScreen],
   ['enrollment', createEnrollmentScreen],
   ['group', createGroupScreen],

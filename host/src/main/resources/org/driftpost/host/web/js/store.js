@@ -2,7 +2,7 @@
 
 import { IS_APP, callApi, callSlowApi, getConnectionError } from './api/client.js';
 import { ApiError, ignoreApiError } from './api/errors.js';
-import { canWriteTo, getCondition } from './chat/states.js';
+import { canWriteTo, getCondition, hasEndedMembership } from './chat/states.js';
 import { Signal, coalesceCalls } from './tasks.js';
 
 // The poll finds a hung node. Expiry raises no event, so every few polls refresh everything.
@@ -47,11 +47,15 @@ export function compareNames(first, second) {
   return nameCollator.compare(first.name, second.name);
 }
 
+function needsDecision(conversation) {
+  return !canWriteTo(conversation) && !hasEndedMembership(conversation);
+}
+
 function compareConversations(first, second) {
   const getTime = ({ last_message: message }) => (message ? message.stored : '');
   const [firstTime, secondTime] = [getTime(first), getTime(second)];
   return (
-    canWriteTo(first) - canWriteTo(second) ||
+    needsDecision(second) - needsDecision(first) ||
     (secondTime > firstTime) - (secondTime < firstTime) ||
     compareNames(first, second)
   );

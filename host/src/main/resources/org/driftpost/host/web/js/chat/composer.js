@@ -1,11 +1,11 @@
-// The text field, its size counter and the send button.
+// The text field, its size counter, and the buttons that mark it urgent and send it.
 
 import { callApi, connectionChanged, getConnectionError } from '../api/client.js';
 import { describeError, ignoreApiError } from '../api/errors.js';
 import { createElement } from '../dom.js';
 import { translate } from '../i18n.js';
 import { coalesceCalls } from '../tasks.js';
-import { createInput } from '../widgets/controls.js';
+import { createIconButton, createInput } from '../widgets/controls.js';
 import { createIcon } from '../widgets/icons.js';
 import { getStoredPart } from './draft.js';
 
@@ -26,7 +26,7 @@ async function estimateRemainingLetters(text) {
 }
 
 export class Composer {
-  constructor(draft, onSent) {
+  constructor(draft, canBeUrgent, onSent) {
     const label = translate('composer.placeholder');
     this.draft = draft;
     this.onSent = onSent;
@@ -41,13 +41,21 @@ export class Composer {
     );
     this.error = createElement('p.error', { role: 'alert' });
     this.counter = createElement('p.remaining');
-    const row = createElement('div', {}, this.input, this.sendButton);
-    this.element = createElement('form.composer', {}, this.error, this.counter, row);
+    this.urgentButton = createIconButton('composer.urgent', 'urgent', () => draft.toggleUrgent());
+    this.urgentNote = createElement('p.urgent-note');
+    const row = createElement(
+      'div',
+      {},
+      canBeUrgent && this.urgentButton,
+      this.input,
+      this.sendButton,
+    );
+    this.element = createElement('form.composer', {}, this.error, this.urgentNote, this.counter, row);
 
     this.input.oninput = () => draft.setText(this.input.value);
     this.input.onkeydown = (event) => this.handleKey(event);
     // The focus stays in the text field, so the on-screen keyboard stays open.
-    this.sendButton.onmousedown = (event) => event.preventDefault();
+    this.sendButton.onmousedown = this.urgentButton.onmousedown = (event) => event.preventDefault();
     this.element.onsubmit = (event) => this.handleSubmit(event);
     this.removers = [draft.changed, connectionChanged].map((signal) =>
       signal.addListener(() => this.update()),
@@ -101,6 +109,8 @@ export class Composer {
     const isTooLong = remainingLetterCount < 0;
     this.sendButton.disabled =
       !draft.idempotencyKey || draft.isSending || isTooLong || BLANK_TEXT.test(draft.text);
+    this.urgentButton.setAttribute('aria-pressed', draft.isUrgent);
+    this.urgentNote.textContent = draft.isUrgent ? translate('composer.urgent.text') : '';
     this.counter.classList.toggle('exceeded', isTooLong);
     this.counter.textContent =
       remainingLetterCount > MAX_SHOWN_LETTER_COUNT

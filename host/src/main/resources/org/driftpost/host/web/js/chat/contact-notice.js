@@ -15,7 +15,7 @@ import {
 import { openFormDialog } from '../widgets/dialog.js';
 import { showToast } from '../widgets/toast.js';
 import { describeExposedMessages } from './exposed-messages.js';
-import { getCondition, isReadOnlyList } from './states.js';
+import { getCondition, hasEndedMembership, isReadOnlyList } from './states.js';
 
 const PRIMARY = { style: 'primary' };
 const REPLACING_KEYS = ['replacement', 'restore'];
@@ -60,17 +60,19 @@ function createDecisionButton(key, decide, contact, options) {
 const createKeepButton = (contact) => createDecisionButton('keep_phone', declineContact, contact);
 const createRemoveButton = (contact) =>
   createButton('contact.remove', () => confirmRemoval(contact));
-const createInvitationButton = ({ contact_id: contactId }) =>
-  createButton('contact.show_invitation', () => openScreen('invitation', contactId));
+const createInvitationButton = ({ contact_id: contactId, hasInvitation }) =>
+  hasInvitation && createButton('contact.show_invitation', () => openScreen('invitation', contactId));
 
 const BUTTON_FACTORIES = {
   introduced: createIntroductionButtons,
   introduced_team: createIntroductionButtons,
   introduced_list: createIntroductionButtons,
   read_only: () => null,
+  group_left: () => null,
+  group_removed: () => null,
   invited: createInvitationButton,
   connecting: () => null,
-  unanswered: (contact) => contact.state === 'invited' && createInvitationButton(contact),
+  unanswered: createInvitationButton,
   invitation_used: createRemoveButton,
   replacement_reported: createKeepButton,
   replacement_offered: (contact) => [
@@ -81,16 +83,20 @@ const BUTTON_FACTORIES = {
     createKeepButton(contact),
     createDecisionButton('restore', acceptContact, contact, PRIMARY),
   ],
+  reconnect_requested: (contact) => [
+    createButton('introduction.decline', () => declineContact(contact)),
+    createDecisionButton('reconnect', acceptContact, contact, PRIMARY),
+  ],
   superseded: (contact) => createDecisionButton('take_back', acceptContact, contact),
 };
 
-function createLostNotice({ contact_id, name, refusedCount: count }) {
+function createLostNotice({ contact_id, name, isGroup, refusedCount: count }) {
   const resendMessages = async () => {
     const messages = await changeNode('POST', '/v1/messages/resend', { contact_id });
     showToast(translate('lost.resent', { count: messages.length }));
   };
   return createNotice(
-    'lost.text',
+    isGroup ? 'lost.group' : 'lost.text',
     { name, count },
     createButton('lost.resend', resendMessages, PRIMARY),
   );
@@ -98,6 +104,9 @@ function createLostNotice({ contact_id, name, refusedCount: count }) {
 
 function getNoticeName(conversation) {
   const { group, state } = conversation;
+  if (hasEndedMembership(conversation)) {
+    return getCondition(conversation);
+  }
   if (group && state === 'introduced') {
     return group.announce_only ? 'introduced_list' : 'introduced_team';
   }
@@ -106,7 +115,7 @@ function getNoticeName(conversation) {
 
 /** Returns the JSON value that `createContactNotices` takes. */
 export function selectNoticeFields(conversation) {
-  const { contact_id, name, state, refused_count: refusedCount } = conversation;
+  const { contact_id, name, refused_count: refusedCount } = conversation;
   const introducer =
     conversation.replacement_reported_by ||
     conversation.introduced_by ||
@@ -114,7 +123,7 @@ export function selectNoticeFields(conversation) {
   return {
     contact_id,
     name,
-    state,
+    hasInvitation: conversation.has_invitation,
     refusedCount,
     introducer,
     isGroup: Boolean(conversation.group),

@@ -40,6 +40,7 @@ class Draft {
     this.text = this.savedText = getConversation(contactId).draft;
     // Null until the key of a stored draft has loaded. Until then the draft must not change.
     this.idempotencyKey = this.text ? null : createRandomHex();
+    this.isUrgent = false;
     this.isSending = false;
     this.isWithdrawn = false;
     this.sendError = null;
@@ -76,6 +77,12 @@ class Draft {
     this.changed.notifyListeners();
   }
 
+  toggleUrgent() {
+    this.isUrgent = !this.isUrgent;
+    this.sendError = null;
+    this.changed.notifyListeners();
+  }
+
   async writeText() {
     if (!this.isSaved()) {
       let text;
@@ -99,6 +106,7 @@ class Draft {
       contact_id: contactId,
       text: text.trim(),
       idempotency_key: idempotencyKey,
+      urgent: this.isUrgent,
     };
     this.isSending = true;
     this.sendError = null;
@@ -114,6 +122,7 @@ class Draft {
     if (result) {
       // The send deletes the stored draft, but a concurrent save can have stored it again.
       this.savedText = null;
+      this.isUrgent = false;
       this.idempotencyKey = createRandomHex();
       // What was typed during the send is the next draft.
       this.setText(this.text.startsWith(text) ? this.text.slice(text.length) : this.text);

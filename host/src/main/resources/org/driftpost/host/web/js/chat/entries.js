@@ -4,7 +4,7 @@ import { createElement, createUserText } from '../dom.js';
 import { formatDay, formatDayAndTime, formatTime, translate } from '../i18n.js';
 import { createButton } from '../widgets/controls.js';
 import { createIcon } from '../widgets/icons.js';
-import { openMessageMenu, resendMessage } from './message-menu.js';
+import { getResendKey, openMessageMenu, resendMessage } from './message-menu.js';
 import { MESSAGE_STATE_ICONS, isFailedState } from './states.js';
 
 /** Returns distinct JSON values. Only those that stand for an item have a `cursor`. */
@@ -45,7 +45,7 @@ function createMessage(message) {
       total: message.recipient_count,
     });
   const time = (message.hasOwnDay ? formatDayAndTime : formatTime)(message.created);
-  const meta = [time, label, progress].filter(Boolean).join(' · ');
+  const meta = [time, message.urgent && translate('composer.urgent'), label, progress].filter(Boolean).join(' · ');
   const element = createElement(
     isOutgoing ? `li.message.outgoing.${state}` : 'li.message.incoming',
     { onclick: (event) => event.target.closest('button.secondary') || openMessageMenu(message) },
@@ -60,7 +60,7 @@ function createMessage(message) {
     ),
     isFailed &&
       message.can_resend &&
-      createButton('message.resend', () => resendMessage(message), { icon: 'repeat' }),
+      createButton(getResendKey(message), () => resendMessage(message), { icon: 'repeat' }),
   );
   element.classList.toggle('failed', isFailed);
   return element;

@@ -1,12 +1,18 @@
 // The details of one message, and the actions on it.
 
-import { createUserText } from '../dom.js';
+import { callApi } from '../api/client.js';
+import { ignoreApiError } from '../api/errors.js';
+import { createElement, createUserText, setChildren } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
-import { changeNode } from '../store.js';
+import { changeNode, getConversation } from '../store.js';
 import { copyText } from '../widgets/codes.js';
 import { createParagraph } from '../widgets/controls.js';
 import { openFormDialog, openMenuDialog } from '../widgets/dialog.js';
+import { createIcon } from '../widgets/icons.js';
 import { showToast } from '../widgets/toast.js';
+import { MESSAGE_STATE_ICONS } from './states.js';
+
+const MAX_LISTED_RECIPIENT_COUNT = 64;
 
 export async function resendMessage({ id }) {
   await changeNode('POST', '/v1/messages/resend', { id });
@@ -33,6 +39,34 @@ function confirmDeletion({ id, can_cancel: canCancel }) {
   openFormDialog('delete_message', { children: paragraph, isDanger: true, action: deleteMessage });
 }
 
+export function getResendKey({ delivered_count: deliveredCount }) {
+  return deliveredCount > 0 ? 'message.resend_others' : 'message.resend';
+}
+
+/** Creates a list of a group message's members, those that lack it first. It loads by itself. */
+function createRecipientList({ id }) {
+  const list = createElement('ul.recipients');
+  const hasMessage = ({ state }) => state === 'delivered';
+  const createRow = ({ name, state }) =>
+    createElement(
+      'li',
+      {},
+      createIcon(MESSAGE_STATE_ICONS[state]),
+      createElement('span', {}, createUserText('span', name), createElement('small', {}, translate(`state.${state}`))),
+    );
+  const showRecipients = (recipients) => {
+    const sorted = [...recipients.filter((each) => !hasMessage(each)), ...recipients.filter(hasMessage)];
+    const count = sorted.length - MAX_LISTED_RECIPIENT_COUNT;
+    setChildren(
+      list,
+      sorted.slice(0, MAX_LISTED_RECIPIENT_COUNT).map(createRow),
+      count > 0 && createElement('li', {}, translate('message.more_recipients', { count })),
+    );
+  };
+  callApi('GET', '/v1/messages/recipients', { id }).then(showRecipients, ignoreApiError);
+  return list;
+}
+
 export function openMessageMenu(message) {
   const { id, state, text } = message;
   const isOutgoing = message.direction === 'out';
@@ -45,10 +79,11 @@ export function openMessageMenu(message) {
       ),
     ['queued', 'sent'].includes(state) &&
       createParagraph('message.expires', { time: formatDayAndTime(message.expires) }),
+    isOutgoing && getConversation(message.contact_id).group && createRecipientList(message),
   ];
   openMenuDialog(translate(isOutgoing ? `state.${state}` : 'message.received'), details, [
     message.can_resend && {
-      key: 'message.resend',
+      key: getResendKey(message),
       icon: 'repeat',
       action: () => resendMessage(message),
     },

@@ -13,9 +13,10 @@ export function isFailedState(messageState) {
   return ['unconfirmed', 'refused'].includes(messageState);
 }
 
-/** Returns the contact's problem if it has one, and otherwise its state. */
-export function getCondition({ problem, state }) {
-  return problem || state;
+/** Returns a group's ended membership, or else the contact's problem, or else its state. */
+export function getCondition(contact) {
+  const { problem, state, group } = contact;
+  return hasEndedMembership(contact) ? `group_${group.membership}` : problem || state;
 }
 
 /** Returns whether the contact is another person's announcement list. */
@@ -23,7 +24,11 @@ export function isReadOnlyList({ group }) {
   return Boolean(group) && group.announce_only && !group.owned;
 }
 
-/** Returns false while the contact needs a decision from the owner. */
+export function hasEndedMembership({ group }) {
+  return Boolean(group) && group.membership !== 'active';
+}
+
+/** Returns false while the contact needs a decision from the owner, and after a membership. */
 export function canWriteTo(contact) {
   return ['invited', 'connecting', 'established', 'unanswered'].includes(getCondition(contact));
 }

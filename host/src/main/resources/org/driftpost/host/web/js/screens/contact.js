@@ -2,7 +2,7 @@
 
 import { forgetDraft } from '../chat/draft.js';
 import { describeExposedMessages } from '../chat/exposed-messages.js';
-import { getCondition } from '../chat/states.js';
+import { getCondition, hasEndedMembership } from '../chat/states.js';
 import { createElement, createUserText } from '../dom.js';
 import { formatDayAndTime, translate } from '../i18n.js';
 import { goBack, openScreen } from '../router.js';
@@ -58,6 +58,16 @@ function confirmClearing({ contact_id, name }) {
   });
 }
 
+function confirmLeaving({ contact_id, name }) {
+  openFormDialog('leave', {
+    values: { name },
+    children: createParagraph('leave.text'),
+    isDanger: true,
+    action: () => changeNode('POST', '/v1/groups/leave', { contact_id }),
+    onDone: goBack,
+  });
+}
+
 export function confirmRemoval({ contact_id, name, group }) {
   const names = listConversations()
     .filter((other) => other.introduced_by_id === contact_id)
@@ -76,6 +86,8 @@ export function confirmRemoval({ contact_id, name, group }) {
       changeNode('DELETE', '/v1/contacts', {
         contact_id,
         delete_messages: true,
+        // Only a contact whose phone is known gets a block, which the owner finds by its name.
+        keep_name: !group && Boolean(getConversation(contact_id).safety_number),
         remove_introduced: checkbox.checked,
       }).then(() => forgetDraft(contact_id)),
   });
@@ -106,27 +118,31 @@ function createMemberList({ member_ids: memberIds }) {
 
 function createBody(contact) {
   const { contact_id, name, state, group } = contact;
+  const isMember = group && state !== 'introduced' && !hasEndedMembership(contact);
   const markAllRead = () =>
     changeNode('POST', '/v1/read-marks', { contact_id, all: true }).then(goBack);
   const menu = [
-    state === 'invited' &&
+    contact.has_invitation &&
       createMenuItem('contact.show_invitation', 'qrCode', () =>
         openScreen('invitation', contact_id),
       ),
     contact.unread_count > 0 && createMenuItem('contact.mark_read', 'doubleCheck', markAllRead),
     state !== 'introduced' &&
       createMenuItem('rename.title', 'edit', () => openRenameDialog(contact)),
-    group &&
+    isMember &&
       group.owned &&
       createMenuItem('group.change_members', 'people', () => openScreen('members', contact_id)),
     !group &&
       state === 'established' &&
       createMenuItem('introduce.title', 'people', () => openScreen('introduce', contact_id)),
-    state === 'invited' &&
+    contact.has_replaced_phone &&
       createMenuItem('report.title', 'warning', () => openScreen('report', contact_id)),
     !group &&
       state !== 'introduced' &&
       createMenuItem('contact.replace', 'phone', () => confirmReplacement(contact)),
+    isMember &&
+      !group.owned &&
+      createMenuItem('leave.menu', 'back', () => confirmLeaving(contact), { isDanger: true }),
     createMenuItem('contact.clear', 'trash', () => confirmClearing(contact), { isDanger: true }),
     createMenuItem(
       group ? 'group.remove' : 'contact.remove',

@@ -1,13 +1,13 @@
 // This phone's enrollment in a village, and the one-time code that enrolls a colleague.
 
-import { callApi } from '../api/client.js';
+import { ignoreApiError } from '../api/errors.js';
 import { createElement } from '../dom.js';
 import { translate } from '../i18n.js';
 import { openScreen } from '../router.js';
 import { changeNode, getStatus } from '../store.js';
 import { createCodeField, createCodeView } from '../widgets/codes.js';
-import { createForm, createMenuItem, createParagraph } from '../widgets/controls.js';
-import { createLiveScreen, createPage } from '../widgets/layout.js';
+import { createForm, createMenuItem, createNotice, createParagraph } from '../widgets/controls.js';
+import { createLiveScreen } from '../widgets/layout.js';
 import { showToast } from '../widgets/toast.js';
 import { describePlace } from './travel.js';
 
@@ -33,7 +33,9 @@ function createBody(enrollment) {
   const { state } = enrollment;
   return [
     createElement('h2', {}, describeEnrollment(enrollment)),
-    createParagraph(`enrollment.${state}.text`),
+    ['used', 'expired'].includes(enrollment.accepted_code)
+      ? createNotice(`warning.enrollment_${enrollment.accepted_code}.text`)
+      : createParagraph(`enrollment.${state}.text`),
     enrollment.courier && createParagraph('enrollment.courier'),
     enrollment.can_enroll_others &&
       createElement(
@@ -56,8 +58,14 @@ export function createEnrollmentScreen() {
 }
 
 export function createColleagueScreen() {
-  const codeView = createCodeView(callApi('POST', '/v1/enrollment-codes'), { canShare: false });
-  return {
-    content: createPage(translate('colleague.title'), createParagraph('colleague.text'), codeView),
-  };
+  let isIssued = false;
+  const code = changeNode('POST', '/v1/enrollment-codes');
+  const instruction = [createParagraph('colleague.text'), createCodeView(code, { canShare: false })];
+  code.then(() => (isIssued = true), ignoreApiError);
+  return createLiveScreen(
+    translate('colleague.title'),
+    // Until the new code exists, the status describes an earlier one.
+    () => (isIssued ? getStatus().enrollment.issued_code : 'waiting'),
+    (state) => (state === 'waiting' ? instruction : createParagraph(`colleague.${state}`)),
+  );
 }

@@ -16,7 +16,7 @@ import { createIcon } from '../widgets/icons.js';
 import { createAvatar } from '../widgets/layout.js';
 import { SearchableList } from '../widgets/searchable-list.js';
 import { openLanguageDialog } from './menu.js';
-import { describeTrip } from './travel.js';
+import { createCarryQuestion, describeTrip } from './travel.js';
 import { getWarningTitleKey, listOpenWarnings } from './warnings.js';
 
 /** Returns the row's second line: the most important of the state, the draft and the last message. */
@@ -80,7 +80,7 @@ function createRow(conversation) {
   return row;
 }
 
-function createSummary([warningCodes, tripText]) {
+function createSummary([warningCodes, tripText, needsCarryChoice]) {
   const moreCount = warningCodes.length - 1;
   const detail = moreCount > 0 && translate('home.more_warnings', { count: moreCount });
   const openWarnings = () => openTopScreen('warnings');
@@ -93,6 +93,7 @@ function createSummary([warningCodes, tripText]) {
       ),
     tripText &&
       createMenuItem('home.trip', 'trip', () => openTopScreen('travel'), { detail: tripText }),
+    needsCarryChoice && createCarryQuestion(),
   ];
 }
 
@@ -120,8 +121,12 @@ export function createHomeScreen() {
   return {
     content: [header, summary, list.element, addButton],
     update(openContactId) {
-      const { trip } = getStatus();
-      renderSummary([listOpenWarnings().map(({ code }) => code), trip && describeTrip(trip)]);
+      const { trip, settings } = getStatus();
+      renderSummary([
+        listOpenWarnings().map(({ code }) => code),
+        trip && describeTrip(trip),
+        settings.carry_choice_needed,
+      ]);
       if (shownDate !== new Date().toDateString()) {
         // Rows show today's times without a day.
         shownDate = new Date().toDateString();

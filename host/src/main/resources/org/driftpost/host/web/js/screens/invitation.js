@@ -25,6 +25,6 @@ export function createInvitationScreen(contactId) {
       createCodeView(invitation, { canShare: true, nextButton }),
     ];
   };
-  const selectContact = ({ name, state }) => ({ name, isOpen: state === 'invited' });
+  const selectContact = ({ name, has_invitation: isOpen }) => ({ name, isOpen });
   return createLiveScreen(translate('invitation.title'), selectContact, createBody);
 }

@@ -80,6 +80,7 @@ function createBody({ warningCount, travel, enrollment, retentionDays, lastEncou
     createMenuItem('retention.title', 'clock', () => openRetentionDialog(retentionDays), {
       detail: describeRetention(retentionDays),
     }),
+    createLink('blocked', 'cancel'),
     createLink('backup', 'backup'),
     IS_APP &&
       createMenuItem('menu.app', 'phone', () => callSlowApi('POST', '/app/settings'), {

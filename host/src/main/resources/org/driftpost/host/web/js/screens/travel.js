@@ -8,10 +8,12 @@ import { parseNumbers } from '../numbers.js';
 import { goBack, openScreen } from '../router.js';
 import { changeNode, getStatus } from '../store.js';
 import {
+  createButton,
   createField,
   createForm,
   createInput,
   createMenuItem,
+  createNotice,
   createParagraph,
 } from '../widgets/controls.js';
 import { openChoiceDialog } from '../widgets/dialog.js';
@@ -35,6 +37,15 @@ export function describeTrip({ village, zone, until }) {
     village: describePlace(village, zone),
     time: formatDayAndTime(until),
   });
+}
+
+/** Both answers have the same style, so that neither looks expected. */
+export function createCarryQuestion() {
+  const createAnswer = (key, isPrivate) =>
+    createButton(key, () => changeNode('PUT', '/v1/settings', { private_travel: isPrivate }));
+  const notice = createNotice('carry.text', {}, createAnswer('carry.yes', false), createAnswer('carry.no', true));
+  notice.prepend(createElement('h2', {}, translate('carry.title')));
+  return notice;
 }
 
 function createBody({ trip, place, settings }) {

@@ -37,6 +37,8 @@ const STEPS_BY_CODE = {
   zone_key_missing: ENROLLMENT_STEP,
   not_enrolled: ENROLLMENT_STEP,
   enrollment_pending: ENROLLMENT_STEP,
+  enrollment_used: ENROLLMENT_STEP,
+  enrollment_expired: ENROLLMENT_STEP,
   enrollment_revoked: ENROLLMENT_STEP,
   enrolled_elsewhere: ENROLLMENT_STEP,
 };

@@ -28,6 +28,7 @@ const PATHS = {
   shield: 'M12 3l8 3c0 8-3 12-8 15c-5-3-8-7-8-15z',
   trash: 'M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13',
   trip: 'M12 21V3M5 6h12l3 3l-3 3H5z',
+  urgent: 'M13 3L5 14h6l-1 7l9-11h-6z',
   warning: 'M12 4l10 16H2zM12 10v4M12 17v.1',
 };
 
