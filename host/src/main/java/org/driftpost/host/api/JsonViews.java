@@ -159,10 +159,10 @@ public final class JsonViews {
         .put("contact_id", formatId(message.contactId()))
         .put("queued_reason", formatOptionalName(message.queuedReason()))
         .put("resent", message.resent())
-        .put("urgent", message.urgent())
         .put("recipient_count", message.recipientCount())
         .put("delivered_count", message.deliveredCount())
-        .put("refused_count", message.refusedCount());
+        .put("refused_count", message.refusedCount())
+        .put("urgent", message.urgent());
   }
 
   static ObjectNode toJson(SentMessage.Recipient recipient) {
