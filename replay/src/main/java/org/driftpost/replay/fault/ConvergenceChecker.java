@@ -32,7 +32,7 @@ final class ConvergenceChecker {
     pending.clear();
     for (Phone phone : phones) {
       for (Phone peer : phone.peers) {
-        require(phone.findConnected(peer) != null, "contact", phone + " has no channel to " + peer);
+        require(phone.isEstablished(peer), "contact", phone + " has no channel to " + peer);
       }
     }
     groups.forEach(this::checkRosters);
@@ -83,7 +83,7 @@ final class ConvergenceChecker {
     }
     for (Phone phone : phones) {
       phones.stream()
-          .filter(other -> phone.mayConnect(other) && phone.findConnected(other) != null)
+          .filter(other -> phone.mayConnect(other) && phone.isEstablished(other) && other.isEstablished(phone))
           .forEach(phone::addPeer);
     }
   }
@@ -139,7 +139,7 @@ final class ConvergenceChecker {
       if (isReachable(post, owner)) {
         reachableCount++;
         require(
-            post.readers.stream().anyMatch(reader -> reader.owner.equals(owner)),
+            post.wasReadBy(owner),
             "liveness",
             post + " is " + sent.state() + ", and has not reached " + owner);
       }

@@ -98,16 +98,14 @@ final class ConversationChecker {
     for (SentMessage sent : phone.getMessenger().listOutbox(null, Integer.MAX_VALUE)) {
       Post post = Objects.requireNonNull(postsByText.get(new String(sent.text(), UTF_8)));
       outbox.add(post);
-      int minimumCount = sent.state() == SentMessage.State.DELIVERED ? 1 : 0;
-      if (post.readers.size() < Math.max(minimumCount, sent.deliveredCount())) {
-        throw new Violation(
-            "receipt",
-            post
-                + " has "
-                + sent.deliveredCount()
-                + " receipts, "
-                + post.readers.size()
-                + " readers");
+      for (SentMessage.Recipient recipient : phone.getMessenger().listRecipients(sent.id())) {
+        String owner = Phone.getBaseName(recipient.name());
+        if (recipient.state() == SentMessage.State.DELIVERED && !owner.isEmpty() && !post.wasReadBy(owner)) {
+          throw new Violation("receipt", post + " shows as delivered to " + owner + ", but is not");
+        }
+      }
+      if (sent.state() == SentMessage.State.DELIVERED && post.readers.isEmpty()) {
+        throw new Violation("receipt", post + " shows as delivered, but has no reader");
       }
     }
     for (Post post : postsByText.values()) {

@@ -152,7 +152,13 @@ final class ConversationRun {
       case EDIT_GROUP -> owners.editGroup(group);
       case LEAVE_GROUP -> owners.leaveGroup(phone, group);
       case INTRODUCE -> owners.introduce(phone);
-      case BLOCK -> owners.block(phone);
+      case BLOCK -> {
+        if (context.drawChance(0.6)) {
+          owners.block(phone);
+        } else {
+          phones.forEach(owners::unblock);
+        }
+      }
       case DELETE -> owners.delete(phone);
       case RESEND -> owners.resend(phone, EnumSet.allOf(SentMessage.State.class));
       case CANCEL -> {
@@ -255,7 +261,7 @@ final class ConversationRun {
     for (int direction = 0; direction < 2; direction++) {
       for (Phone phone : phones) {
         owners.confirmContacts(phone);
-        owners.resend(phone, EnumSet.of(SentMessage.State.REFUSED));
+        owners.resend(phone, Set.of(SentMessage.State.REFUSED));
       }
       for (int pass = 0; pass < 2; pass++) {
         for (Phone phone : phones) {

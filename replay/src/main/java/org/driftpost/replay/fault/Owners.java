@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -93,7 +94,7 @@ final class Owners {
     }
   }
 
-  /** Removes a contact, and then takes it out of the groups that {@code phone} created. */
+  /** Removes a contact, which also takes it out of the groups that {@code phone} created. */
   void block(Phone phone) {
     Phone other = context.drawOther(phones, phone);
     Contact contact = phone.findConnected(other);
@@ -108,7 +109,22 @@ final class Owners {
     for (GroupModel group : groups) {
       if (group.creator == phone) {
         recordChange(group, phone, other.owner, false);
-        setMember(group, other.owner, false);
+      }
+    }
+  }
+
+  void unblock(Phone phone) {
+    for (Contact contact : phone.getMessenger().listBlockedContacts()) {
+      List<Phone> devices = phones.stream().filter(other -> other.owner.equals(Phone.getBaseName(contact.name()))).toList();
+      if (devices.size() == 1) {
+        Phone other = devices.get(0);
+        context.log(() -> phone + " unblocks " + other);
+        context.count(Statistic.UNBLOCKED_CONTACTS);
+        phone.change(messenger -> messenger.unblockContact(contact.id()));
+        phone.distrusted.remove(other);
+        if (phone.mayConnect(other) && phone.findConnected(other) != null) {
+          phone.addPeer(other);
+        }
       }
     }
   }
@@ -130,7 +146,7 @@ final class Owners {
     for (Contact contact : phone.getMessenger().listContacts()) {
       if (contact.state() == Contact.State.INTRODUCED
           || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED
-          || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
+          || contact.problem() == Contact.Problem.RECONNECT_REQUESTED || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
         context.log(() -> phone + " confirms " + contact.name());
         phone.change(messenger -> messenger.confirmContact(contact.id()));
       }
@@ -157,25 +173,15 @@ final class Owners {
   /** Adds or removes one member. As in the chat page, the others are those that the node lists. */
   void editGroup(GroupModel group) {
     Phone phone = context.drawOther(phones, group.creator);
-    boolean member = group.creator.getRoster(group).contains(phone.owner);
-    if (member || group.creator.peers.contains(phone)) {
-      setMember(group, phone.owner, !member);
-    }
-  }
-
-  private void setMember(GroupModel group, String owner, boolean member) {
     Contact contact = group.creator.findGroup(group);
     Set<String> owners = group.creator.getRoster(group);
-    owners.remove(owner);
-    if (member) {
-      owners.add(owner);
-    }
-    if (contact != null
+    boolean member = !owners.remove(phone.owner) && owners.add(phone.owner);
+    if (contact != null && (!member || group.creator.peers.contains(phone))
         && group.creator.change(
             messenger -> messenger.setGroupMembers(contact.id(), List.copyOf(owners)))) {
       context.log(() -> group.creator + " sets " + group.name + " to " + owners);
       context.count(member ? Statistic.MEMBERS_ADDED : Statistic.MEMBERS_REMOVED);
-      recordChange(group, group.creator, owner, member);
+      recordChange(group, group.creator, phone.owner, member);
     }
   }
 
@@ -187,7 +193,7 @@ final class Owners {
         && !phone.getRoster(group).isEmpty()) {
       context.log(() -> phone + " leaves " + group.name);
       context.count(Statistic.GROUPS_LEFT);
-      phone.change(messenger -> messenger.removeContact(contact.name()));
+      phone.change(context.random.nextBoolean() ? messenger -> messenger.leaveGroup(contact.id()) : messenger -> messenger.removeContact(contact.name()));
       recordChange(group, phone, phone.owner, false);
     }
   }
@@ -204,17 +210,12 @@ final class Owners {
   @Nullable Post send(Phone author, String target, @Nullable GroupModel group) {
     Post post = new Post(postCount++, author, target, group);
     Set<String> audience = group == null ? Set.of(target) : author.getRoster(group);
-    post.forbiddenReaders.addAll(author.distrusted);
+    post.forbiddenReaders.addAll(listForbiddenReaders(post));
     for (Phone phone : phones) {
-      if (audience.contains(phone.owner)) {
-        if (group == null
+      if (audience.contains(phone.owner) && (group == null
             ? author.peers.contains(phone)
-            : group.isKnownAs(phone.owner, true) && group.isKnownAs(author.owner, true)) {
-          post.requiredReaders.add(phone.owner);
-        }
-      } else if (group != null
-          && (author == group.creator || group.isKnownAs(phone.owner, false))) {
-        post.forbiddenReaders.add(phone);
+            : group.isKnownAs(phone.owner, true) && group.isKnownAs(author.owner, true))) {
+        post.requiredReaders.add(phone.owner);
       }
     }
     byte[] text = post.text.getBytes(UTF_8);
@@ -226,6 +227,19 @@ final class Owners {
     context.count(Statistic.ACKNOWLEDGED_SENDS);
     postsByText.put(post.text, post);
     return post;
+  }
+
+  /** Returns the devices that the author of {@code post} now knows to be removed or replaced. */
+  private Set<Phone> listForbiddenReaders(Post post) {
+    Set<Phone> forbidden = new HashSet<>(post.author.distrusted);
+    GroupModel group = post.group;
+    if (group != null) {
+      Set<String> roster = post.author.getRoster(group);
+      phones.stream()
+          .filter(phone -> !roster.contains(phone.owner) && group.isKnownAs(phone.owner, false))
+          .forEach(forbidden::add);
+    }
+    return forbidden;
   }
 
   void cancel(Post post) {
@@ -240,16 +254,17 @@ final class Owners {
     }
   }
 
-  /** Sends each message of {@code phone} again that is in one of {@code states}. */
+  /** Sends each message of {@code phone} again that someone refused, or is in {@code states}. */
   void resend(Phone phone, Set<SentMessage.State> states) {
     for (Post post : listPosts(post -> post.author == phone)) {
       SentMessage sent = phone.getMessenger().findSentMessage(post.id);
       if (sent != null
-          && states.contains(sent.state())
+          && (sent.refusedCount() > 0 || states.contains(sent.state()))
           && phone.change(messenger -> post.id = messenger.resendMessage(sent.id()))) {
         context.log(() -> post + " was " + sent.state() + ", and is sent again");
         context.count(Statistic.RESENT_MESSAGES);
         post.resent = true;
+post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
       }
     }
@@ -296,7 +311,7 @@ final class Owners {
   void backUp(Phone phone) {
     context.log(() -> phone + " is backed up");
     Set<Phone> peers = new LinkedHashSet<>(phone.peers);
-    peers.removeIf(peer -> phone.findConnected(peer) == null);
+    peers.removeIf(peer -> phone.findConnected(peer) == null || !phone.isEstablished(peer));
     phone.backup =
         new Phone.Backup(
             phone.device.storage.copy(), peers, Set.copyOf(phone.distrusted), postCount);

@@ -90,18 +90,24 @@ final class Phone implements Device.Observer {
     return owners;
   }
 
-  /** Returns the contact that has the key of {@code other}, as their safety numbers show. */
+  /** Returns the accepted contact that has the key of {@code other}, as safety numbers show. */
   @Nullable Contact findConnected(Phone other) {
     for (Contact own : listContacts(other.owner)) {
       for (Contact reverse : other.listContacts(owner)) {
-        if (own.state() == Contact.State.ESTABLISHED
-            && reverse.state() == Contact.State.ESTABLISHED
-            && Objects.equals(own.safetyNumber(), reverse.safetyNumber())) {
+        if (own.state() != Contact.State.INTRODUCED
+            && reverse.state() != Contact.State.INTRODUCED
+            && own.safetyNumber() != null
+            && own.safetyNumber().equals(reverse.safetyNumber())) {
           return own;
         }
       }
     }
     return null;
+  }
+
+  boolean isEstablished(Phone other) {
+    Contact contact = findConnected(other);
+    return contact != null && contact.state() == Contact.State.ESTABLISHED;
   }
 
   boolean mayConnect(Phone other) {

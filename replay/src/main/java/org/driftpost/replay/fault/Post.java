@@ -44,6 +44,10 @@ final class Post {
     text = "<text " + index + ">";
   }
 
+  boolean wasReadBy(String owner) {
+    return readers.stream().anyMatch(reader -> reader.owner.equals(owner));
+  }
+
   @Override
   public String toString() {
     return text + " from " + author + " to " + target;
