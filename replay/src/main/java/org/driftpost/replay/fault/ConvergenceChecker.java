@@ -83,7 +83,11 @@ final class ConvergenceChecker {
     }
     for (Phone phone : phones) {
       phones.stream()
-          .filter(other -> phone.mayConnect(other) && phone.isEstablished(other) && other.isEstablished(phone))
+          .filter(
+              other ->
+                  phone.mayConnect(other)
+                      && phone.isEstablished(other)
+                      && other.isEstablished(phone))
           .forEach(phone::addPeer);
     }
   }

@@ -100,7 +100,9 @@ final class ConversationChecker {
       outbox.add(post);
       for (SentMessage.Recipient recipient : phone.getMessenger().listRecipients(sent.id())) {
         String owner = Phone.getBaseName(recipient.name());
-        if (recipient.state() == SentMessage.State.DELIVERED && !owner.isEmpty() && !post.wasReadBy(owner)) {
+        if (recipient.state() == SentMessage.State.DELIVERED
+            && !owner.isEmpty()
+            && !post.wasReadBy(owner)) {
           throw new Violation("receipt", post + " shows as delivered to " + owner + ", but is not");
         }
       }

@@ -250,6 +250,8 @@ final class ConversationRun {
         return;
       }
       if (roundTrip == DEADLINE_ROUND_TRIPS) {
+        pending.forEach(violation -> context.log(violation::getMessage));
+        phones.forEach(phone -> context.log(phone::describeContacts));
         throw pending.get(0);
       }
     }

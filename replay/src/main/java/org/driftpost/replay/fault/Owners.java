@@ -3,10 +3,10 @@ package org.driftpost.replay.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -115,7 +115,10 @@ final class Owners {
 
   void unblock(Phone phone) {
     for (Contact contact : phone.getMessenger().listBlockedContacts()) {
-      List<Phone> devices = phones.stream().filter(other -> other.owner.equals(Phone.getBaseName(contact.name()))).toList();
+      List<Phone> devices =
+          phones.stream()
+              .filter(other -> other.owner.equals(Phone.getBaseName(contact.name())))
+              .toList();
       if (devices.size() == 1) {
         Phone other = devices.get(0);
         context.log(() -> phone + " unblocks " + other);
@@ -146,7 +149,8 @@ final class Owners {
     for (Contact contact : phone.getMessenger().listContacts()) {
       if (contact.state() == Contact.State.INTRODUCED
           || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED
-          || contact.problem() == Contact.Problem.RECONNECT_REQUESTED || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
+          || contact.problem() == Contact.Problem.RECONNECT_REQUESTED
+          || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
         context.log(() -> phone + " confirms " + contact.name());
         phone.change(messenger -> messenger.confirmContact(contact.id()));
       }
@@ -176,7 +180,8 @@ final class Owners {
     Contact contact = group.creator.findGroup(group);
     Set<String> owners = group.creator.getRoster(group);
     boolean member = !owners.remove(phone.owner) && owners.add(phone.owner);
-    if (contact != null && (!member || group.creator.peers.contains(phone))
+    if (contact != null
+        && (!member || group.creator.peers.contains(phone))
         && group.creator.change(
             messenger -> messenger.setGroupMembers(contact.id(), List.copyOf(owners)))) {
       context.log(() -> group.creator + " sets " + group.name + " to " + owners);
@@ -193,7 +198,10 @@ final class Owners {
         && !phone.getRoster(group).isEmpty()) {
       context.log(() -> phone + " leaves " + group.name);
       context.count(Statistic.GROUPS_LEFT);
-      phone.change(context.random.nextBoolean() ? messenger -> messenger.leaveGroup(contact.id()) : messenger -> messenger.removeContact(contact.name()));
+      phone.change(
+          context.random.nextBoolean()
+              ? messenger -> messenger.leaveGroup(contact.id())
+              : messenger -> messenger.removeContact(contact.name()));
       recordChange(group, phone, phone.owner, false);
     }
   }
@@ -212,9 +220,10 @@ final class Owners {
     Set<String> audience = group == null ? Set.of(target) : author.getRoster(group);
     post.forbiddenReaders.addAll(listForbiddenReaders(post));
     for (Phone phone : phones) {
-      if (audience.contains(phone.owner) && (group == null
-            ? author.peers.contains(phone)
-            : group.isKnownAs(phone.owner, true) && group.isKnownAs(author.owner, true))) {
+      if (audience.contains(phone.owner)
+          && (group == null
+              ? author.peers.contains(phone)
+              : group.isKnownAs(phone.owner, true) && group.isKnownAs(author.owner, true))) {
         post.requiredReaders.add(phone.owner);
       }
     }
@@ -264,7 +273,7 @@ final class Owners {
         context.log(() -> post + " was " + sent.state() + ", and is sent again");
         context.count(Statistic.RESENT_MESSAGES);
         post.resent = true;
-post.forbiddenReaders.retainAll(listForbiddenReaders(post));
+        post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
       }
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,17 @@ final class Phone implements Device.Observer {
   void removePeer(Phone other) {
     peers.remove(other);
     other.peers.remove(this);
+  }
+
+  String describeContacts() {
+    return getMessenger().listContacts().stream()
+        .map(
+            contact ->
+                contact.name()
+                    + " "
+                    + contact.state()
+                    + (contact.problem() == null ? "" : " " + contact.problem()))
+        .collect(Collectors.joining(", ", this + " has ", ""));
   }
 
   @Override
