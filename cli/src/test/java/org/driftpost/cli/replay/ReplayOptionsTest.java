@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,9 +40,6 @@ class ReplayOptionsTest {
   private static final String DELIVERED = "/delivery/all/within_ttl";
   private static final String RADIO_SECONDS = "/phone_airtime_s_per_day/radio/mean";
   private static final String WIFI_SECONDS = "/phone_airtime_s_per_day/wifi/mean";
-
-  /** Added to a report: the deliveries before 10,000 s. */
-  private static final String EARLY_DELIVERIES = "early_deliveries";
 
   /** Other random draws in the nodes move the delivered share by less than this. */
   private static final double SHARE_TOLERANCE = 0.05;
@@ -132,11 +128,12 @@ class ReplayOptionsTest {
         new OptionCase(
             "--invited-channels=1",
             report -> {
-              assertThat(report.at(DELIVERED).asDouble()).isGreaterThan(0.3);
-              assertLower(report, "/" + EARLY_DELIVERIES, 0.9);
+              assertUnchangedDelivery(report);
+              // The handshakes are envelopes too.
+              assertHigher(report, "/counters/payload_bytes_received", 1.01);
             }),
         new OptionCase(
-            "--couriers=0.07",
+            "--couriers=0.13",
             report -> assertHigher(report, "/relay_counters/frame_bytes_received", 1)),
         new OptionCase("--private-travel=1", report -> assertLower(report, DELIVERED, 0.95)),
         new OptionCase(
@@ -229,13 +226,7 @@ class ReplayOptionsTest {
             new PrintWriter(text), new PrintWriter(text), arguments.toArray(String[]::new));
     assertThat(status).as(text.toString()).isZero();
     try {
-      long earlyCount =
-          Files.readAllLines(output.resolve("deliveries.csv")).stream()
-              .filter(row -> row.matches(".*,delivered,\\d{1,4}"))
-              .count();
-      return new ObjectMapper()
-          .readValue(output.resolve("report.json").toFile(), ObjectNode.class)
-          .put(EARLY_DELIVERIES, earlyCount);
+      return new ObjectMapper().readTree(output.resolve("report.json").toFile());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

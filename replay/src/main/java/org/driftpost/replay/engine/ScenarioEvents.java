@@ -1,8 +1,6 @@
 package org.driftpost.replay.engine;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import org.driftpost.replay.scenario.FaultRow;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.RowReader;
@@ -17,18 +15,17 @@ public final class ScenarioEvents implements RowReader<Event> {
   private final int durationSeconds;
   private final ArrayDeque<FaultRow> faults;
   private final RowReader<MessageRow> messages;
-  private final EncounterSlicer encounters;
+  private final RowReader<Event.EncounterSlice> encounters;
   private final @Nullable Broadcasts broadcasts;
   private @Nullable MessageRow nextMessage;
   private Event.@Nullable EncounterSlice nextEncounter;
 
   public ScenarioEvents(Scenario scenario, RunSettings settings) {
     durationSeconds = scenario.getSettings().durationSeconds();
-    List<FaultRow> faultRows = readFaults(scenario);
-    faults = new ArrayDeque<>(faultRows);
+    faults = new ArrayDeque<>(scenario.readFaults());
     broadcasts = settings.devices().lists() ? new Broadcasts() : null;
     messages = scenario.openMessages();
-    encounters = createEncounterSlicer(scenario, settings, faultRows);
+    encounters = openEncounters(scenario, settings);
     nextMessage = messages.read();
     nextEncounter = encounters.read();
   }
@@ -36,7 +33,8 @@ public final class ScenarioEvents implements RowReader<Event> {
   /** Opens the encounters alone. */
   public static RowReader<Event.EncounterSlice> openEncounters(
       Scenario scenario, RunSettings settings) {
-    return createEncounterSlicer(scenario, settings, readFaults(scenario));
+    return new EncounterSlicer(
+        scenario.openEncounters(), scenario.readFaults(), settings, scenario::isRelay);
   }
 
   @Override
@@ -69,20 +67,5 @@ public final class ScenarioEvents implements RowReader<Event> {
   public void close() {
     messages.close();
     encounters.close();
-  }
-
-  private static EncounterSlicer createEncounterSlicer(
-      Scenario scenario, RunSettings settings, List<FaultRow> faults) {
-    return new EncounterSlicer(scenario.openEncounters(), faults, settings, scenario::isRelay);
-  }
-
-  private static List<FaultRow> readFaults(Scenario scenario) {
-    List<FaultRow> faults = new ArrayList<>();
-    try (RowReader<FaultRow> rows = scenario.openFaults()) {
-      for (FaultRow row; (row = rows.read()) != null; ) {
-        faults.add(row);
-      }
-    }
-    return faults;
   }
 }

@@ -15,7 +15,6 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.SiteTree;
 import org.driftpost.operator.table.TableReader;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario directory: settings, nodes and channels in memory, and the other files as streams.
@@ -293,27 +292,26 @@ public final class Scenario {
   }
 
   /** Returns no rows if the scenario has no faults.csv. */
-  public RowReader<FaultRow> openFaults() {
+  public List<FaultRow> readFaults() {
     Path file = directory.resolve("faults.csv");
     if (!Files.exists(file)) {
-      return new RowReader<>() {
-        @Override
-        public @Nullable FaultRow read() {
-          return null;
-        }
-
-        @Override
-        public void close() {}
-      };
+      return List.of();
     }
-    TableReader table = new TableReader(file, 3, "time_s", "node", "fault");
-    return new TimedRowReader<>(
-        table,
-        (index, timeSeconds) ->
-            new FaultRow(
-                timeSeconds,
-                table.getInt(1, 0, nodes.size() - 1),
-                table.getEnum(2, FaultRow.FaultKind.values())));
+    List<FaultRow> faults = new ArrayList<>();
+    try (TableReader table = new TableReader(file, 3, "time_s", "node", "fault");
+        RowReader<FaultRow> rows =
+            new TimedRowReader<>(
+                table,
+                (index, timeSeconds) ->
+                    new FaultRow(
+                        timeSeconds,
+                        table.getInt(1, 0, nodes.size() - 1),
+                        table.getEnum(2, FaultRow.FaultKind.values())))) {
+      for (FaultRow row; (row = rows.read()) != null; ) {
+        faults.add(row);
+      }
+    }
+    return faults;
   }
 
   private static int getOtherNode(TableReader table, int column, int firstNode, int nodeCount) {

@@ -51,7 +51,7 @@ class ScenarioTest {
     assertThat(scenario.getContacts(0)).containsExactly(1, 2, 3);
     assertThat(IntStream.of(1, 2, 3).mapToObj(node -> scenario.getRange(0, node)))
         .containsExactly(MessageRange.values());
-    assertThat(ScenarioFiles.readAll(scenario.openFaults())).isEmpty();
+    assertThat(scenario.readFaults()).isEmpty();
   }
 
   @ParameterizedTest

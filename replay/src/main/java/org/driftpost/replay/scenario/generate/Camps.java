@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.generate.RoadMap.Road;
 import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;

@@ -7,6 +7,7 @@ import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
@@ -38,7 +39,7 @@ final class Explorers {
     for (RoadVillage village : map.villages) {
       double[] weights = map.getGravityWeights(village.index(), 1.8);
       for (int i = 0; i < village.population(); i++) {
-        for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1));
+        for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1, 1));
             count > 0;
             count--) {
           RoadVillage other = map.villages.get(random.sampleIndex(weights));
@@ -55,8 +56,8 @@ final class Explorers {
   private TravelPlan planWeek(RoadVillage home) {
     TravelPlan plan = new TravelPlan(map, home);
     boolean hasVehicle = random.nextBoolean(0.15);
-    double metresPerSecond = (hasVehicle ? 7 : 1.6) * random.sampleLogNormal(0.25);
-    double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(0.8);
+    double metresPerSecond = (hasVehicle ? 7 : 1.6) * random.sampleLogNormal(1, 0.25);
+    double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(1, 0.8);
     List<RoadVillage> visits = new ArrayList<>();
     while (!plan.isComplete()) {
       int departure =
@@ -75,7 +76,7 @@ final class Explorers {
                 : random.pickFrom(visits);
         visits.add(target);
         plan.travelByDaylight(target, metresPerSecond, random.nextInt(120, 1_200));
-        plan.waitFor(Math.min(3 * DAY_SECONDS, 3 * HOUR_SECONDS * random.sampleLogNormal(1.3)));
+        plan.waitFor(Math.min(3 * DAY_SECONDS, 3 * HOUR_SECONDS * random.sampleLogNormal(1, 1.3)));
       } while (random.nextBoolean(0.3));
       plan.travelByDaylight(home, metresPerSecond, random.nextInt(120, 1_200));
     }

@@ -8,6 +8,7 @@ import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
 
@@ -40,10 +41,10 @@ final class Herders {
       double[] weights = map.getGravityWeights(village.index(), 2.2);
       for (int phone : residents.get(village.index())) {
         traffic.addChannel(phone, Math.max(0, phone - random.nextInt(1, HOUSEHOLD_SIZE)), 3);
-        for (int count = (int) (2 + 5 * random.sampleLogNormal(0.7)); count > 0; count--) {
+        for (int count = (int) (2 + 5 * random.sampleLogNormal(1, 0.7)); count > 0; count--) {
           traffic.addChannel(phone, random.pickFrom(residents.get(random.sampleIndex(weights))), 1);
         }
-        if (!traders.isEmpty() && random.nextBoolean()) {
+        if (!traders.isEmpty() && random.source.nextBoolean()) {
           traffic.addChannel(phone, random.pickFrom(traders), 1);
         }
       }

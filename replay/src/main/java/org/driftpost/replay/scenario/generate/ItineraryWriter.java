@@ -14,6 +14,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
@@ -36,9 +37,9 @@ final class ItineraryWriter {
     this.itineraries = itineraries;
     this.random = random;
     phoneFactors =
-        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(0.6)).toArray();
+        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(1, 0.6)).toArray();
     relayFactors =
-        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(0.9)).toArray();
+        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(1, 0.9)).toArray();
   }
 
   /**
@@ -97,7 +98,8 @@ final class ItineraryWriter {
             1
                 + random.nextInt(
                     Math.min(
-                        group.size() - 1, random.nextBoolean() ? CLIQUE_RADIUS : group.size()));
+                        group.size() - 1,
+                        random.source.nextBoolean() ? CLIQUE_RADIUS : group.size()));
         Position position = random.samplePosition(location.center, location.sigmaMetres);
         rows.add(
             createRow(
@@ -119,7 +121,7 @@ final class ItineraryWriter {
   private EncounterRow createRow(
       int timeSeconds, int nodeA, int nodeB, double wifiShare, Position position) {
     int startSeconds = timeSeconds + random.nextInt(STEP_SECONDS);
-    int lengthSeconds = (int) Math.min(STEP_SECONDS, 5 + 20 * random.sampleLogNormal(0.8));
+    int lengthSeconds = (int) Math.min(STEP_SECONDS, 5 + 20 * random.sampleLogNormal(1, 0.8));
     LinkType link = random.nextBoolean(wifiShare) ? LinkType.WIFI : LinkType.RADIO;
     return new EncounterRow(
         startSeconds, startSeconds + lengthSeconds, nodeA, nodeB, link, position);

@@ -3,8 +3,10 @@ package org.driftpost.replay.scenario.generate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Random;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.highlands.HighlandsGenerator;
@@ -71,7 +73,7 @@ public enum Profile {
       return;
     }
     int areaCount = Math.max(1, (int) Math.round(20 * scale));
-    Sampler random = new Sampler(seed);
+    Sampler random = new Sampler(new Random(seed));
     try (ScenarioWriter out = new ScenarioWriter(outputDirectory)) {
       switch (this) {
         case EXPLORERS -> new Explorers(areaCount, random).write(out);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
+import org.driftpost.replay.scenario.Sampler;
 
 /**
  * Villages of very unequal size, scattered around towns, and an irregular road graph between them.
@@ -80,22 +81,20 @@ final class RoadMap {
    * distance.
    */
   double[] getGravityWeights(int origin, double exponent) {
-    double[] weights =
+    return Sampler.accumulate(
         villages.stream()
             .mapToDouble(
                 village ->
                     village.population
                         * StrictMath.pow(
                             4_000.0 + getDistanceMetres(village.index, origin), -exponent))
-            .toArray();
-    Sampler.accumulate(weights);
-    return weights;
+            .toArray());
   }
 
   /** RoadVillage sizes follow Zipf's law, with noise. */
   private void addArea(Position townPosition, int villageCount, double hourlyEncounters) {
     double[] weights = new double[villageCount];
-    Arrays.setAll(weights, rank -> random.sampleLogNormal(0.3) * StrictMath.pow(rank + 1, -0.8));
+    Arrays.setAll(weights, rank -> random.sampleLogNormal(1, 0.3) * StrictMath.pow(rank + 1, -0.8));
     Sampler.accumulate(weights);
     int[] populations = new int[villageCount];
     for (int phone = 0; phone < PHONES_PER_AREA; phone++) {
@@ -169,30 +168,16 @@ final class RoadMap {
     Position middle =
         new Position((a.xMetres() + b.xMetres()) / 2, (a.yMetres() + b.yMetres()) / 2);
     int lengthMetres = 1 + getDirectMetres(first, second);
-    roads
-        .get(first)
-        .add(
-            new Road(
-                first,
-                second,
-                lengthMetres,
-                new Location(middle, lengthMetres / 10, roadEncounters)));
-    roads
-        .get(second)
-        .add(
-            new Road(
-                second,
-                first,
-                lengthMetres,
-                new Location(middle, lengthMetres / 10, roadEncounters)));
+    // Each direction has its own location, so travellers meet only those who go their way.
+    for (int from : List.of(first, second)) {
+      Location location = new Location(middle, lengthMetres / 10, roadEncounters);
+      roads.get(from).add(new Road(from, first + second - from, lengthMetres, location));
+    }
   }
 
   private int getDirectMetres(int first, int second) {
-    Position a = villages.get(first).location.center;
-    Position b = villages.get(second).location.center;
-    long dx = (long) a.xMetres() - b.xMetres();
-    long dy = (long) a.yMetres() - b.yMetres();
-    return (int) Math.sqrt((double) (dx * dx + dy * dy));
+    return (int)
+        villages.get(first).location.center.getDistanceMetres(villages.get(second).location.center);
   }
 
   /**

@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
@@ -92,10 +94,10 @@ public record TraceImporter(
       peers.get(row.nodeA()).add(row.nodeB());
       peers.get(row.nodeB()).add(row.nodeA());
     }
-    Sampler random = new Sampler(seed);
+    Sampler random = new Sampler(new Random(seed));
     Traffic traffic = new Traffic(random, hourlyLoad);
     for (int node = 0; node < nodeCount; node++) {
-      for (int count = (int) (1 + 2 * random.sampleLogNormal(0.8)); count > 0; count--) {
+      for (int count = (int) (1 + 2 * random.sampleLogNormal(1, 0.8)); count > 0; count--) {
         traffic.addChannel(node, random.pickFrom(peers.get(node)), 1);
         traffic.addChannel(node, random.nextInt(nodeCount), 1);
       }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
@@ -45,7 +46,7 @@ final class Traffic {
     if (nodeA != nodeB
         && pairs.add(((long) Math.min(nodeA, nodeB) << 32) | Math.max(nodeA, nodeB))) {
       channels.add(new int[] {nodeA, nodeB});
-      weights.add(activity * random.sampleLogNormal(1.4));
+      weights.add(activity * random.sampleLogNormal(1, 1.4));
     }
   }
 
@@ -55,13 +56,12 @@ final class Traffic {
     for (int[] channel : channels) {
       out.writeChannel(channel[0], channel[1]);
     }
-    double[] channelWeights = weights.toArray();
-    Sampler.accumulate(channelWeights);
+    double[] channelWeights = Sampler.accumulate(weights.toArray());
     for (int dayStart = 0; dayStart < endSeconds; dayStart += DAY_SECONDS) {
       int length = Math.min(DAY_SECONDS, endSeconds - dayStart);
-      double[] hourWeights = Arrays.copyOf(hourlyLoad, (length - 1) / HOUR_SECONDS + 1);
-      Sampler.accumulate(hourWeights);
-      double count = dailyCount * random.sampleLogNormal(0.15) * length / DAY_SECONDS;
+      double[] hourWeights =
+          Sampler.accumulate(Arrays.copyOf(hourlyLoad, (length - 1) / HOUR_SECONDS + 1));
+      double count = dailyCount * random.sampleLogNormal(1, 0.15) * length / DAY_SECONDS;
       List<MessageRow> rows = new ArrayList<>();
       while (rows.size() < count) {
         int[] channel = channels.get(random.sampleIndex(channelWeights));

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.driftpost.core.model.Position;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 import org.driftpost.replay.scenario.generate.ValleysMap.ValleysVillage;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.Mobility;
@@ -150,7 +152,7 @@ final class ValleysEncounters {
     List<EncounterRow> rows = new ArrayList<>();
     for (int location = 0; location < present.size(); location++) {
       List<Integer> group = present.get(location);
-      Collections.shuffle(group, random.getSource());
+      Collections.shuffle(group, (Random) random.source);
       int index = 0;
       boolean relayIsBroken = sparse && location % 7 == 3;
       if (location < map.villages.size() && !relayIsBroken) {

@@ -11,6 +11,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.scenario.FaultRow;
 import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
@@ -57,7 +58,7 @@ final class ValleysGenerator {
   /** Channel activity is log-normal, and messages come in bursts with a mean length of 2. */
   private void writeMessages(ScenarioWriter out) throws IOException {
     double[] weights = new double[population.channels.size()];
-    Arrays.setAll(weights, channel -> random.sampleLogNormal(1.2));
+    Arrays.setAll(weights, channel -> random.sampleLogNormal(1, 1.2));
     Sampler.accumulate(weights);
     for (int day = 0; day < DAY_COUNT; day++) {
       List<MessageRow> rows = new ArrayList<>();
@@ -75,7 +76,7 @@ final class ValleysGenerator {
                   channel[1 - side],
                   random.sampleMessageSize(80)));
           secondOfDay += 5 + random.nextInt(120);
-        } while (random.nextBoolean() && secondOfDay < DAY_SECONDS);
+        } while (random.source.nextBoolean() && secondOfDay < DAY_SECONDS);
       }
       out.writeMessages(rows);
     }

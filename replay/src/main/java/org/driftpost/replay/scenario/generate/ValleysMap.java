@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.driftpost.replay.scenario.Sampler;
 
 /** The villages and roads of the reference profiles. */
 final class ValleysMap {
@@ -58,7 +59,7 @@ final class ValleysMap {
       }
       boolean hasWest = area % columnCount > 0;
       boolean hasNorth = area >= columnCount;
-      boolean preferWest = hasWest && (!hasNorth || random.nextBoolean());
+      boolean preferWest = hasWest && (!hasNorth || random.source.nextBoolean());
       boolean both = random.nextDouble() < 0.5;
       if (hasWest && (preferWest || both)) {
         addRoad(town, getTown(area - 1));

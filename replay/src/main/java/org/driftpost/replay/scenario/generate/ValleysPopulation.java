@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.driftpost.replay.scenario.Sampler;
 
 /** The workers of the reference profiles, and their channels. */
 final class ValleysPopulation {
@@ -46,7 +47,7 @@ final class ValleysPopulation {
     for (int area = 0; area < map.areaCount; area++) {
       double[] weights = new double[VILLAGES_PER_AREA];
       for (int i = 0; i < weights.length; i++) {
-        weights[i] = (i == 0 ? 3 : 1) * random.sampleLogNormal(0.45);
+        weights[i] = (i == 0 ? 3 : 1) * random.sampleLogNormal(1, 0.45);
       }
       Sampler.accumulate(weights);
       int[] populations = new int[VILLAGES_PER_AREA];
@@ -80,7 +81,7 @@ final class ValleysPopulation {
       ValleysPhone owner = phones.get(phone);
       int area = map.getArea(owner.home());
       int count =
-          owner.dispatcher() ? 400 : (int) Math.min(80, 3 + 10 * random.sampleLogNormal(0.6));
+          owner.dispatcher() ? 400 : (int) Math.min(80, 3 + 10 * random.sampleLogNormal(1, 0.6));
       for (int attempt = 0; count > 0 && attempt < 5_000; attempt++) {
         double draw = random.nextDouble();
         int peer;
@@ -108,7 +109,7 @@ final class ValleysPopulation {
 
   /** A third of the teams move to another village of their area; nodes.csv keeps the old home. */
   void relocateTeams() {
-    int[] offsets = random.ints(teamCount, 0, 3 * VILLAGES_PER_AREA).toArray();
+    int[] offsets = random.source.ints(teamCount, 0, 3 * VILLAGES_PER_AREA).toArray();
     phones.replaceAll(
         phone -> {
           int offset = offsets[phone.team()];

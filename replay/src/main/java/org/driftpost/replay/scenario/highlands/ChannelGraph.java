@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.replay.scenario.MessageRange;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /** Who has a channel with whom: household, team, village, district, and dispatchers. */
@@ -28,7 +29,7 @@ final class ChannelGraph {
   final Map<Resident, List<Resident>> workersByDispatcher = new HashMap<>();
   private final Set<Long> pairKeys = new HashSet<>();
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
 
   ChannelGraph(Region region) {
     this.region = region;

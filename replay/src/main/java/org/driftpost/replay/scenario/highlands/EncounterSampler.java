@@ -20,12 +20,13 @@ import java.util.stream.Stream;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.FaultRow;
 import org.driftpost.replay.scenario.LinkType;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /** Decides when devices are on, and samples encounters among those that share a venue. */
 final class EncounterSampler {
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
 
   /** By slot and phone, the index of its venue, or {@link Venue#NONE} while its radio is off. */
   private final char[][] activeVenues;

@@ -140,13 +140,13 @@ public final class MapGenerator {
         .forEach(stops -> travel.planCourier(stops.stream().map(region.villages::get).toList()));
     EncounterSampler encounters = new EncounterSampler(region);
     for (Resident resident : region.residents) {
-      region.random.restart(resident.node);
+      region.restartRandom(resident.node);
       if (resident.venueIndexes.length == 0) {
         new ResidentPlanner(region, resident).planWeek();
       }
       encounters.planPhonePower(resident);
     }
-    region.random.restart(-1);
+    region.restartRandom(-1);
     region.relayVillages.forEach(encounters::planRelayPower);
     return encounters;
   }

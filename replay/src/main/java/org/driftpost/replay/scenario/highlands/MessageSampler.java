@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.replay.scenario.MessageRange;
 import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /** Samples broadcasts and conversations. Replies do not depend on delivery. */
@@ -28,7 +29,7 @@ final class MessageSampler {
   static final int MAX_NODE = (1 << 17) - 1;
 
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
   private final ChannelGraph graph;
   private final long[] rows;
   private final Map<Long, Integer> broadcastByRow = new HashMap<>();
@@ -94,16 +95,12 @@ final class MessageSampler {
                         || pair.first().occupation != Resident.Occupation.DISPATCHER)
             .toList();
     // A channel's activity has a Pareto distribution of shape 1.3, capped at 100.
-    double[] cumulativeWeights = new double[candidates.size()];
-    double totalWeight = 0;
-    for (int index = 0; index < cumulativeWeights.length; index++) {
-      totalWeight += min(100, pow(1 - random.source.nextDouble(), -1 / 1.3) - 0.9);
-      cumulativeWeights[index] = totalWeight;
-    }
+    double[] weights = new double[candidates.size()];
+    Arrays.setAll(weights, index -> min(100, pow(1 - random.nextDouble(), -1 / 1.3) - 0.9));
+    Sampler.accumulate(weights);
     for (int limit = min(rows.length, rowCount + count);
         rowCount < limit && !candidates.isEmpty(); ) {
-      int index = Arrays.binarySearch(cumulativeWeights, random.source.nextDouble(totalWeight));
-      addConversation(candidates.get(index < 0 ? -index - 1 : index));
+      addConversation(candidates.get(random.sampleIndex(weights)));
     }
   }
 

@@ -6,13 +6,14 @@ import static java.lang.StrictMath.round;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.replay.scenario.Sampler;
 
 /** Adds hamlets, work sites, households and occupations to a region's villages. */
 final class PopulationBuilder {
   private static final int MAX_CAMP_ATTEMPTS = 200;
 
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
 
   PopulationBuilder(Region region) {
     this.region = region;
@@ -69,12 +70,12 @@ final class PopulationBuilder {
               : min(4 * village.hamletMetres, random.sampleLogNormal(village.hamletMetres, 0.7));
       village.hamlets.add(
           region.addVenue(
-              Venue.VenueType.HAMLET, village, random.samplePoint(center, 0.8 * metres, metres)));
+              Venue.VenueType.HAMLET, village, Point.sample(random, center, 0.8 * metres, metres)));
     }
     while (village.workSites.size() < 2 + population / 12) {
       village.workSites.add(
           region.addVenue(
-              Venue.VenueType.WORK_SITE, village, random.samplePoint(center, 400, 3_500)));
+              Venue.VenueType.WORK_SITE, village, Point.sample(random, center, 400, 3_500)));
     }
     while (village.residents.size() < population) {
       Venue hamlet =
@@ -88,7 +89,7 @@ final class PopulationBuilder {
   }
 
   List<Resident> addHousehold(Venue hamlet, int size) {
-    Point home = random.samplePoint(hamlet.point(), 0, 120);
+    Point home = Point.sample(random, hamlet.point(), 0, 120);
     Settlement nearestRelay = Settlement.findNearest(region.relayVillages, home);
     List<Resident> household = new ArrayList<>();
     while (household.size() < size) {
@@ -110,7 +111,7 @@ final class PopulationBuilder {
     int attemptCount = 0;
     do {
       base = random.pickFrom(district.villages);
-      point = random.samplePoint(base.center.point(), 7_000, 14_000);
+      point = Point.sample(random, base.center.point(), 7_000, 14_000);
     } while (attemptCount++ < MAX_CAMP_ATTEMPTS
         && Settlement.findNearest(region.villages, point).getDistance(point) <= 6_000);
     Venue camp = region.addVenue(Venue.VenueType.CAMP, base, point);

@@ -2,11 +2,14 @@ package org.driftpost.replay.scenario.highlands;
 
 import static org.driftpost.replay.scenario.highlands.Slots.DAY_COUNT;
 
+import com.carrotsearch.hppc.BitMixer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.replay.scenario.Sampler;
 
 /** The map and the people, as the stages of the generator fill them in. */
 final class Region {
@@ -15,7 +18,7 @@ final class Region {
 
   private static final double UNREACHABLE_METRES = 1e12;
 
-  final Distributions random;
+  final Sampler random;
   final List<District> districts = new ArrayList<>();
   final List<Settlement> villages = new ArrayList<>();
   final List<Settlement> relayVillages = new ArrayList<>();
@@ -27,11 +30,18 @@ final class Region {
   /** Whether residents go to other villages of their own accord, for work and errands. */
   boolean casualTravel = true;
 
+  private final long seed;
   private int[][] nextHops = {};
   private double[][] pathMetres = {};
 
   Region(long seed) {
-    random = new Distributions(seed);
+    random = new Sampler(new SplittableRandom(seed));
+    this.seed = seed;
+  }
+
+  /** Makes the following draws depend only on the seed and {@code key}. */
+  void restartRandom(long key) {
+    random.source = new SplittableRandom(BitMixer.mix64(seed) + key);
   }
 
   Venue addVenue(Venue.VenueType type, Settlement village, Point point) {

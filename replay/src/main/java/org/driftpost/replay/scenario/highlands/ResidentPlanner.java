@@ -10,12 +10,13 @@ import static org.driftpost.replay.scenario.highlands.Slots.SLOT_COUNT;
 import static org.driftpost.replay.scenario.highlands.Slots.toSlot;
 
 import java.util.List;
+import org.driftpost.replay.scenario.Sampler;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the week of one resident who is not on a vehicle's crew. */
 final class ResidentPlanner {
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
   private final Resident resident;
   private final @Nullable Team team;
   private final WeekPlan plan;

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.driftpost.replay.scenario.Sampler;
 
 /** Turns the trips a day of a map's routes into regular travellers, who go out and come back. */
 final class RouteTravelPlanner {
@@ -24,7 +25,7 @@ final class RouteTravelPlanner {
   private static final double NEGLIGIBLE_ROUND_TRIPS = 0.01;
 
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
   private final Map<Settlement.Trail, Double> remainingRoundTrips = new HashMap<>();
 
   RouteTravelPlanner(Region region) {

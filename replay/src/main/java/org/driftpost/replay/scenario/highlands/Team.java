@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.highlands.HighlandsGenerator.HighlandsProfile;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Team {
 
   /** Divides the workers of {@code village} into teams, mostly of neighbors. */
   static void createAll(Region region, Settlement village, HighlandsProfile profile) {
-    Distributions random = region.random;
+    Sampler random = region.random;
     List<Resident> workers =
         new ArrayList<>(Resident.filter(village.residents, Resident.Occupation.WORKER));
     Collections.shuffle(workers, new Random(random.source.nextLong()));
@@ -51,9 +52,9 @@ final class Team {
 
   /** A quarter of the moves go to another district, and a quarter to a camp. */
   private void planMove(Region region, Settlement village) {
-    Distributions random = region.random;
+    Sampler random = region.random;
     District district = village.district;
-    double choice = random.source.nextDouble();
+    double choice = random.nextDouble();
     Settlement target =
         choice < 0.25 && !district.neighbors.isEmpty()
             ? random.pickFrom(random.pickFrom(district.neighbors).villages)
@@ -68,7 +69,7 @@ final class Team {
 
   /** The team moves on to a village within 12 km, every one to three days. */
   private void planSurvey(Region region, Settlement village) {
-    Distributions random = region.random;
+    Sampler random = region.random;
     Settlement current = village;
     for (int day = random.nextInt(2); day < DAY_COUNT; day += random.nextInt(1, 4)) {
       current = region.sampleNearbyVillage(current, 12_000);
@@ -77,7 +78,7 @@ final class Team {
   }
 
   private void planWork(Region region, Settlement village) {
-    Distributions random = region.random;
+    Sampler random = region.random;
     double awayProbability = random.nextBoolean(0.2) ? 0.2 : 0.02;
     Venue site = null;
     for (int day = 0; day < DAY_COUNT; day++) {

@@ -8,6 +8,7 @@ import static java.lang.StrictMath.round;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.driftpost.replay.scenario.Sampler;
 
 /** Grows districts and villages as random trees, and then adds trails that close cycles. */
 final class TerrainBuilder {
@@ -16,7 +17,7 @@ final class TerrainBuilder {
   private static final int MIN_VILLAGES_PER_DISTRICT = 9;
 
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
   private final List<Settlement> towns = new ArrayList<>();
 
   TerrainBuilder(Region region) {
@@ -51,8 +52,9 @@ final class TerrainBuilder {
     District parent = null;
     Point point = new Point(0, 0);
     if (!towns.isEmpty()) {
-      parent = region.districts.get((int) (towns.size() * pow(random.source.nextDouble(), 3)));
-      point = random.samplePoint(parent.getTown().center.point(), MIN_TOWN_SPACING_METRES, 30_000);
+      parent = region.districts.get((int) (towns.size() * pow(random.nextDouble(), 3)));
+      point =
+          Point.sample(random, parent.getTown().center.point(), MIN_TOWN_SPACING_METRES, 30_000);
       if (Settlement.findNearest(towns, point).getDistance(point) < MIN_TOWN_SPACING_METRES) {
         return;
       }
@@ -69,8 +71,11 @@ final class TerrainBuilder {
             ? region.districts.get(villages.size() % towns.size())
             : random.pickFrom(villages).district;
     Point point =
-        random.samplePoint(
-            random.pickFrom(district.villages).center.point(), MIN_VILLAGE_SPACING_METRES, 6_000);
+        Point.sample(
+            random,
+            random.pickFrom(district.villages).center.point(),
+            MIN_VILLAGE_SPACING_METRES,
+            6_000);
     Settlement nearest = Settlement.findNearest(villages, point);
     if (nearest.getDistance(point) >= MIN_VILLAGE_SPACING_METRES
         && nearest.district == district

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.driftpost.replay.scenario.Sampler;
 
 /**
  * Plans a bus for each border, a jeep for each market village, and day and night buses to district
@@ -20,7 +21,7 @@ final class VehiclePlanner {
   private static final int SHIFT_HOURS = 10;
 
   private final Region region;
-  private final Distributions random;
+  private final Sampler random;
 
   VehiclePlanner(Region region) {
     this.region = region;
