@@ -304,6 +304,11 @@ public final class CopyIndex {
     urgentAddresses.forEach(address -> action.accept(find(address)));
   }
 
+  /** Passes the slot of each {@link #AUTHORED} copy to {@code action}, which must move none. */
+  public void forEachAuthored(IntConsumer action) {
+    BitSet.valueOf(recentBits).stream().filter(slot -> hasFlag(slot, AUTHORED)).forEach(action);
+  }
+
   /** Returns whether the copy has lately been added, or is this node's own. */
   public boolean isRecent(int slot) {
     return (recentBits[slot / Long.SIZE] >>> slot & 1) != 0;

@@ -26,6 +26,9 @@ public final class CopyStore {
   private static final int HOUR_SECONDS = 3600;
   private static final int MAX_PLAUSIBLE_HOURS = Envelope.MAX_REMAINING_SECONDS / HOUR_SECONDS + 24;
 
+  /** Urgent envelopes take at most this fraction of the cache, half of it under each label. */
+  private static final int URGENT_DIVISOR = 10;
+
   final CountedRecords counted;
   final CacheLog log;
   final StateLog stateLog;
@@ -153,6 +156,13 @@ public final class CopyStore {
   /** Returns whether this node wrote the envelope, and no other device has taken it. */
   public boolean isUnsent(CopyIndex index, int slot) {
     return index.hasFlag(slot, CopyIndex.AUTHORED) && index.hasFlag(slot, CopyIndex.UNSENT);
+  }
+
+  /** Makes another author's copy urgent, unless urgent ones already fill their share. */
+  public void markUrgent(CopyIndex index, int slot) {
+    if (index.getUrgentBytes() < getNominalBudgetBytes() / URGENT_DIVISOR / 2) {
+      index.setFlag(slot, CopyIndex.URGENT, true);
+    }
   }
 
   /** Stages that another device has the authored envelope; returns whether that is news. */

@@ -1,5 +1,8 @@
 package org.driftpost.core.policy;
 
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
@@ -32,7 +35,15 @@ public final class RelayVisit {
   /** The least rank of an own message whose block is gone. */
   private static final float AUTHORED_VALUE = 0.05f;
 
+  /** Urgent copies lead, up to a fraction of the selection: about a quarter of an upload. */
   private static final float URGENT_VALUE = 64;
+
+  private static final int URGENT_DIVISOR = 12;
+
+  /** Of each label, an upload examines the recent copies and this many others. */
+  private static final int EXAMINED_COUNT = 32768;
+
+  private static final float MIN_UPLOADED_WEIGHT = 0.001f;
 
   /** The part of a streamed envelope's weight that the phone gives its copy. */
   private static final float STREAMED_SHARE = 0.5f;
@@ -48,6 +59,7 @@ public final class RelayVisit {
   private final RandomSource random;
   private final CacheBudget cacheBudget;
   private final boolean isolated;
+  private int remainingUrgentCount;
 
   /** An {@code isolated} phone has no other way to send within its zone. */
   RelayVisit(
@@ -69,14 +81,32 @@ public final class RelayVisit {
     return isolated;
   }
 
-  /** Returns the best {@code maxCount} copies that the relay does not hold. */
+  /**
+   * Returns the best {@code maxCount} copies that the relay does not hold. The work is bounded, so
+   * that its duration does not measure a large store.
+   */
   public Selection selectUploads(LongFunction<Listing> listings, int maxCount) {
     Selection.Builder builder =
         new Selection.Builder(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+    int[] minWeightCodes = new int[valuation.getZoneCount()];
+    Arrays.fill(minWeightCodes, Weight.encode(MIN_UPLOADED_WEIGHT));
+    remainingUrgentCount = Math.max(1, maxCount / URGENT_DIVISOR);
     for (Label label : Label.VALUES) {
       CopyIndex index = copies.getCopies(label);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        addUpload(builder, index, slot, listings.apply(index.getAddress(slot)));
+      IntArrayList slots = index.findHeavier(minWeightCodes, EXAMINED_COUNT, random.nextLong());
+      IntConsumer adder =
+          slot -> addUpload(builder, index, slot, listings.apply(index.getAddress(slot)));
+      index.forEachAuthored(adder);
+      index.forEachUrgent(
+          slot -> {
+            if (!index.hasFlag(slot, CopyIndex.AUTHORED)) {
+              adder.accept(slot);
+            }
+          });
+      for (int i = 0; i < slots.size(); i++) {
+        if (!index.hasFlag(slots.buffer[i], CopyIndex.AUTHORED | CopyIndex.URGENT)) {
+          adder.accept(slots.buffer[i]);
+        }
       }
     }
     return builder.build(maxCount);
@@ -98,7 +128,7 @@ public final class RelayVisit {
             * Valuation.getTimeFactor(remainingHours)
             * (local ? THIS_ZONE_FACTOR : Valuation.getAgeFactor(remainingHours))
             * (index.hasFlag(slot, CopyIndex.AT_RELAY) ? REPEAT_FACTOR : 1);
-    if (index.hasFlag(slot, CopyIndex.URGENT)) {
+    if (index.hasFlag(slot, CopyIndex.URGENT) && remainingUrgentCount-- > 0) {
       value += URGENT_VALUE;
     } else if (copies.isUnsent(index, slot)
         || (authored && !index.hasFlag(slot, CopyIndex.CONTROL))) {

@@ -29,9 +29,6 @@ final class WeightedForwarding implements Forwarding {
 
   private static final int MAX_TESTED_COUNT = 24_576;
 
-  /** Urgent envelopes take at most this fraction of the cache, half of it under each label. */
-  private static final int URGENT_DIVISOR = 10;
-
   private final CopyStore copies;
   private final Disclosure disclosure;
   private final Valuation valuation;
@@ -179,9 +176,8 @@ final class WeightedForwarding implements Forwarding {
 
   private void takeShare(CopyIndex index, int slot, Share share) {
     index.setWeight(slot, index.getWeight(slot) + share.weight());
-    if (share.urgent()
-        && index.getUrgentBytes() < copies.getNominalBudgetBytes() / URGENT_DIVISOR / 2) {
-      index.setFlag(slot, CopyIndex.URGENT, true);
+    if (share.urgent()) {
+      copies.markUrgent(index, slot);
     }
     if (sides.remoteCosts() == null) {
       if (share.atRelay()) {

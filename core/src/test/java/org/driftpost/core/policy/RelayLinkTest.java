@@ -3,9 +3,11 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.driftpost.core.encounter.relay.BlockContent;
 import org.driftpost.core.encounter.relay.BlockFormat;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.LinkProperties;
@@ -163,6 +165,21 @@ class RelayLinkTest {
     network.meet(phone, relay);
 
     assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelope);
+  }
+
+  @Test
+  void ownUrgentMessageLeadsAnUploadAndStaysUrgent() {
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 2, 0), 4).visit(phone);
+    network.connect(phone, "phone", network.addPhone(1), "friend");
+    phone.node.getMessenger().send("friend", new byte[200], 3600, null, true);
+
+    visitRelay(phone, 0, TestLink.RADIO);
+
+    byte[] content =
+        network.createCipher(0).openBlock(listUploads().get(0), 1 + BlockFormat.INDEX_BYTES);
+    List<Boolean> flags = new ArrayList<>();
+    BlockContent.forEachItem(content, (offset, weight, urgent) -> flags.add(urgent), offset -> {});
+    assertThat(flags).startsWith(true, false);
   }
 
   @Test

@@ -66,11 +66,13 @@ final class Downloader {
       slot = receiver.storeCached(content, offset, weight);
       if (slot != CopyIndex.ABSENT) {
         index.setWeight(slot, weight);
-        index.setFlag(slot, CopyIndex.URGENT, urgent);
       }
     }
     if (slot != CopyIndex.ABSENT) {
       visit.markAtRelay(index, slot);
+      if (urgent) {
+        copies.markUrgent(index, slot);
+      }
     }
   }
 
