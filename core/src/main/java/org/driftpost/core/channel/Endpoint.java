@@ -40,6 +40,7 @@ import org.driftpost.core.channel.protocol.PacketBuilder;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.protocol.Receiver;
 import org.driftpost.core.channel.protocol.Resender;
+import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.protocol.ZoneUpdater;
@@ -79,6 +80,7 @@ public final class Endpoint {
   private final Receipts receipts;
   private final AddressTable addresses;
   final Receiver receiver;
+  private final HandshakeHandler handshakes;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
   private final Groups groupChannels;
@@ -129,9 +131,8 @@ public final class Endpoint {
         new MessageHandler(clock, listener, identity, channels, inbox, receipts, transmitter);
     // A receipt has only options, which the receiver applies for every kind.
     receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
-    HandshakeHandler handshakes =
-        new HandshakeHandler(
-            clock, random, identity, channels, outbox, handshaker, transmitter, receipts);
+    ResetHandler resets = new ResetHandler(clock, channels, outbox, handshaker, transmitter, receipts);
+ handshakes = new HandshakeHandler(clock, random, identity, channels, outbox, handshaker, transmitter, receipts, resets);
     receiver.setHandler(Packet.Kind.HANDSHAKE, handshakes);
     Resender resender = new Resender(store, clock, counters, policy, zones, timeouts, transmitter);
     scheduler =
@@ -162,6 +163,7 @@ public final class Endpoint {
             outbox,
             drafts,
             handshaker,
+            resets,
             scheduler,
             composer,
             network,
@@ -310,7 +312,8 @@ public final class Endpoint {
         policy.padsDirectDelivery()
             ? DirectSlots.createPadded(bytesPerSecond)
             : DirectSlots.UNPADDED,
-        new DirectSender(store, clock, random, zones, channels, outbox, receiver, packets, salts),
+        new DirectSender(
+            store, clock, random, zones, channels, outbox, receiver, handshakes, packets, salts),
         new DirectReceiver(
             carrier,
             zones,

@@ -22,6 +22,9 @@ abstract class EndpointPairFixture {
   /** The longest receipt delay, and an hourly exchange for each direction. */
   static final int RECEIPT_HOURS = 12 + 3;
 
+  /** The longest recovery of journal/models/recovery_model.py, and the trip of a message. */
+  static final int MAX_ROUND_TRIPS = 4;
+
   static final NetworkFile NETWORK = TestEndpoint.createNetworkBuilder().build();
 
   final SettableClock clock = new SettableClock();
@@ -56,6 +59,21 @@ abstract class EndpointPairFixture {
     assertThat(bob.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
     assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
     assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  /** Asserts that a new message arrives each way without waiting for any repeat. */
+  void assertRecoversWithin(int roundTripCount) {
+    alice.receiveTexts();
+    bob.receiveTexts();
+    clock.advanceSeconds(Packet.MAX_LEAD_SECONDS + 1);
+    alice.send("bob", "in time");
+    bob.send("alice", "in time");
+    for (int roundTrip = 0; roundTrip < roundTripCount; roundTrip++) {
+      bob.fetch(alice.takeEnvelopes());
+      alice.fetch(bob.takeEnvelopes());
+    }
+    assertThat(alice.receiveTexts()).containsOnlyOnce("in time");
+    assertThat(bob.receiveTexts()).containsOnlyOnce("in time");
   }
 
   /** Returns a second device that has restored a backup of {@code original}. */

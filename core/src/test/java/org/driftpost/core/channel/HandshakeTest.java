@@ -179,4 +179,20 @@ class HandshakeTest extends EndpointPairFixture {
 
     assertChannelWorks();
   }
+
+  @Test
+  void spentInvitationIsReportedInOneRoundByAnIssuerWithoutAFix() {
+    String uri = bob.getMessenger().createInvitation("alice");
+    alice.getMessenger().acceptInvitation("bob", uri);
+    TestEndpoint.exchangeDirectly(alice, bob);
+    bob.homeZone = -1;
+    int envelopeCount = bob.usedAddresses.size();
+    TestEndpoint carol = new TestEndpoint(clock, NETWORK, 3);
+    carol.getMessenger().acceptInvitation("bob", uri);
+
+    TestEndpoint.exchangeDirectly(carol, bob);
+
+    assertThat(carol.getContact("bob").problem()).isEqualTo(Contact.Problem.INVITATION_USED);
+    assertThat(bob.usedAddresses).hasSize(envelopeCount);
+  }
 }

@@ -97,7 +97,7 @@ class KeyUpdateTest extends EndpointPairFixture {
         network.run(12);
       }
       exchangeEnvelopes(72);
-      assertThat(alice.endpoint.channels.get("bob").session.generation)
+      assertThat(alice.endpoint.channels.get("bob").session.updateCount)
           .as("seed %d", seed)
           .isGreaterThanOrEqualTo(4);
       assertChannelWorks();

@@ -32,4 +32,11 @@ final class LossyNetwork {
       }
     }
   }
+
+  /** Delivers every envelope that is in flight, or has been. */
+  void deliverAll() {
+    for (TestEndpoint endpoint : endpoints) {
+      endpoint.fetch(inFlight);
+    }
+  }
 }

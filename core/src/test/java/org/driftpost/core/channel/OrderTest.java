@@ -80,19 +80,18 @@ class OrderTest extends EndpointPairFixture {
   }
 
   @Test
-  void streamsWhoseHandshakesArriveOutOfOrderAreShownAsWritten() {
+  void streamsWhoseResetsArriveOutOfOrderAreShownAsWritten() {
     List<List<byte[]>> batches = new ArrayList<>();
+    MemoryStorage backup = alice.storage.copy();
     for (int number = 1; number <= 4; number++) {
-      alice.restore(alice.storage.copy());
+      alice.restore(backup);
       batches.add(sendNumbers(number, number));
       clock.advanceSeconds(60);
     }
-    for (int number : new int[] {1, 3, 2, 4}) {
-      bob.fetch(batches.get(number - 1));
+    for (int number : new int[] {4, 1, 3, 2}) {
+      assertThat(bob.fetch(batches.get(number - 1))).as("a reset and a message").isEqualTo(2);
       bob.restart();
     }
-    exchangeEnvelopes(4);
-    TestEndpoint.exchangeDirectly(alice, bob);
 
     assertThat(describeConversation(bob, "alice")).containsExactly("1", "2", "3", "4");
   }

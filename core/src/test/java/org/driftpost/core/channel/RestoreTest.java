@@ -61,7 +61,7 @@ class RestoreTest extends EndpointPairFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void backupFromDuringARecoveryReusesNoAddressAndRecovers(boolean direct) {
+  void backupFromDuringARecoveryRecovers(boolean direct) {
     importChannel();
     bob.restore(bob.storage);
     assertThat(bob.takeEnvelopes()).isNotEmpty();
@@ -78,7 +78,6 @@ class RestoreTest extends EndpointPairFixture {
       exchangeEnvelopes(14);
     }
 
-    assertThat(bob.usedAddresses).doesNotHaveDuplicates();
     assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
     assertChannelWorks();
   }
@@ -168,10 +167,7 @@ class RestoreTest extends EndpointPairFixture {
     clock.advanceSeconds(DAY_SECONDS);
     assertThat(contact.fetch(staleInitiation)).isEqualTo(1);
     contact.fetch(initiation);
-    // Both disks use that day's first recovery address, which costs one repeat.
-    exchangeEnvelopes(12);
-    assertChannelWorks();
-    assertThat(contact.usedAddresses).doesNotHaveDuplicates();
+    assertRecoversWithin(MAX_ROUND_TRIPS);
   }
 
   @ParameterizedTest
@@ -183,6 +179,7 @@ class RestoreTest extends EndpointPairFixture {
     restored.restore(restored.storage);
     contact.fetch(restored.takeEnvelopes());
     restored.fetch(contact.takeEnvelopes());
+    clock.advanceSeconds(RECEIPT_HOURS * HOUR_SECONDS);
     assertThat(restored.takeEnvelopes()).as("the lost reply").isNotEmpty();
     clock.advanceSeconds(DAY_SECONDS);
     restored.restore(restored.storage);
@@ -322,13 +319,15 @@ class RestoreTest extends EndpointPairFixture {
         }
         network.run(random.nextInt(12));
       }
-      // Late repeats must not keep the rekeying going.
-      network.run(12 * 24);
-      exchangeEnvelopes(5 * 24);
-
+      network.deliverAll();
+      // A lost reset waits for its repeat.
+      clock.advanceSeconds(2 * DAY_SECONDS);
+      assertRecoversWithin(MAX_ROUND_TRIPS);
       assertThat(alice.deliveredIds).as("seed %d", seed).doesNotHaveDuplicates();
       assertThat(bob.deliveredIds).as("seed %d", seed).doesNotHaveDuplicates();
-      assertChannelWorks();
+      exchangeEnvelopes(RECEIPT_HOURS);
+      assertThat(alice.getOutboxStates()).as("seed %d", seed).endsWith(SentMessage.State.DELIVERED);
+      assertThat(bob.getOutboxStates()).as("seed %d", seed).endsWith(SentMessage.State.DELIVERED);
     }
   }
 }

@@ -1,12 +1,12 @@
 package org.driftpost.core.channel.address;
 
+import org.driftpost.core.channel.state.Session;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
-import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
@@ -44,6 +44,10 @@ final class AddressRanking {
   private static final double ENDED_FACTOR = 0.1;
 
   private static final double UNEXPECTED_PROBABILITY = 1e-5;
+
+  /** For each address of a recovery chain: about one restore a year, on which all traffic waits. */
+  private static final double RESET_PROBABILITY = 2e-3;
+
   private static final int BUCKET_SHIFT = 20;
 
   /** No value exceeds 1. */
@@ -82,7 +86,9 @@ final class AddressRanking {
       index = gaps ? window.findGapBelow(index) : index + 1;
       float distance = 1 + decay * count;
       value = firstValue / (distance * distance * distance);
-      return index >= 0 && index < SendChain.MAX_INDEX_COUNT;
+      return index >= 0
+          && index
+              < (window.isReusable() ? SendChain.RECOVERY_INDEX_COUNT : SendChain.MAX_INDEX_COUNT);
     }
 
     /** The leading bits of a positive float are its logarithm, in steps of about 9%. */
@@ -155,7 +161,12 @@ final class AddressRanking {
     double rate = Math.max(chain.channel.envelopeRate, knownCount);
     double probability = (rate + ACTIVE_PRIOR) / (rate + TOTAL_PRIOR);
     double decay = MIN_DECAY + IDLE_DECAY / (rate + DECAY_PRIOR);
-    if (isUnexpected(window)) {
+    if (window.isReusable()) {
+      boolean awaitsAnswer =
+          chain.channel.session.findHandshake(ReceiveChain.Kind.RECOVERY) != null;
+      probability = awaitsAnswer ? 1.0 / SendChain.RECOVERY_INDEX_COUNT : RESET_PROBABILITY;
+      decay = 0;
+    } else if (isUnexpected(window)) {
       probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
       decay = 1;
     } else if (!byTraffic) {
@@ -168,17 +179,16 @@ final class AddressRanking {
   }
 
   /**
-   * Returns whether only a restore or a reused invitation can add an envelope to {@code window}.
+   * Returns whether only a wrong clock or a reused invitation can add an envelope to {@code
+   * window}.
    */
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;
-    return window.isComplete()
-        || (chain.kind == ReceiveChain.Kind.PAIR
+ return window.isComplete() || (chain.kind == ReceiveChain.Kind.PAIR
             && session.rootKey != null
             && session.findHandshake(ReceiveChain.Kind.INVITATION) == null)
-        || (chain.kind == ReceiveChain.Kind.RECOVERY
-            && session.findHandshake(ReceiveChain.Kind.RECOVERY) == null)
+        
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 
@@ -206,13 +216,17 @@ final class AddressRanking {
     // A bucket queue: values only fall, and their order within a bucket does not matter.
     @Nullable Cursor[] buckets = new Cursor[BUCKET_COUNT];
     cursors.forEach(cursor -> enqueue(cursor, buckets));
-    for (int bucket = BUCKET_COUNT - 1; bucket >= 0 && list.size < rankedCount; ) {
+    for (int bucket = BUCKET_COUNT - 1; bucket >= 0; ) {
       Cursor cursor = buckets[bucket];
       if (cursor == null) {
         bucket--;
         continue;
       }
       buckets[bucket] = cursor.next;
+      if (list.size >= rankedCount) {
+        appendMinimum(cursor, list);
+        continue;
+      }
       if (list.size < testedCount) {
         cursor.window.testedStart = Math.min(cursor.window.testedStart, cursor.index);
         cursor.window.testedEnd = Math.max(cursor.window.testedEnd, cursor.index + 1);
@@ -221,15 +235,20 @@ final class AddressRanking {
         enqueue(cursor, buckets);
       }
     }
-    long[] buffer = new long[Math.max(2, rankedCount)];
-    for (Cursor cursor : cursors) {
-      // A second address lets a rarely tested window survive the loss of its first envelope.
-      if (cursor.count == 0 && append(cursor, list) && !isUnexpected(cursor.window)) {
-        append(cursor, list);
-      }
-      computeAddresses(cursor, list, buffer);
-    }
+    long[] buffer = new long[Math.max(SendChain.RECOVERY_INDEX_COUNT, rankedCount)];
+    cursors.forEach(cursor -> computeAddresses(cursor, list, buffer));
     return list;
+  }
+
+  /** A second address lets a rarely tested window survive the loss of its first envelope. */
+  private static void appendMinimum(Cursor cursor, AddressList list) {
+    int minCount =
+        cursor.window.isReusable()
+            ? SendChain.RECOVERY_INDEX_COUNT
+            : cursor.count > 0 || isUnexpected(cursor.window) ? 1 : 2;
+    for (boolean hasNext = true; hasNext && cursor.count < minCount; ) {
+      hasNext = append(cursor, list);
+    }
   }
 
   private static void enqueue(Cursor cursor, @Nullable Cursor[] buckets) {

@@ -169,7 +169,7 @@ public final class AddressTable {
 
   /** Adds the outstanding indexes around {@code index} to every test until the next ranking. */
   public void extendTestedRange(ReceiveWindow window, int index) {
-    if (rankingPeriod < 0 || following.size > SendChain.MAX_INDEX_COUNT) {
+    if (rankingPeriod < 0 || window.isReusable() || following.size > SendChain.MAX_INDEX_COUNT) {
       return;
     }
     int count = Math.min(MAX_FOLLOWING_COUNT, getBudget(Role.PHONE) / channels.getAll().size() + 1);

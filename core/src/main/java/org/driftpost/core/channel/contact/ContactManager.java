@@ -7,6 +7,7 @@ import org.driftpost.core.channel.mailbox.Drafts;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.MessageComposer;
+import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -15,12 +16,10 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
-import org.driftpost.core.channel.state.RestoreState;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
@@ -43,6 +42,7 @@ public final class ContactManager {
   private final Outbox outbox;
   private final Drafts drafts;
   private final Handshaker handshaker;
+  private final ResetHandler resets;
   private final Scheduler scheduler;
   private final MessageComposer composer;
   private final NetworkFile network;
@@ -58,6 +58,7 @@ public final class ContactManager {
       Outbox outbox,
       Drafts drafts,
       Handshaker handshaker,
+      ResetHandler resets,
       Scheduler scheduler,
       MessageComposer composer,
       NetworkFile network,
@@ -71,6 +72,7 @@ public final class ContactManager {
     this.outbox = outbox;
     this.drafts = drafts;
     this.handshaker = handshaker;
+    this.resets = resets;
     this.scheduler = scheduler;
     this.composer = composer;
     this.network = network;
@@ -231,7 +233,7 @@ public final class ContactManager {
   void confirm(Channel channel) {
     prepareHandshake();
     Session session = channel.session;
-    RestoreState restores = session.restores;
+
     if (channel.referral != null) {
       acceptReferral(channel, channel.referral);
     } else if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
@@ -242,16 +244,10 @@ public final class ContactManager {
         && channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
       pairs.connect(channel, channel.restriction.staticKey(), channel.restriction.zone());
     } else if (session.getState() == Session.State.SUPERSEDED) {
-      handshaker.startInstance(session);
+      handshaker.startGeneration(session);
       handshaker.startRecovery(session);
-    } else if (restores.awaitsConfirmation && channel.isOpen()) {
-      restores.awaitsConfirmation = false;
-      if (Zones.getHome(restores.unconfirmedZones) != Zones.NONE) {
-        channel.zones.peer = restores.unconfirmedZones;
-      }
-      session.recoveryKeys.fallBackTo(session.recoveryKeys.acceptRoot());
-      outbox.withdrawEnvelopes(channel);
-      handshaker.startRecovery(session, restores.unconfirmedSessionId, Initiation.UNKNOWN_INSTANCE);
+    } else if (session.recovery.awaitsDecision() && channel.isOpen()) {
+      resets.confirmReset(session);
     } else {
       throw createNothingPending(channel);
     }
@@ -269,14 +265,14 @@ public final class ContactManager {
       declineDevice(channel, channel.restriction);
       return;
     }
-    if (channel.referral == null && !channel.session.restores.awaitsConfirmation) {
+    if (channel.referral == null && !channel.session.recovery.awaitsDecision()) {
       throw createNothingPending(channel);
     }
     store.requireSpace(0);
     if (channel.referral != null) {
       channel.referral = null;
     } else {
-      channel.session.restores.awaitsConfirmation = false;
+      channel.session.recovery.endDecision();
     }
     channels.markRekeyed(channel);
     channels.requestResendScan(channel);
@@ -348,6 +344,7 @@ public final class ContactManager {
             Zones.getHome(channel.zones.announced),
             handshaker.getFirstEpoch());
     handshaker.awaitInitiation(channel.session, invitation);
+    channel.session.recovery.markOriginal();
     channels.save(channel);
     return invitation.toUri();
   }

@@ -61,7 +61,7 @@ final class ContactViews {
         channel.introducerId,
         findProblem(channel),
         reporterId == 0 ? null : findName(reporterId, ""),
-        channel.session.restores.peerRestoreNoticeSeconds,
+        channel.session.recovery.getPeerRestoreNoticeSeconds(),
         channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
         ContactManager.hasInvitation(channel),
         channel.replacedKeyHashes.length > 0 && !channel.removed,
@@ -137,7 +137,7 @@ final class ContactViews {
           ? Contact.Problem.SUPERSEDED
           : Contact.Problem.INVITATION_USED;
     }
-    if (session.restores.awaitsConfirmation) {
+    if (session.recovery.awaitsDecision()) {
       return Contact.Problem.RESTORE_UNCONFIRMED;
     }
     return channel.isUnansweredSince(clock.getConfirmedSeconds() - UNANSWERED_SECONDS)

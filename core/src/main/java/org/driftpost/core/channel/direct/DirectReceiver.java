@@ -18,6 +18,8 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.UsedInvitation;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.DirectRecords;
@@ -95,8 +97,12 @@ public final class DirectReceiver {
     ReceiveChain chain = match.window().chain;
     Packet packet = packets.createPacket(chain.channel, Packet.Kind.RECEIPT);
     packet.replyRequested = false;
-    // On a handshake's chain the answer proves the key and tells nothing else.
+    // On a handshake's chain the answer proves the key, and names who has used an invitation.
     packet.hasStatus = chain.kind.carriesMessages();
+    UsedInvitation used = chain.channel.session.usedInvitation;
+    if (chain.kind == ReceiveChain.Kind.INVITATION && used != null) {
+      packet.acknowledgments = new int[] {(int) used.sessionId()};
+    }
     if (RECORD_OVERHEAD_BYTES + packet.getEncodedBytes() > maxBytes) {
       return null;
     }
@@ -208,7 +214,10 @@ public final class DirectReceiver {
    * A restored node takes messages once the contact knows of the restore, and can prove them new.
    */
   private static boolean isAnswerable(ReceiveChain chain) {
-    return !chain.kind.carriesMessages() || !chain.channel.session.restores.isCatchingUp();
+    Session session = chain.channel.session;
+    return !chain.kind.carriesMessages()
+        || !session.recovery.isCatchingUp()
+        || session.sendsOn(chain.sessionId);
   }
 
   private @Nullable Match findMatch(int entry) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
+import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.PacketBuilder;
 import org.driftpost.core.channel.protocol.Receiver;
 import org.driftpost.core.channel.state.Channel;
@@ -15,6 +16,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.Transmission;
@@ -39,6 +41,7 @@ public final class DirectSender {
   private final Channels channels;
   private final Outbox outbox;
   private final Receiver receiver;
+  private final HandshakeHandler handshakes;
   private final PacketBuilder packets;
   private final DirectSalts salts;
   private final List<DirectOffer> offers = new ArrayList<>(ENTRY_COUNT);
@@ -54,6 +57,7 @@ public final class DirectSender {
       Channels channels,
       Outbox outbox,
       Receiver receiver,
+      HandshakeHandler handshakes,
       PacketBuilder packets,
       DirectSalts salts) {
     this.store = store;
@@ -63,6 +67,7 @@ public final class DirectSender {
     this.channels = channels;
     this.outbox = outbox;
     this.receiver = receiver;
+    this.handshakes = handshakes;
     this.packets = packets;
     this.salts = salts;
   }
@@ -132,6 +137,15 @@ public final class DirectSender {
 
   private boolean applyReceipts(DirectOffer offer, Packet packet) {
     Channel channel = offer.session.channel;
+    if (offer.handshake != null
+        && offer.handshake.kind == ReceiveChain.Kind.INVITATION
+        && packet.acknowledgments.length > 0
+        && packet.acknowledgments[0] != (int) offer.handshake.sessionId
+        && store.reserveSpace(0)) {
+      handshakes.rejectInvitation(offer.session);
+      channels.save(channel);
+      return true;
+    }
     if (offer.unsent == null) {
       offer.unsent =
           offer.handshake == null ? new ArrayDeque<>(channel.pendingMessages) : new ArrayDeque<>();

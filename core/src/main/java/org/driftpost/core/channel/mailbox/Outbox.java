@@ -219,11 +219,12 @@ public final class Outbox {
    */
   public void startOverIfUnsent(OutboxEntry entry) {
     Transmission transmission = entry.getTransmission();
-    if (!transmission.loaded && !entry.hasAnyFlag(OutboxEntry.LEFT)) {
+    if ((!transmission.loaded || transmission.getEnvelopeCount() == 0)
+        && !entry.hasAnyFlag(OutboxEntry.LEFT)) {
       if (!entry.channel.session.sendsOn(transmission.sessionId)) {
         withdrawEnvelopes(entry);
       }
-      transmission.recipientInstance = entry.channel.session.restores.peerInstance;
+      transmission.recipientInstance = entry.channel.session.getPeerInstance();
     }
   }
 
@@ -233,6 +234,13 @@ public final class Outbox {
       carrier.removeOwnEnvelope(obsoleteAddresses.get(i));
     }
     obsoleteAddresses.release();
+  }
+
+  /** Stages that each pending message may have left, as it may have after a backup was taken. */
+  public void markAllSent() {
+    entries
+        .select(entry -> entry.transmission != null)
+        .forEach(entry -> setFlags(entry, OutboxEntry.SENT));
   }
 
   public void handleEnvelopeSent(long address) {

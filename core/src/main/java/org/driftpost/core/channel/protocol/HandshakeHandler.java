@@ -1,8 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
@@ -12,12 +10,10 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.RestoreState;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
 import org.driftpost.core.channel.state.UsedInvitation;
-import org.driftpost.core.channel.wire.DeviceStatus;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
@@ -27,19 +23,14 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the response to each Noise message; docs/protocol/channels.md has the rules as a table.
- */
+/** Chooses the response to each Noise message, and passes resets on. */
 public final class HandshakeHandler implements PacketHandler {
   /** How long an inviter tells further holders of a used invitation so. */
   private static final int REUSE_REPORT_EPOCHS = 30;
 
-  private static final int FIRST_REPEAT_SECONDS = 6 * Epochs.HOUR_SECONDS;
-
-  /** An authentic message 1, with the Noise state that has read it. */
-  private record Opened(long sessionId, NoiseHandshake noise, Initiation initiation) {}
+  /** Bounds the envelopes with which the holders of a used invitation can fill the store. */
+  private static final int MAX_REPORTS_PER_EPOCH = 8;
 
   private final NodeClock clock;
   private final RandomSource random;
@@ -49,6 +40,7 @@ public final class HandshakeHandler implements PacketHandler {
   private final Handshaker handshaker;
   private final Transmitter transmitter;
   private final Receipts receipts;
+  private final ResetHandler resets;
 
   public HandshakeHandler(
       NodeClock clock,
@@ -58,7 +50,8 @@ public final class HandshakeHandler implements PacketHandler {
       Outbox outbox,
       Handshaker handshaker,
       Transmitter transmitter,
-      Receipts receipts) {
+      Receipts receipts,
+      ResetHandler resets) {
     this.clock = clock;
     this.random = random;
     this.identity = identity;
@@ -67,6 +60,7 @@ public final class HandshakeHandler implements PacketHandler {
     this.handshaker = handshaker;
     this.transmitter = transmitter;
     this.receipts = receipts;
+    this.resets = resets;
   }
 
   @Override
@@ -81,7 +75,8 @@ public final class HandshakeHandler implements PacketHandler {
     }
     boolean applied =
         switch (chain.kind) {
-          case INVITATION, RECOVERY -> handleInitiation(chain, packet);
+          case INVITATION -> handleInitiation(chain, packet);
+          case RECOVERY -> resets.handleReset(session, packet);
           case REPLY -> handleReply(chain, packet);
           case REJECTION -> handleRejection(session, packet);
           case EARLY, FINAL, LIST, PAIR -> false;
@@ -97,59 +92,46 @@ public final class HandshakeHandler implements PacketHandler {
       handshaker.queueHandshake(session, reply);
       return true;
     }
-    if (isObsolete(session, sessionId)) {
-      return false;
-    }
-    return chain.kind == ReceiveChain.Kind.RECOVERY
-        ? handleRecovery(session, packet)
-        : handleFirstInitiation(chain, packet);
-  }
-
-  /**
-   * Returns whether the contact has stopped waiting for an answer. This node's answer is no proof:
-   * it may have been lost, and then abandoned for a recovery.
-   */
-  private static boolean isObsolete(Session session, long sessionId) {
-    ReceiveChain early = session.findReceiveChain(ReceiveChain.Kind.EARLY, sessionId);
-    return early != null
-        ? early.hasEnded()
-        : session.findReceiveChain(ReceiveChain.Kind.FINAL, sessionId) != null;
-  }
-
-  private boolean handleFirstInitiation(ReceiveChain chain, Packet packet) {
-    Session session = chain.channel.session;
     byte[] secret = session.invitationSecret;
     if (secret == null) {
       reportReuse(session, packet);
       return false;
     }
-    Opened opened =
-        openInitiation(
-            session, packet, HandshakeKeys.selectInvitationPresharedKey(secret, packet.body));
-    if (opened == null) {
+    NoiseHandshake noise =
+        HandshakeKeys.createResponder(
+            session,
+            random.nextBytes(Fields.KEY_BYTES),
+            HandshakeKeys.selectInvitationPresharedKey(secret, packet.body));
+    byte[] payload = noise.readMessage(packet.body);
+    byte[] expectedKey = StaticKeys.getPeerKey(session);
+    if (payload == null
+        || payload.length < Initiation.ENCODED_BYTES
+        || (expectedKey != null && !Arrays.equals(expectedKey, noise.getRemoteStaticKey()))) {
       return false;
     }
-    listenOnEarlyChain(session, opened);
+    Initiation initiation = Initiation.decode(payload);
+    session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
+    channels.markRekeyed(session.channel);
     // Release 0.1.0 let two nodes accept each other's invitations for one channel.
     PendingHandshake crossed = session.findHandshake(ReceiveChain.Kind.INVITATION);
-    if (crossed != null && StaticKeys.hasLowerKey(session, opened.noise().getRemoteStaticKey())) {
+    if (crossed != null && StaticKeys.hasLowerKey(session, noise.getRemoteStaticKey())) {
       handshaker.queueHandshake(session, crossed);
       return true;
     }
-    session.peerStaticKey = opened.noise().getRemoteStaticKey();
+    session.peerStaticKey = noise.getRemoteStaticKey();
     session.invitationSecret = null;
     session.usedInvitation =
-        new UsedInvitation(
-            opened.sessionId(), new SendChain(Invitation.createRejectionChain(secret)));
+        new UsedInvitation(sessionId, new SendChain(Invitation.createRejectionChain(secret)));
     chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + REUSE_REPORT_EPOCHS);
     identity.requestErasure();
-    HandshakeKeys.setRootKey(session, opened.initiation().earlySecret(), false);
-    if (session.invitationRestored) {
+    HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
+    session.recovery.handleFirstHandshake(clock.getNowSeconds());
+    if (session.recovery.isCatchingUp()) {
       // Before the restore, this node may have answered the message with another ephemeral key.
       session.handshakes.clear();
       handshaker.startRecovery(session);
     } else {
-      handshaker.answerInitiation(session, opened.sessionId(), opened.noise(), opened.initiation());
+      handshaker.answerInitiation(session, sessionId, noise, initiation);
     }
     return true;
   }
@@ -157,126 +139,57 @@ public final class HandshakeHandler implements PacketHandler {
   private void reportReuse(Session session, Packet packet) {
     UsedInvitation used = session.usedInvitation;
     long sessionId = HandshakeKeys.getSessionId(packet.body);
-    int zone = Zones.getHome(packet.senderZones);
-    if (used != null && used.sessionId() != sessionId && zone != Zones.NONE) {
-      transmitter.sendRejection(session.channel, used.rejectionChain(), zone, sessionId);
+    int epoch = Epochs.getEpoch(clock.getNowSeconds());
+    if (used != null
+        && used.sessionId() != sessionId
+        && used.rejectionChain().getEpochCount(epoch) < MAX_REPORTS_PER_EPOCH) {
+      transmitter.sendToSender(
+          session.channel,
+          used.rejectionChain(),
+          packet.senderZones,
+          Pack.longToBigEndian(sessionId));
     }
   }
 
   private boolean handleRejection(Session session, Packet packet) {
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
-    if (pending != null
-        && session.getState() == Session.State.INITIATED
-        && Arrays.equals(packet.body, Pack.longToBigEndian(pending.sessionId))) {
-      stop(session, Session.State.REJECTED);
-      session.receiveChains.clear();
-      session.channel.pendingMessages.forEach(entry -> outbox.finish(entry, OutboxEntry.REFUSED));
+    if (pending != null && Arrays.equals(packet.body, Pack.longToBigEndian(pending.sessionId))) {
+      rejectInvitation(session);
     }
     // Another holder of the invitation may be the addressee, and needs its copy.
     return false;
   }
 
-  private boolean handleRecovery(Session session, Packet packet) {
-    for (int index = 0; index < session.recoveryKeys.getCount(); index++) {
-      Opened opened =
-          openInitiation(
-              session, packet, session.recoveryKeys.getPresharedKey(index, session.getRootKey()));
-      if (opened != null) {
-        return respondToRecovery(session, opened, index, Epochs.getEpoch(packet.sealedSeconds));
-      }
-    }
-    RestoreState restores = session.restores;
-    long sessionId = HandshakeKeys.getSessionId(packet.body);
-    if (restores.unconfirmedSessionId != sessionId) {
-      restores.unconfirmedSessionId = sessionId;
-      restores.unconfirmedZones = packet.senderZones;
-      restores.awaitsConfirmation = true;
-      channels.markChanged(session.channel);
-    }
-    return false;
-  }
-
-  /**
-   * Answers only a message 1 that names this node's pending one, which proves that its sender ran
-   * after that one began. Any other may predate a restore of either side.
-   */
-  private boolean respondToRecovery(Session session, Opened opened, int keyIndex, int sealedEpoch) {
-    Initiation initiation = opened.initiation();
-    RestoreState restores = session.restores;
-    int instance = initiation.status().instance();
-    if (restores.isRetired(instance)) {
-      return false;
-    }
-    if (restores.mustYieldTo(initiation.addressedInstance(), clock.getConfirmedSeconds())) {
-      stop(session, Session.State.SUPERSEDED);
-      return false;
-    }
-    listenOnEarlyChain(session, opened);
-    boolean usesOlderKey = session.recoveryKeys.fallBackTo(keyIndex);
-    PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.RECOVERY);
-    if (pending != null && pending.sessionId == initiation.supersededSessionId()) {
-      ReceiveChain replyChain =
-          session.findReceiveChain(ReceiveChain.Kind.REPLY, pending.sessionId);
-      if (replyChain != null) {
-        session.endChainsBefore(replyChain, sealedEpoch);
-      }
-      restores.handleProofOfLife(instance, pending.newestPeerInstance);
-      identity.requestErasure();
-      handshaker.answerInitiation(session, opened.sessionId(), opened.noise(), initiation);
-    } else if (pending == null
-        || usesOlderKey
-        || (StaticKeys.hasLowerKey(session, opened.noise().getRemoteStaticKey())
-            && Initiation.decode(HandshakeKeys.getPayload(pending)).supersededSessionId()
-                != opened.sessionId())) {
-      handshaker.startRecovery(session, opened.sessionId(), instance);
-      sendResponseNow(session);
-    } else {
-      handshaker.queueHandshake(session, pending);
-    }
-    return true;
-  }
-
-  /**
-   * A direct exchange may end the handshake at once, and the earlier device must hear of it too.
-   */
-  private void sendResponseNow(Session session) {
-    PendingHandshake response =
-        Objects.requireNonNull(session.findHandshake(ReceiveChain.Kind.RECOVERY));
-    if (transmitter.sendHandshake(session.channel, response)) {
-      response.dueSeconds = clock.getNowSeconds() + FIRST_REPEAT_SECONDS;
+  /** Ends the first handshake, because someone else has used its invitation. */
+  public void rejectInvitation(Session session) {
+    if (session.getState() == Session.State.INITIATED) {
+      handshaker.stopSession(session, Session.State.REJECTED, outbox);
+      session.receiveChains.clear();
+      session.channel.pendingMessages.forEach(entry -> outbox.finish(entry, OutboxEntry.REFUSED));
     }
   }
 
   private boolean handleReply(ReceiveChain chain, Packet packet) {
     Session session = chain.channel.session;
+    PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
     // Without a pending handshake it is a repeat: the contact awaits a packet on the final chain.
     boolean applied =
-        session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
-    for (PendingHandshake handshake : session.handshakes) {
-      if (handshake.kind != ReceiveChain.Kind.REPLY && handshake.sessionId == chain.sessionId) {
-        applied = completeHandshake(chain, handshake, packet);
-        break;
-      }
-    }
+        pending != null && pending.sessionId == chain.sessionId
+            ? completeHandshake(session, pending, packet)
+            : session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
     if (applied) {
       receipts.requestReply(chain.channel);
     }
     return applied;
   }
 
-  private boolean completeHandshake(
-      ReceiveChain replyChain, PendingHandshake handshake, Packet packet) {
-    Session session = replyChain.channel.session;
+  private boolean completeHandshake(Session session, PendingHandshake handshake, Packet packet) {
     NoiseHandshake noise = HandshakeKeys.createInitiator(session, handshake.initiatorSecrets);
     byte[] initiation = HandshakeKeys.getPayload(handshake);
     noise.writeMessage(initiation);
-    byte[] payload = noise.readMessage(packet.body);
-    if (payload == null) {
+    if (noise.readMessage(packet.body) == null) {
       return false;
     }
-    DeviceStatus status = DeviceStatus.decode(ByteBuffer.wrap(payload));
-    applyStatus(session, status);
-    session.restores.handleProofOfLife(status.instance(), handshake.newestPeerInstance);
     session.handshakes.remove(handshake);
     session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
     PendingHandshake recovery = session.findHandshake(ReceiveChain.Kind.RECOVERY);
@@ -292,48 +205,8 @@ public final class HandshakeHandler implements PacketHandler {
           noise.splitKeys(),
           Initiation.decode(initiation).firstEpoch());
     }
-    if (handshake.kind == ReceiveChain.Kind.RECOVERY) {
-      session.endChainsBefore(replyChain, Epochs.getEpoch(packet.sealedSeconds));
-    }
     session.invitationSecret = null;
     identity.requestErasure();
     return true;
-  }
-
-  /** Returns null unless the contact's static key wrote the message with {@code presharedKey}. */
-  private @Nullable Opened openInitiation(Session session, Packet packet, byte[] presharedKey) {
-    NoiseHandshake noise =
-        HandshakeKeys.createResponder(session, random.nextBytes(Fields.KEY_BYTES), presharedKey);
-    byte[] payload = noise.readMessage(packet.body);
-    if (payload == null || payload.length < Initiation.VERSION_1_BYTES) {
-      return null;
-    }
-    byte[] expectedKey = StaticKeys.getPeerKey(session);
-    return expectedKey == null || Arrays.equals(expectedKey, noise.getRemoteStaticKey())
-        ? new Opened(HandshakeKeys.getSessionId(packet.body), noise, Initiation.decode(payload))
-        : null;
-  }
-
-  private void listenOnEarlyChain(Session session, Opened opened) {
-    applyStatus(session, opened.initiation().status());
-    session.addReceiveChain(
-        ReceiveChain.Kind.EARLY, opened.sessionId(), opened.initiation().createEarlyChain());
-    channels.markRekeyed(session.channel);
-  }
-
-  private void applyStatus(Session session, DeviceStatus status) {
-    if (status.instance() != session.restores.peerInstance) {
-      // The earlier device can open these, and they are sealed again for the new one.
-      outbox.withdrawEnvelopes(session.channel);
-      channels.requestResendScan(session.channel);
-    }
-    session.restores.addPeerStatus(status, clock.getNowSeconds());
-    session.channel.receiveOrder.markWritten(status.stream(), status.lastSequence());
-  }
-
-  private void stop(Session session, Session.State state) {
-    session.enter(state);
-    outbox.withdrawEnvelopes(session.channel);
-    channels.markRekeyed(session.channel);
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.Objects;
+import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.Identity;
@@ -8,21 +10,24 @@ import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.SendOrder;
 import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.wire.DeviceStatus;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
+import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 
 /**
- * The steps of a channel's Noise IKpsk1 handshakes, from an invitation or from a recovery key.
- * {@link HandshakeHandler} chooses among them. The caller reserves space and saves the channel.
+ * The steps that key a session: its first Noise IKpsk1 handshake, and its resets. {@link
+ * HandshakeHandler} and {@link ResetHandler} choose among them. The caller reserves space and saves
+ * the channel.
  */
 public final class Handshaker {
   private final NodeClock clock;
@@ -60,63 +65,118 @@ public final class Handshaker {
     session.channel.zones.peer = Zones.pack(invitation.zone(), -1);
     session.addReceiveChain(
         ReceiveChain.Kind.REJECTION, 0, Invitation.createRejectionChain(invitation.secret()));
-    Initiation initiation = createInitiation(session, 0, Initiation.UNKNOWN_INSTANCE);
-    initiate(
+    Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch());
+    byte[] secrets =
+        org.bouncycastle.util.Arrays.concatenate(
+            random.nextBytes(Fields.KEY_BYTES),
+            HandshakeKeys.deriveInvitationPresharedKey(invitation.secret()),
+            initiation.encode());
+    byte[] message =
+        HandshakeKeys.createInitiator(session, secrets).writeMessage(initiation.encode());
+    long sessionId = HandshakeKeys.getSessionId(message);
+    SendChain chain = new SendChain(invitation.createKeyChain());
+    queueHandshake(
         session,
-        ReceiveChain.Kind.INVITATION,
-        HandshakeKeys.deriveInvitationPresharedKey(invitation.secret()),
-        new SendChain(invitation.createKeyChain()),
-        initiation);
+        new PendingHandshake(ReceiveChain.Kind.INVITATION, sessionId, chain, message, secrets));
+    enterEarlyState(session, sessionId, initiation.createEarlyChain());
+    session.addReceiveChain(ReceiveChain.Kind.REPLY, sessionId, initiation.createReplyChain());
+    session.recovery.markOriginal();
+    session.recovery.handleFirstHandshake(clock.getNowSeconds());
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), true);
   }
 
   /** Keys a channel from a secret that both sides agreed on in {@code epoch}. */
   public void importSecret(Session session, byte[] secret, boolean initiator, int epoch) {
     long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
-    byte[] forward = Kdf.derive(secret, "driftpost import initiator");
-    byte[] backward = Kdf.derive(secret, "driftpost import responder");
     HandshakeKeys.setRootKey(session, secret, initiator);
-    byte[][] keys = initiator ? new byte[][] {forward, backward} : new byte[][] {backward, forward};
-    enterFinalState(session, Session.State.ESTABLISHED, sessionId, keys, epoch);
-  }
-
-  /** Makes this node a new instance of its end, whose counters may have been rolled back. */
-  public void startInstance(Session session) {
-    session.restores.startInstance(random);
-    session.recoveryKeys.acceptRoot();
-    if (session.recoverySendChain != null) {
-      // No handshake replaces this chain, so its envelopes wait for the next epoch's addresses.
-      session.recoverySendChain.exhaustCountedSpaces();
-    }
-    session.channel.sendOrder.startStream(Generations.drawNext(0, clock.getNowSeconds(), random));
-  }
-
-  /** Abandons the send chain, whose addresses may have been used, and starts a new handshake. */
-  public void startRecovery(Session session) {
-    startRecovery(session, 0, Initiation.UNKNOWN_INSTANCE);
-  }
-
-  /** The same, in response to the handshake {@code supersededSessionId} of the contact. */
-  public void startRecovery(Session session, long supersededSessionId, int addressedInstance) {
-    byte[] rootKey = session.getRootKey();
-    session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
-    if (session.recoverySendChain == null) {
-      session.recoverySendChain =
-          new SendChain(HandshakeKeys.createRecoveryChain(rootKey, session.firstInitiator));
-    }
-    initiate(
+    enterFinalState(
         session,
-        ReceiveChain.Kind.RECOVERY,
-        session.recoveryKeys.getCurrentPresharedKey(rootKey),
-        session.recoverySendChain,
-        createInitiation(session, supersededSessionId, addressedInstance));
+        Session.State.ESTABLISHED,
+        sessionId,
+        HandshakeKeys.splitSecret(session, secret),
+        epoch);
+  }
+
+  /** Follows a restore, which may have rolled every counter back. */
+  public void startGeneration(Session session) {
+    SendOrder order = session.channel.sendOrder;
+    long stored = Math.max(order.stream, session.recovery.getOwnId().generation());
+    long generation = Generations.drawNext(stored, clock.getNowSeconds(), random);
+    session.recovery.startGeneration(generation);
+    session.recoveryKeys.acceptRoot();
+    order.startStream(generation);
+  }
+
+  /** Abandons the send chain, and repeats a reset with a new share until the contact answers. */
+  public void startRecovery(Session session) {
+    byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
+    session.recovery.startReset(clock.getNowSeconds());
+    // The contact lacks the root key until the first handshake has reached it.
+    session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
+    Reset reset = queueReset(session, Reset.Type.REQUEST, privateKey, getFirstEpoch());
+    enterEarlyState(
+        session,
+        HandshakeKeys.getSessionId(reset.publicKey()),
+        HandshakeKeys.createOwnResetChain(session, privateKey, reset.firstEpoch()));
+  }
+
+  /**
+   * Combines the share of {@code peer} with the pending one, or else a new one. Returns false if
+   * the session already has these keys.
+   */
+  boolean answerReset(Session session, Reset peer) {
+    if (session.findHandshake(ReceiveChain.Kind.RECOVERY) == null) {
+      startRecovery(session);
+    }
+    PendingHandshake pending =
+        Objects.requireNonNull(session.findHandshake(ReceiveChain.Kind.RECOVERY));
+    byte[] secret =
+        HandshakeKeys.deriveResetSecret(session, pending.initiatorSecrets, peer.publicKey());
+    long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
+    if (session.sendsOn(sessionId)) {
+      return false;
+    }
+    int ownEpoch = Objects.requireNonNull(Reset.decode(pending.message)).firstEpoch();
+    session.handshakes.clear();
+    session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
+    queueReset(session, Reset.Type.ANSWER, pending.initiatorSecrets, ownEpoch);
+    enterFinalState(
+        session,
+        Session.State.ANSWERED,
+        sessionId,
+        HandshakeKeys.splitSecret(session, secret),
+        Math.min(ownEpoch, peer.firstEpoch()));
+    identity.requestErasure();
+    return true;
+  }
+
+  Reset createReset(Session session, Reset.Type type, byte[] publicKey, int firstEpoch) {
+    SendOrder order = session.channel.sendOrder;
+    return new Reset(
+        type,
+        session.recovery.getOwnId(),
+        session.recovery.getPeerId(),
+        publicKey,
+        firstEpoch,
+        order.stream,
+        order.getWireSequence(order.stream, order.lastSequence));
+  }
+
+  private Reset queueReset(Session session, Reset.Type type, byte[] privateKey, int firstEpoch) {
+    Reset reset = createReset(session, type, X25519.generatePublicKey(privateKey), firstEpoch);
+    byte[] body = reset.encode(session.recoveryKeys.getCurrentKey(session.getRootKey()));
+    queueHandshake(
+        session,
+        new PendingHandshake(
+            ReceiveChain.Kind.RECOVERY, 0, session.getRecoverySendChain(), body, privateKey));
+    return reset;
   }
 
   /** Abandons this node's handshakes, and queues message 2. */
   void answerInitiation(
       Session session, long sessionId, NoiseHandshake noise, Initiation initiation) {
     session.handshakes.clear();
-    byte[] message = noise.writeMessage(getStatus(session).encode());
+    byte[] message = noise.writeMessage(new byte[0]);
     enterFinalState(
         session, Session.State.ANSWERED, sessionId, noise.splitKeys(), initiation.firstEpoch());
     SendChain replyChain = new SendChain(initiation.createReplyChain());
@@ -131,7 +191,7 @@ public final class Handshaker {
     session.enter(state, sessionId, HandshakeKeys.createFinalChain(keys[0], firstEpoch));
     session.addReceiveChain(
         ReceiveChain.Kind.FINAL, sessionId, HandshakeKeys.createFinalChain(keys[1], firstEpoch));
-    session.restores.handleHandshakeCompletion(clock.getConfirmedSeconds());
+
     // An early update ends the time in which a recovery accepts older keys.
     session.keyUpdateDueSeconds =
         session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdater.PERIOD_SECONDS;
@@ -148,44 +208,16 @@ public final class Handshaker {
     channels.markActive(session.channel, handshake.dueSeconds);
   }
 
-  /** Queues message 1, and switches to the early chain. */
-  private void initiate(
-      Session session,
-      ReceiveChain.Kind kind,
-      byte[] presharedKey,
-      SendChain chain,
-      Initiation initiation) {
-    byte[] secrets =
-        org.bouncycastle.util.Arrays.concatenate(
-            random.nextBytes(Fields.KEY_BYTES), presharedKey, initiation.encode());
-    byte[] message =
-        HandshakeKeys.createInitiator(session, secrets).writeMessage(initiation.encode());
-    long sessionId = HandshakeKeys.getSessionId(message);
-    PendingHandshake handshake = new PendingHandshake(kind, sessionId, chain, message, secrets);
-    handshake.newestPeerInstance = session.restores.getNewestPeerInstance();
-    queueHandshake(session, handshake);
-    session.enter(Session.State.INITIATED, sessionId, initiation.createEarlyChain());
-    session.addReceiveChain(ReceiveChain.Kind.REPLY, sessionId, initiation.createReplyChain());
+  private void enterEarlyState(Session session, long sessionId, KeyChain keys) {
+    session.enter(Session.State.INITIATED, sessionId, keys);
     session.channel.markUnanswered(clock.getConfirmedSeconds());
     channels.markRekeyed(session.channel);
   }
 
-  private Initiation createInitiation(
-      Session session, long supersededSessionId, int addressedInstance) {
-    return new Initiation(
-        random.nextBytes(Fields.KEY_BYTES),
-        getFirstEpoch(),
-        supersededSessionId,
-        getStatus(session),
-        addressedInstance);
-  }
-
-  private DeviceStatus getStatus(Session session) {
-    SendOrder order = session.channel.sendOrder;
-    return new DeviceStatus(
-        session.restores.ownInstance,
-        identity.getRestoreSeconds(),
-        order.stream,
-        order.getWireSequence(order.stream, order.lastSequence));
+  /** Ends the session until the owner acts. */
+  void stopSession(Session session, Session.State state, Outbox outbox) {
+    session.enter(state);
+    outbox.withdrawEnvelopes(session.channel);
+    channels.markRekeyed(session.channel);
   }
 }

@@ -76,10 +76,10 @@ public final class KeyUpdater {
     if (session.getState() != Session.State.ESTABLISHED || chain.sessionId != session.id) {
       return;
     }
-    if (chain.generation == session.generation + 1) {
+    if (chain.updateCount == session.updateCount + 1) {
       finishUpdate(session);
     }
-    if (packet.keyShare != null && chain.generation == session.generation) {
+    if (packet.keyShare != null && chain.updateCount == session.updateCount) {
       try {
         applyShare(session, packet.keyShare);
       } catch (MalformedDataException lowOrderKey) {
@@ -150,7 +150,7 @@ public final class KeyUpdater {
     KeyChain keys = session.keyUpdate == null ? null : session.keyUpdate.nextSendKeys;
     if (keys != null) {
       session.sendChain = new SendChain(keys);
-      session.generation++;
+      session.updateCount++;
       session.keyUpdate = null;
       session.keyUpdateDueSeconds = clock.getNowSeconds() + PERIOD_SECONDS;
       session.recoveryKeys.confirmNewest();

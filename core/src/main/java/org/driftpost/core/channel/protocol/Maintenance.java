@@ -14,6 +14,7 @@ import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.ResetId;
 import org.driftpost.core.time.NodeClock;
 
 /** The node-wide tasks: clock corrections, restores, retention, and the daily erasure of keys. */
@@ -21,7 +22,9 @@ public final class Maintenance {
   /** The weight of one epoch in a channel's moving average of envelopes. */
   private static final float RATE_WEIGHT = 0.25f;
 
-  /** A contact that is silent this long may have lost a key update in an undetected rollback. */
+  /**
+   * A contact that is silent this long may have lost keys in a rollback, or use those of a clone.
+   */
   private static final int MAX_UNANSWERED_SECONDS = 10 * Epochs.EPOCH_SECONDS;
 
   private final ChannelStore store;
@@ -62,6 +65,7 @@ public final class Maintenance {
   /** Stages only state words on a full disk, where the restore then waits for free space. */
   public void handleRestore() {
     inbox.markAllHandedOut();
+    outbox.markAllSent();
     identity.restorePending = true;
     identity.saveState();
     catchUp();
@@ -97,7 +101,7 @@ public final class Maintenance {
     for (Channel channel : channels.getAll()) {
       Session session = channel.session;
       store.commitIfStagingIsFull();
-      handshaker.startInstance(session);
+      handshaker.startGeneration(session);
       if (channel.group != null) {
         channel.group.handleRestore(nowSeconds);
         outbox.withdrawEnvelopes(channel);
@@ -107,7 +111,7 @@ public final class Maintenance {
       if (session.rootKey != null && session.getState() != Session.State.REJECTED) {
         recoverSession(session);
       }
-      session.invitationRestored = session.invitationSecret != null;
+
       for (PendingHandshake handshake : session.handshakes) {
         if (handshake.kind == ReceiveChain.Kind.INVITATION) {
           // This epoch's next addresses may have been used before the restore.
@@ -195,7 +199,7 @@ public final class Maintenance {
       return true;
     }
     if (session.getState() == Session.State.ESTABLISHED
-        && session.recoveryKeys.hasUpdated()
+        && (session.recoveryKeys.hasUpdated() || !session.recovery.getOwnId().equals(ResetId.NONE))
         && channel.isUnansweredSince(clock.getConfirmedSeconds() - MAX_UNANSWERED_SECONDS)) {
       recoverSession(session);
     }

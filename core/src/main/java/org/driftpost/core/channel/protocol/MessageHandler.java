@@ -118,9 +118,7 @@ public final class MessageHandler {
 
   /** Returns whether this node may have shown the message, and has since lost that record. */
   private boolean mayBeDuplicate(Channel channel, Packet packet) {
-    boolean leftAfterRestore =
-        packet.recipientInstance != 0
-            && packet.recipientInstance == channel.session.restores.ownInstance;
+    boolean leftAfterRestore = channel.session.isOwnInstance(packet.recipientInstance);
     return packet.expirySeconds <= identity.deduplicationFloorSeconds
         || (!leftAfterRestore
             && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity.getRestoreSeconds());
@@ -129,7 +127,7 @@ public final class MessageHandler {
   private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet) {
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
-        packet.sealedSeconds != packet.createdSeconds || !channel.session.restores.isCatchingUp();
+        packet.sealedSeconds != packet.createdSeconds || !channel.session.recovery.isCatchingUp();
     if (isFinal && Receipts.hasMaxRefusals(channel)) {
       transmitter.sendReceipt(channel);
     }

@@ -70,7 +70,8 @@ public final class PacketBuilder {
             || packet.messageId
                 != HandshakeKeys.deriveMessageId(
                     session, true, packet.stream, packet.sequence, packet.createdSeconds);
-    if (packet.createdSeconds <= session.restores.peerRestoreSeconds + Packet.MAX_LEAD_SECONDS) {
+    if (packet.createdSeconds
+        <= session.recovery.getPeerRestoreSeconds() + Packet.MAX_LEAD_SECONDS) {
       packet.recipientInstance = entry.getTransmission().recipientInstance;
     }
     Group group = message.channel.group;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
@@ -72,7 +73,7 @@ public final class Receiver {
     handlers.put(kind, handler);
   }
 
-  /** Returns whether the envelope was authentic and its address is retired. */
+  /** Returns whether the envelope was authentic, new and handled. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
     AddressTable.Match match = addresses.find(Envelope.getAddress(buffer, offset));
     return match != null
@@ -83,6 +84,12 @@ public final class Receiver {
   private boolean acceptMatch(AddressTable.Match match, byte[] buffer, int offset) {
     ReceiveWindow window = match.window();
     int bodyOffset = offset + Envelope.HEADER_BYTES;
+    // An envelope ends with its tag.
+    long hash =
+        Pack.bigEndianToLong(buffer, offset + Envelope.getLength(buffer[offset]) - Long.BYTES);
+    if (window.hasHandled(hash)) {
+      return false;
+    }
     byte[] plaintext =
         Siv.open(
             KeyChain.deriveEnvelopeKey(window.deriveEpochKey()),
@@ -101,8 +108,12 @@ public final class Receiver {
       return false;
     }
     Channel channel = window.chain.channel;
-    addresses.retire(window, match.index());
-    applyPreviousEpochCount(window, packet);
+    if (window.isReusable()) {
+      window.markHandled(hash);
+    } else {
+      addresses.retire(window, match.index());
+      applyPreviousEpochCount(window, packet);
+    }
     if (window.chain.kind.carriesMessages()) {
       zoneUpdater.handleEnvelope(channel, AddressSpace.getZone(window.space), packet);
     }
@@ -169,6 +180,7 @@ public final class Receiver {
     if (chain.kind == ReceiveChain.Kind.FINAL) {
       if (session.getState() == Session.State.ANSWERED && session.id == chain.sessionId) {
         session.confirmAnswer();
+        session.recovery.confirmGeneration(clock.getConfirmedSeconds());
       }
       session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds));
       keyUpdater.handlePacket(chain, packet);

@@ -2,7 +2,6 @@ package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Carrier.Priority;
@@ -170,7 +169,7 @@ public final class Transmitter {
     sendEmptyPackets(channel, candidates, false, Priority.CONTROL);
   }
 
-  /** Wraps a Noise message at a fresh address. The caller saves the channel. */
+  /** Wraps a Noise message or a reset at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
     return sendHandshakePackets(
         channel, handshake.chain, zones.getDestinations(channel), handshake.message);
@@ -197,9 +196,11 @@ public final class Transmitter {
     return address;
   }
 
-  /** Tells the initiator of {@code sessionId} that its invitation is used. */
-  void sendRejection(Channel channel, SendChain chain, int zone, long sessionId) {
-    sendHandshakePackets(channel, chain, new int[] {zone}, Pack.longToBigEndian(sessionId));
+  /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
+  void sendToSender(Channel channel, SendChain chain, int senderZones, byte[] body) {
+    if (Zones.getHome(senderZones) != Zones.NONE) {
+      sendHandshakePackets(channel, chain, new int[] {Zones.getHome(senderZones)}, body);
+    }
   }
 
   private boolean sendHandshakePackets(
@@ -208,9 +209,11 @@ public final class Transmitter {
       return false;
     }
     for (int zone : destinations) {
-      Packet packet = packets.createHandshake(channel, body);
-      carrier.addOwnEnvelope(
-          seal(channel, chain, packet, zone, false).envelope(), Priority.ORDINARY);
+      byte[] envelope =
+          seal(channel, chain, packets.createHandshake(channel, body), zone, false).envelope();
+      // A recovery address may still hold an earlier reset.
+      carrier.removeOwnEnvelope(Envelope.getAddress(envelope, 0));
+      carrier.addOwnEnvelope(envelope, Priority.ORDINARY);
     }
     return true;
   }
@@ -249,10 +252,15 @@ public final class Transmitter {
       Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
     int space = getSpace(chain, zone);
     int epoch = AddressSpace.getEpoch(space);
-    int index = chain.getCount(space);
-    chain.setCount(space, index + 1);
-    int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
-    packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
+    int index;
+    if (chain.equals(channel.session.recoverySendChain)) {
+      index = chain.drawRecoveryIndex(space, random);
+    } else {
+      index = chain.getCount(space);
+      chain.setCount(space, index + 1);
+      int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
+      packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
+    }
     int packetBytes =
         withOptions
             ? packets.getPreferredBytes(channel, packet, policy.sendsReceipts())

@@ -1,10 +1,9 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.driftpost.core.channel.wire.Fields;
 
-/** The body of a {@code CHANNEL} record. Version 2 extends version 1 at its end. */
+/** The body of a {@code CHANNEL} record. Later versions extend version 1 at its end. */
 final class ChannelCodec {
   private static final int VERSION = 3;
 
@@ -17,7 +16,7 @@ final class ChannelCodec {
   private static final int FIRST_INITIATOR = 1;
   private static final int REPLY_PENDING = 2;
   private static final int HAS_SEND_CHAIN = 4;
-  private static final int INVITATION_RESTORED = 8;
+  private static final int VERSION_1_INVITATION_RESTORED = 8;
   private static final int HAS_RECOVERY_SEND_CHAIN = 16;
   private static final int REMOVED = 32;
   private static final int HAS_REFERRAL = 64;
@@ -33,7 +32,6 @@ final class ChannelCodec {
     output.put(
         (byte)
             ((session.firstInitiator ? FIRST_INITIATOR : 0)
-                | (session.invitationRestored ? INVITATION_RESTORED : 0)
                 | (channel.replyPending ? REPLY_PENDING : 0)
                 | (session.recoverySendChain != null ? HAS_RECOVERY_SEND_CHAIN : 0)
                 | (session.sendChain != null ? HAS_SEND_CHAIN : 0)
@@ -70,7 +68,7 @@ final class ChannelCodec {
     channel.introducerName = Fields.getString(input);
     int flags = input.get();
     session.firstInitiator = (flags & FIRST_INITIATOR) != 0;
-    session.invitationRestored = (flags & INVITATION_RESTORED) != 0;
+
     channel.replyPending = (flags & REPLY_PENDING) != 0;
     channel.removed = (flags & REMOVED) != 0;
     session.staticPrivateKey = Fields.getOptional(input);
@@ -85,10 +83,13 @@ final class ChannelCodec {
     channel.envelopeRate = input.getFloat();
     decodeChains(session, input, flags, version);
     if (version == 1) {
-      session.migrateVersion1();
+      ChannelMigration.migrateVersion1(session, (flags & VERSION_1_INVITATION_RESTORED) != 0);
       channel.needsMigration = true;
     } else {
       decodeExtension(channel, input, flags, version);
+    }
+    if (version < VERSION) {
+      ChannelMigration.migrateRecovery(session);
     }
     return channel;
   }
@@ -132,10 +133,10 @@ final class ChannelCodec {
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
-    channel.session.decodeExtension(input);
+    channel.session.decodeExtension(input, version);
     channel.sendOrder.decode(input);
     if (version == 2) {
-      decodeVersion2Order(channel.receiveOrder, input);
+      ChannelMigration.decodeOrder(channel.receiveOrder, input);
     } else {
       channel.receiveOrder.decode(input);
       channel.zones.decodeFormerZones(input);
@@ -157,21 +158,5 @@ final class ChannelCodec {
         + channel.pendingRefusals.length * Integer.BYTES
         + channel.receiveOrder.getMaxEncodedBytes()
         + channel.session.getMaxChainBytes();
-  }
-
-  private static void decodeVersion2Order(ReceiveOrder order, ByteBuffer input) {
-    int header = Fields.getUnsignedByte(input);
-    long[] streams = new long[3 * (header & 0x7f)];
-    for (int index = 0; index < streams.length; index++) {
-      streams[index] = Fields.getVarint(input);
-      if (index % 3 == 2 && header >= 0x80) {
-        // The stream's time.
-        Fields.getVarint(input);
-      }
-    }
-    long[] missing = new long[2 * Fields.getUnsignedByte(input)];
-    Arrays.setAll(
-        missing, index -> (long) Fields.getVarint(input) << Integer.SIZE | Fields.getVarint(input));
-    order.loadVersion2(streams, missing);
   }
 }

@@ -4,19 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
+import org.driftpost.core.crypto.X25519;
 
 /** Derives the keys, identifiers and Noise states of a channel's handshakes. */
 public final class HandshakeKeys {
   private static final byte[] PROLOGUE = "driftpost channel 1".getBytes(UTF_8);
 
-  /** The ephemeral key, the encrypted static key and the payload's tag. */
-  private static final int MESSAGE_1_OVERHEAD_BYTES = 32 + 48 + 16;
+  /** The length of message 1 in release 0.1.0. */
+  private static final int VERSION_1_MESSAGE_BYTES = 138;
 
   private HandshakeKeys() {}
 
@@ -37,7 +40,7 @@ public final class HandshakeKeys {
 
   /** Release 0.1.0 used the secret itself, and its pending handshakes are repeated as they were. */
   public static byte[] selectInvitationPresharedKey(byte[] invitationSecret, byte[] message) {
-    return message.length == MESSAGE_1_OVERHEAD_BYTES + Initiation.VERSION_1_BYTES
+    return message.length == VERSION_1_MESSAGE_BYTES
         ? invitationSecret
         : deriveInvitationPresharedKey(invitationSecret);
   }
@@ -83,6 +86,56 @@ public final class HandshakeKeys {
 
   public static KeyChain createFinalChain(byte[] transportKey, int firstEpoch) {
     return KeyChain.createRatcheted(transportKey, "driftpost final", firstEpoch);
+  }
+
+  /**
+   * Returns the chain on which this node sends until its reset with {@code privateKey} is answered.
+   */
+  public static KeyChain createOwnResetChain(Session session, byte[] privateKey, int firstEpoch) {
+    return createResetChain(
+        session.recoveryKeys.getCurrentKey(session.getRootKey()),
+        agreeWithPeer(session, privateKey),
+        firstEpoch);
+  }
+
+  /** Returns the early chain of the contact's {@code reset}. */
+  public static KeyChain createPeerResetChain(Session session, byte[] recoveryKey, Reset reset) {
+    return createResetChain(
+        recoveryKey,
+        X25519.agree(StaticKeys.getPrivateKey(session), reset.publicKey()),
+        reset.firstEpoch());
+  }
+
+  /**
+   * Returns the secret of a triple Diffie-Hellman exchange, which both static keys authenticate.
+   */
+  public static byte[] deriveResetSecret(Session session, byte[] privateKey, byte[] peerShare) {
+    byte[] own = agreeWithPeer(session, privateKey);
+    byte[] peer = X25519.agree(StaticKeys.getPrivateKey(session), peerShare);
+    return Kdf.derive(
+        session.getRootKey(),
+        "driftpost reset secret",
+        X25519.agree(privateKey, peerShare),
+        session.firstInitiator ? own : peer,
+        session.firstInitiator ? peer : own);
+  }
+
+  /** Returns the sending transport key of {@code secret}, then the receiving one. */
+  public static byte[][] splitSecret(Session session, byte[] secret) {
+    byte[] forward = Kdf.derive(secret, "driftpost import initiator");
+    byte[] backward = Kdf.derive(secret, "driftpost import responder");
+    return session.firstInitiator
+        ? new byte[][] {forward, backward}
+        : new byte[][] {backward, forward};
+  }
+
+  private static byte[] agreeWithPeer(Session session, byte[] privateKey) {
+    return X25519.agree(privateKey, Objects.requireNonNull(StaticKeys.getPeerKey(session)));
+  }
+
+  private static KeyChain createResetChain(byte[] recoveryKey, byte[] agreed, int firstEpoch) {
+    return new Initiation(Kdf.derive(recoveryKey, "driftpost reset early", agreed), firstEpoch)
+        .createEarlyChain();
   }
 
   /** Returns the ID that a message has unless its packet states another. */

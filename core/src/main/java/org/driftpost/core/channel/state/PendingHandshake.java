@@ -3,7 +3,7 @@ package org.driftpost.core.channel.state;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.wire.Fields;
 
-/** A Noise message that this node repeats until the contact proves that it arrived. */
+/** A Noise message or a reset that this node repeats until the contact proves that it arrived. */
 public final class PendingHandshake {
   /** The kind of the contact's chain that the message arrives on. */
   public final ReceiveChain.Kind kind;
@@ -12,14 +12,11 @@ public final class PendingHandshake {
   public final SendChain chain;
   public final byte[] message;
 
-  /** The inputs from which an initiator rebuilds its Noise state; empty for a reply. */
+  /** The inputs from which an initiator rebuilds its Noise state, or a reset's private key. */
   public final byte[] initiatorSecrets;
 
   public long dueSeconds;
   public int sendCount;
-
-  /** The contact's newest instance when this handshake began; see {@link RestoreState}. */
-  public int newestPeerInstance;
 
   public PendingHandshake(
       ReceiveChain.Kind kind,
@@ -35,15 +32,7 @@ public final class PendingHandshake {
   }
 
   int getEncodedBytes() {
-    return 1
-        + 8
-        + chain.getEncodedBytes()
-        + 2
-        + message.length
-        + initiatorSecrets.length
-        + 4
-        + 1
-        + 4;
+    return 1 + 8 + chain.getEncodedBytes() + 2 + message.length + initiatorSecrets.length + 4 + 1;
   }
 
   void encode(ByteBuffer output) {
@@ -52,7 +41,6 @@ public final class PendingHandshake {
     Fields.putVariable(output, message);
     Fields.putVariable(output, initiatorSecrets);
     output.putInt((int) dueSeconds).put((byte) Math.min(sendCount, Byte.MAX_VALUE));
-    output.putInt(newestPeerInstance);
   }
 
   static PendingHandshake decode(ByteBuffer input, int version) {
@@ -65,7 +53,7 @@ public final class PendingHandshake {
             Fields.getVariable(input));
     handshake.dueSeconds = Fields.getSeconds(input);
     handshake.sendCount = input.get();
-    handshake.newestPeerInstance = version == 1 ? 0 : input.getInt();
+    Fields.getBytes(input, version == 2 ? Integer.BYTES : 0);
     return handshake;
   }
 }

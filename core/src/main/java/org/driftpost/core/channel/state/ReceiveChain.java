@@ -16,7 +16,7 @@ public final class ReceiveChain {
   public enum Kind {
     /** Message 1 of the first handshake, under the invitation's secret. */
     INVITATION,
-    /** Message 1 of a later handshake, under the session's root key. */
+    /** Resets, under the session's root key. */
     RECOVERY,
     /** Message 2 of a handshake, under the early secret. */
     REPLY,
@@ -55,14 +55,14 @@ public final class ReceiveChain {
   public final long sessionId;
 
   /** The key updates since the handshake {@link #sessionId}. */
-  public final int generation;
+  public final int updateCount;
 
   public final KeyChain keys;
   private final List<ReceiveWindow> windows = new ArrayList<>(5);
   private int lastEpoch = UNLIMITED_EPOCH;
 
-  ReceiveChain(Channel channel, Kind kind, long sessionId, int generation, KeyChain keys) {
-    this.generation = generation;
+  ReceiveChain(Channel channel, Kind kind, long sessionId, int updateCount, KeyChain keys) {
+    this.updateCount = updateCount;
     this.channel = channel;
     this.kind = kind;
     this.sessionId = sessionId;
@@ -132,7 +132,7 @@ public final class ReceiveChain {
 
   void encode(ByteBuffer output) {
     output.put((byte) kind.ordinal()).putLong(sessionId);
-    Fields.putVarint(output, generation);
+    Fields.putVarint(output, updateCount);
     keys.encode(output);
     output.putShort((short) lastEpoch);
     for (ReceiveWindow window : windows) {

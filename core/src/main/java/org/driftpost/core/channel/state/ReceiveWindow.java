@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.state;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.driftpost.core.channel.wire.AddressSpace;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReceiveWindow {
   /** A gap further than this below the highest known index is given up; a re-send fills it. */
   private static final int MAX_GAP_DISTANCE = 2000;
+
+  private static final int MAX_HANDLED_COUNT = 64;
 
   public final ReceiveChain chain;
   public final int space;
@@ -30,6 +33,9 @@ public final class ReceiveWindow {
   // Most windows contribute one address to every ranking; this spares their key schedule.
   private long cachedAddress;
   private int cachedIndex = -1;
+
+  /** The hashes of the envelopes that a recovery chain has handled. Not stored. */
+  private @Nullable LongHashSet handledHashes;
 
   private int knownCount;
   private boolean complete;
@@ -97,6 +103,22 @@ public final class ReceiveWindow {
     retired.set(index);
     complete &= index < knownCount;
     knownCount = Math.max(knownCount, index + 1);
+  }
+
+  /** Returns whether the window's addresses stay outstanding after their use. */
+  public boolean isReusable() {
+    return chain.kind == ReceiveChain.Kind.RECOVERY;
+  }
+
+  public boolean hasHandled(long envelopeHash) {
+    return handledHashes != null && handledHashes.contains(envelopeHash);
+  }
+
+  public void markHandled(long envelopeHash) {
+    if (handledHashes == null || handledHashes.size() == MAX_HANDLED_COUNT) {
+      handledHashes = new LongHashSet();
+    }
+    handledHashes.add(envelopeHash);
   }
 
   public void setFinalCount(int count) {

@@ -8,9 +8,9 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.Kdf;
 
 /**
- * The pre-shared keys of recovery handshakes. Each key update adds one and retires the oldest, so a
- * stolen or forgotten copy of the store soon cannot recover the channel without the contact's
- * consent. Until the first update, the only key derives from the root key.
+ * The keys that authenticate resets. Each key update adds one and retires the oldest, so a stolen
+ * or forgotten copy of the store soon cannot recover the channel without the contact's consent.
+ * Until the first update, the only key derives from the root key.
  */
 public final class RecoveryKeys {
   /** The current key and two earlier ones, with which a backup of about two weeks recovers. */
@@ -30,12 +30,12 @@ public final class RecoveryKeys {
     return keys.length;
   }
 
-  public byte[] getPresharedKey(int index, byte[] rootKey) {
+  public byte[] getKey(int index, byte[] rootKey) {
     return Kdf.derive(keys[index].length == 0 ? rootKey : keys[index], "driftpost recovery psk");
   }
 
-  public byte[] getCurrentPresharedKey(byte[] rootKey) {
-    return getPresharedKey(currentIndex, rootKey);
+  public byte[] getCurrentKey(byte[] rootKey) {
+    return getKey(currentIndex, rootKey);
   }
 
   public boolean hasUpdated() {
@@ -65,11 +65,9 @@ public final class RecoveryKeys {
     keys = Arrays.copyOf(keys, Math.min(keys.length, KEPT_COUNT));
   }
 
-  /** Falls back to a key that the contact has used; returns whether it is an older one. */
-  public boolean fallBackTo(int index) {
-    boolean older = index > currentIndex;
+  /** Uses the key at {@code index}, which the contact has used, if it is an older one. */
+  public void fallBackTo(int index) {
     currentIndex = Math.max(currentIndex, index);
-    return older;
   }
 
   /** Accepts the root key until the next update, and returns its index. */

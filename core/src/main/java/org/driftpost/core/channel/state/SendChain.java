@@ -7,6 +7,7 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.platform.RandomSource;
 
 /**
  * The sending end of a {@link KeyChain}: it counts the addresses used in each {@link AddressSpace}.
@@ -14,6 +15,9 @@ import org.driftpost.core.crypto.AddressPrf;
 public final class SendChain {
   /** The addresses of one space. It bounds the recipient's bitmap. */
   public static final int MAX_INDEX_COUNT = 1 << 20;
+
+  /** The addresses of one space of a recovery chain, which are all tested and never retired. */
+  public static final int RECOVERY_INDEX_COUNT = 4;
 
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
   private static final int MAX_COUNTED_SPACES = 128;
@@ -40,6 +44,15 @@ public final class SendChain {
     return offset < 0 ? 0 : counts[offset + 1];
   }
 
+  /** Returns the addresses used in {@code epoch}, in all zones. */
+  public int getEpochCount(int epoch) {
+    int count = 0;
+    for (int offset = 0; offset < counts.length; offset += 2) {
+      count += AddressSpace.getEpoch(counts[offset]) == epoch ? counts[offset + 1] : 0;
+    }
+    return count;
+  }
+
   public void setCount(int space, int count) {
     int offset = findSpace(space);
     if (offset < 0) {
@@ -51,11 +64,18 @@ public final class SendChain {
     counts[offset + 1] = count;
   }
 
-  /** Stops sending in each space that has a count, whose next addresses may have been used. */
-  public void exhaustCountedSpaces() {
-    for (int offset = 0; offset < counts.length; offset += 2) {
-      counts[offset + 1] = MAX_INDEX_COUNT;
+  /**
+   * Returns a random index of a recovery chain, and avoids those that it remembers using while
+   * there are others. The count of such a chain's space is the set of used indexes.
+   */
+  public int drawRecoveryIndex(int space, RandomSource random) {
+    int used = Integer.bitCount(getCount(space)) == RECOVERY_INDEX_COUNT ? 0 : getCount(space);
+    int index = random.nextInt(RECOVERY_INDEX_COUNT);
+    while ((used & (1 << index)) != 0) {
+      index = (index + 1) % RECOVERY_INDEX_COUNT;
     }
+    setCount(space, used | 1 << index);
+    return index;
   }
 
   void clearCounts() {

@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.crypto.Kdf;
 import org.jspecify.annotations.Nullable;
 
 /** The keys shared with one device of a contact, and the state machine of their handshake. */
@@ -16,12 +18,12 @@ public final class Session {
     NONE,
     /** This node listens for the holder of its invitation. */
     INVITED,
-    /** It repeats a message 1, and sends on that handshake's early chain. */
+    /** It repeats a message 1 or a reset, and sends on its early chain. */
     INITIATED,
-    /** It repeats a message 2, and sends on the final chain. */
+    /** It repeats a message 2 or the answer to a reset, and sends on the final chain. */
     ANSWERED,
     ESTABLISHED,
-    /** The send chain's addresses may be used up, and a recovery handshake awaits free space. */
+    /** The send chain's addresses may be used up, and a reset awaits free space. */
     STALE,
     /** The contact has switched to a device that restored a backup of this node. */
     SUPERSEDED,
@@ -33,7 +35,7 @@ public final class Session {
         case NONE -> next == INVITED || next == INITIATED || next == ESTABLISHED;
         case INVITED -> next == INITIATED || next == ANSWERED;
         case INITIATED -> next != NONE && next != INVITED;
-        case ANSWERED -> next == ESTABLISHED || ESTABLISHED.canEnter(next);
+        case ANSWERED -> next == ANSWERED || next == ESTABLISHED || ESTABLISHED.canEnter(next);
         case ESTABLISHED -> next == INITIATED || next == STALE || next == SUPERSEDED;
         case STALE, SUPERSEDED -> next == INITIATED || next == STALE;
         case REJECTED -> false;
@@ -65,9 +67,6 @@ public final class Session {
   /** The invitation's first epoch; 0 if release 0.1.0 created it. */
   public int invitationEpoch;
 
-  /** Whether the invitation comes from a backup, and so may have been used since. */
-  public boolean invitationRestored;
-
   public @Nullable UsedInvitation usedInvitation;
 
   /** The hash of the accepted invitation's secret, to refuse a second use. */
@@ -83,11 +82,11 @@ public final class Session {
   public long id;
 
   /** The key updates of {@link #sendChain} since that handshake. */
-  public int generation;
+  public int updateCount;
 
   public @Nullable SendChain sendChain;
 
-  /** Outlives each recovery handshake, so that the next one uses new addresses. */
+  /** Outlives each reset, so that the next one avoids its addresses. */
   public @Nullable SendChain recoverySendChain;
 
   /** In the order in which this node learned of their keys, after the recovery chain. */
@@ -95,7 +94,7 @@ public final class Session {
 
   public final List<PendingHandshake> handshakes = new ArrayList<>(0);
   public final RecoveryKeys recoveryKeys = new RecoveryKeys();
-  public final RestoreState restores = new RestoreState();
+  public final Recovery recovery = new Recovery();
   public @Nullable KeyUpdate keyUpdate;
   public long keyUpdateDueSeconds;
 
@@ -116,6 +115,14 @@ public final class Session {
     return Objects.requireNonNull(rootKey, "a session has no rootKey before its first handshake");
   }
 
+  public SendChain getRecoverySendChain() {
+    if (recoverySendChain == null) {
+      recoverySendChain =
+          new SendChain(HandshakeKeys.createRecoveryChain(getRootKey(), firstInitiator));
+    }
+    return recoverySendChain;
+  }
+
   /** Enters a state without a send chain. */
   public void enter(State next) {
     setState(next);
@@ -132,7 +139,7 @@ public final class Session {
     setState(next);
     sendChain = new SendChain(keys);
     id = sessionId;
-    generation = 0;
+    updateCount = 0;
     keyUpdate = null;
     channel.resendDueSeconds = 0;
   }
@@ -153,6 +160,7 @@ public final class Session {
     assert (rootKey == null) == (state == State.NONE || state == State.INVITED)
         : "the root key contradicts " + state;
     assert (state == State.ANSWERED) == (findHandshake(ReceiveChain.Kind.REPLY) != null)
+            || findHandshake(ReceiveChain.Kind.RECOVERY) != null
         : "the pending reply contradicts " + state;
     assert state != State.ESTABLISHED || handshakes.isEmpty() : "a handshake outlived its session";
     assert keyUpdate == null || state == State.ESTABLISHED : "a key update runs in " + state;
@@ -176,7 +184,8 @@ public final class Session {
   /** Listens on the chain that the running key update has derived. */
   public void addNextReceiveChain(KeyChain keys) {
     dropChainIfFull();
-    receiveChains.add(new ReceiveChain(channel, ReceiveChain.Kind.FINAL, id, generation + 1, keys));
+    receiveChains.add(
+        new ReceiveChain(channel, ReceiveChain.Kind.FINAL, id, updateCount + 1, keys));
   }
 
   public @Nullable ReceiveChain findReceiveChain(ReceiveChain.Kind kind, long sessionId) {
@@ -207,9 +216,33 @@ public final class Session {
     return null;
   }
 
+  /**
+   * Returns what a message states if no copy of it left before this node knew the contact's present
+   * generation. Without a restore, that is the start of the session.
+   */
+  public int getPeerInstance() {
+    return recovery.getPeerInstance() != 0 ? recovery.getPeerInstance() : getFirstInstance();
+  }
+
+  /**
+   * Returns whether no earlier disk of this node can have had a message that states {@code
+   * instance}.
+   */
+  public boolean isOwnInstance(int instance) {
+    return instance != 0
+        && instance
+            == (recovery.isOriginal()
+                ? getFirstInstance()
+                : (int) recovery.getOwnId().generation());
+  }
+
+  private int getFirstInstance() {
+    return Pack.bigEndianToInt(Kdf.derive(getRootKey(), "driftpost instance"), 0);
+  }
+
   /** Tells apart the send chains of one handshake: the early one, and each final one. */
   public int getSendChainNumber() {
-    return state == State.INITIATED ? 0 : 1 + generation;
+    return state == State.INITIATED ? 0 : 1 + updateCount;
   }
 
   /** Returns whether the send chain descends from the handshake {@code sessionId}. */
@@ -238,31 +271,9 @@ public final class Session {
     return (sendChain != null && sendChain.eraseBefore(epoch)) || erased;
   }
 
-  /**
-   * Derives the state that a version 1 record implies. Addresses have a new derivation, so their
-   * counts restart, and pending handshakes are sealed again.
-   */
-  void migrateVersion1() {
-    if (sendChain == null) {
-      state = rootKey == null ? State.INVITED : State.STALE;
-      handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
-    } else {
-      boolean isFinal = (id & 1) != 0;
-      state =
-          !isFinal
-              ? State.INITIATED
-              : findHandshake(ReceiveChain.Kind.REPLY) != null ? State.ANSWERED : State.ESTABLISHED;
-      sendChain.clearCounts();
-    }
-    id &= ~1L;
-    if (recoverySendChain != null) {
-      recoverySendChain.clearCounts();
-    }
-    receiveChains.forEach(ReceiveChain::clearWindows);
-    for (PendingHandshake handshake : handshakes) {
-      handshake.chain.clearCounts();
-      handshake.dueSeconds = 0;
-    }
+  /** Sets the state that a stored record implies. */
+  void loadState(State stored) {
+    state = stored;
   }
 
   /** Writes the fields that version 2 of the channel record adds. */
@@ -270,10 +281,10 @@ public final class Session {
     int flags =
         (keyUpdate != null ? HAS_KEY_UPDATE : 0)
             | (usedInvitation != null ? HAS_USED_INVITATION : 0);
-    Fields.putVarints(output, state.ordinal(), flags, generation, invitationEpoch);
+    Fields.putVarints(output, state.ordinal(), flags, updateCount, invitationEpoch);
     output.putInt((int) keyUpdateDueSeconds);
     recoveryKeys.encode(output);
-    restores.encode(output);
+    recovery.encode(output);
     if (keyUpdate != null) {
       keyUpdate.encode(output);
     }
@@ -282,14 +293,18 @@ public final class Session {
     }
   }
 
-  void decodeExtension(ByteBuffer input) {
+  void decodeExtension(ByteBuffer input, int version) {
     state = State.values()[Fields.getVarint(input)];
     int flags = Fields.getVarint(input);
-    generation = Fields.getVarint(input);
+    updateCount = Fields.getVarint(input);
     invitationEpoch = Fields.getVarint(input);
     keyUpdateDueSeconds = Fields.getSeconds(input);
     recoveryKeys.decode(input);
-    restores.decode(input);
+    if (version == 2) {
+      ChannelMigration.decodeInstances(recovery, input);
+    } else {
+      recovery.decode(input);
+    }
     if ((flags & HAS_KEY_UPDATE) != 0) {
       keyUpdate = KeyUpdate.decode(input);
     }

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.wire;
 
+import java.nio.ByteBuffer;
 import org.driftpost.core.platform.RandomSource;
 
 /**
@@ -8,7 +9,8 @@ import org.driftpost.core.platform.RandomSource;
  */
 public final class Generations {
   public static final int RANDOM_BITS = 16;
-  public static final long MAX = (1L << (Integer.SIZE + RANDOM_BITS)) - 1;
+  static final int ENCODED_BYTES = 4 + 2;
+  private static final long MAX = (1L << (Integer.SIZE + RANDOM_BITS)) - 1;
 
   private Generations() {}
 
@@ -29,5 +31,13 @@ public final class Generations {
 
   public static int getRandomBits(long generation) {
     return (int) generation & ((1 << RANDOM_BITS) - 1);
+  }
+
+  static ByteBuffer encode(ByteBuffer output, long generation) {
+    return output.putInt((int) getSeconds(generation)).putShort((short) generation);
+  }
+
+  static long decode(ByteBuffer input) {
+    return Fields.getSeconds(input) << RANDOM_BITS | Fields.getUnsignedShort(input);
   }
 }

@@ -1,0 +1,202 @@
+package org.driftpost.core.channel.state;
+
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.Reset;
+import org.driftpost.core.channel.wire.ResetId;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Generations} of both ends of a session, and what the owner must decide about them. */
+public final class Recovery {
+  /** Longer than the reset of an earlier restore, and the answer to it, can be in transit. */
+  private static final int STALE_RESET_SECONDS = 7 * Epochs.EPOCH_SECONDS;
+
+  private static final byte[] NO_RESET = new byte[0];
+
+  private ResetId ownId = ResetId.NONE;
+
+  /** The highest reset of the contact since this node's last restore. */
+  private ResetId peerId = ResetId.NONE;
+
+  /**
+   * Until this confirmed time, a higher generation of this end may be a lost disk's. It is {@link
+   * Epochs#NEVER} until the contact confirms this one.
+   */
+  private long staleUntilSeconds;
+
+  /** The random bits of the generation that this one last exceeded, or -1. */
+  private int exceededBits = -1;
+
+  /** Whether this device drew a secret of the session, and has not been restored since. */
+  private boolean original;
+
+  /** The low 32 bits of the contact's generation. */
+  private int peerInstance;
+
+  /** No restore of the contact is later than this. */
+  private long peerRestoreSeconds;
+
+  private long peerRestoreNoticeSeconds;
+
+  /** The latest reset whose recovery key this node lacks, and its sender's zones. */
+  private byte[] unverifiedReset = NO_RESET;
+
+  private int unverifiedZones;
+  private boolean awaitsDecision;
+
+  public ResetId getOwnId() {
+    return ownId;
+  }
+
+  public ResetId getPeerId() {
+    return peerId;
+  }
+
+  public int getPeerInstance() {
+    return peerInstance;
+  }
+
+  public long getPeerRestoreSeconds() {
+    return peerRestoreSeconds;
+  }
+
+  /** Returns when this node last learned of a restore of the contact, or 0. */
+  public long getPeerRestoreNoticeSeconds() {
+    return peerRestoreNoticeSeconds;
+  }
+
+  boolean isOriginal() {
+    return original;
+  }
+
+  public void markOriginal() {
+    original = true;
+  }
+
+  /** The contact's device may have been restored at any time before the first handshake. */
+  public void handleFirstHandshake(long nowSeconds) {
+    peerRestoreSeconds = nowSeconds;
+  }
+
+  /** The contact's stored generation may be a lost disk's, which its present one never exceeded. */
+  public void startGeneration(long generation) {
+    ownId = new ResetId(generation, 0);
+    peerId = ResetId.NONE;
+    staleUntilSeconds = Epochs.NEVER;
+    exceededBits = -1;
+    original = false;
+  }
+
+  /** The time keeps the serial growing across a rollback that this node has not detected. */
+  public void startReset(long nowSeconds) {
+    ownId = new ResetId(ownId.generation(), Math.max(ownId.serial() + 1, nowSeconds));
+  }
+
+  /** Returns whether the contact has yet to confirm this node's latest restore. */
+  public boolean isCatchingUp() {
+    return staleUntilSeconds == Epochs.NEVER;
+  }
+
+  public void confirmGeneration(long confirmedSeconds) {
+    awaitsDecision = false;
+    if (isCatchingUp()) {
+      staleUntilSeconds = confirmedSeconds + STALE_RESET_SECONDS;
+    }
+  }
+
+  /** Returns whether {@code higher}, a generation of this end, belongs to a device that runs. */
+  public boolean isSupersededBy(long higher, long confirmedSeconds) {
+    boolean hasExceededBack =
+        exceededBits >= 0 && higher == Generations.exceed(ownId.generation(), exceededBits);
+    return higher > ownId.generation()
+        && !isCatchingUp()
+        && (confirmedSeconds > staleUntilSeconds || hasExceededBack);
+  }
+
+  /** Makes this node's next reset follow {@code higher}. */
+  public void exceedId(ResetId higher) {
+    if (higher.generation() == ownId.generation()) {
+      ownId = higher;
+    } else {
+      exceededBits = Generations.getRandomBits(higher.generation());
+      ownId = new ResetId(Generations.exceed(higher.generation(), ownId.generation()), 0);
+    }
+  }
+
+  /** Returns whether {@code id} shows a restore that this node did not know of. */
+  public boolean acceptPeerId(ResetId id, long nowSeconds) {
+    peerId = id;
+    if (peerInstance == (int) id.generation()) {
+      return false;
+    }
+    peerInstance = (int) id.generation();
+    peerRestoreSeconds = Generations.getSeconds(id.generation());
+    peerRestoreNoticeSeconds = nowSeconds;
+    return true;
+  }
+
+  public boolean awaitsDecision() {
+    return awaitsDecision;
+  }
+
+  public void requestDecision(byte[] reset, int senderZones) {
+    unverifiedReset = reset;
+    unverifiedZones = senderZones;
+    awaitsDecision = true;
+  }
+
+  /** The reset stays, so that its repeats do not ask again. */
+  public void endDecision() {
+    awaitsDecision = false;
+  }
+
+  public @Nullable Reset getUnverifiedReset() {
+    return Reset.decode(unverifiedReset);
+  }
+
+  public int getUnverifiedZones() {
+    return unverifiedZones;
+  }
+
+  /** The random instance numbers of release 0.2.0 become generations below all later ones. */
+  void loadInstances(int own, long staleUntil, int peer, long restoreSeconds, long noticeSeconds) {
+    ownId = new ResetId(own, 0);
+    peerId = new ResetId(peer, 0);
+    staleUntilSeconds = staleUntil;
+    peerInstance = peer;
+    peerRestoreSeconds = restoreSeconds;
+    peerRestoreNoticeSeconds = noticeSeconds;
+  }
+
+  void encode(ByteBuffer output) {
+    ownId.encode(output);
+    peerId.encode(output);
+    Fields.putVarints(
+        output,
+        (int) staleUntilSeconds,
+        exceededBits + 1,
+        peerInstance,
+        (int) peerRestoreSeconds,
+        (int) peerRestoreNoticeSeconds,
+        unverifiedZones,
+        awaitsDecision ? 1 : 0,
+        original ? 1 : 0);
+    Fields.putVariable(output, unverifiedReset);
+  }
+
+  void decode(ByteBuffer input) {
+    ownId = ResetId.decode(input);
+    peerId = ResetId.decode(input);
+    staleUntilSeconds = Fields.getLongVarint(input);
+    exceededBits = Fields.getVarint(input) - 1;
+    peerInstance = Fields.getVarint(input);
+    peerRestoreSeconds = Fields.getLongVarint(input);
+    peerRestoreNoticeSeconds = Fields.getLongVarint(input);
+    unverifiedZones = Fields.getVarint(input);
+    awaitsDecision = Fields.getVarint(input) != 0;
+    original = Fields.getVarint(input) != 0;
+    unverifiedReset = Fields.getVariable(input);
+  }
+}

@@ -1,0 +1,73 @@
+package org.driftpost.core.channel.wire;
+
+import static org.bouncycastle.util.Arrays.constantTimeAreEqual;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.driftpost.core.crypto.Kdf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a packet on a recovery chain; see docs/protocol/channels.md.
+ *
+ * @param peerId the recipient's latest reset that the sender knows
+ * @param firstEpoch the first epoch of the chains that {@code publicKey} keys
+ * @param lastSequence the number of the latest message that the sender wrote in {@code stream}
+ */
+public record Reset(
+    Type type,
+    ResetId id,
+    ResetId peerId,
+    byte[] publicKey,
+    int firstEpoch,
+    long stream,
+    int lastSequence) {
+  /** The ordinal is the wire code. */
+  public enum Type {
+    /** The sender uses the early chain of its share. */
+    REQUEST,
+    /** The sender uses the chain of its share and the share of {@code peerId}. */
+    ANSWER,
+    /** It has no share, and only tells a lower generation of {@code peerId}. */
+    NOTICE
+  }
+
+  private static final int CONTENT_BYTES =
+      1 + 2 * ResetId.ENCODED_BYTES + Fields.KEY_BYTES + 2 + Generations.ENCODED_BYTES + 4;
+  private static final int TAG_BYTES = 16;
+
+  /** Returns the fields and their tag under {@code recoveryKey}. */
+  public byte[] encode(byte[] recoveryKey) {
+    ByteBuffer output = ByteBuffer.allocate(CONTENT_BYTES + TAG_BYTES).put((byte) type.ordinal());
+    id.encode(output);
+    peerId.encode(output);
+    Generations.encode(output.put(publicKey).putShort((short) firstEpoch), stream)
+        .putInt(lastSequence);
+    return output.put(computeTag(output.array(), recoveryKey)).array();
+  }
+
+  /** Returns null if {@code body} is malformed. It does not check the tag. */
+  public static @Nullable Reset decode(byte[] body) {
+    if (body.length != CONTENT_BYTES + TAG_BYTES || (body[0] & 0xff) >= Type.values().length) {
+      return null;
+    }
+    ByteBuffer input = ByteBuffer.wrap(body);
+    return new Reset(
+        Type.values()[input.get()],
+        ResetId.decode(input),
+        ResetId.decode(input),
+        Fields.getBytes(input, Fields.KEY_BYTES),
+        Fields.getUnsignedShort(input),
+        Generations.decode(input),
+        input.getInt() & Packet.MAX_SEQUENCE);
+  }
+
+  public static boolean isAuthentic(byte[] body, byte[] recoveryKey) {
+    return constantTimeAreEqual(TAG_BYTES, computeTag(body, recoveryKey), 0, body, CONTENT_BYTES);
+  }
+
+  private static byte[] computeTag(byte[] body, byte[] recoveryKey) {
+    return Arrays.copyOf(
+        Kdf.derive(recoveryKey, "driftpost reset", Arrays.copyOf(body, CONTENT_BYTES)), TAG_BYTES);
+  }
+}

@@ -1,0 +1,207 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recovery has a deadline in round trips, whatever came before it. */
+class RecoveryTest extends EndpointPairFixture {
+  @BeforeEach
+  void connect() {
+    importChannel();
+  }
+
+  @Test
+  void restoreOnTheDayOfTheContactsRestoreSendsAtOnce() {
+    alice.restore(alice.storage);
+    exchangeEnvelopes(3);
+    bob.restore(bob.storage);
+    bob.getMessenger().send("alice", new byte[1], 4 * HOUR_SECONDS, null);
+
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(alice.deliveredIds).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1", "100, 4"})
+  void repeatOfALostResetIsNoticedAmongManyContacts(int contactCount, int announcementCount) {
+    for (int index = 0; index < contactCount; index++) {
+      alice
+          .getMessenger()
+          .importChannel("c" + index, Arrays.copyOf(Pack.intToBigEndian(index), 32), true, 0);
+    }
+    bob.restore(bob.storage);
+    bob.takeEnvelopes();
+    clock.advanceSeconds(9 * HOUR_SECONDS);
+    bob.send("alice", "after the lost reset");
+    List<byte[]> envelopes = bob.takeEnvelopes();
+
+    for (int announcement = 0; announcement < announcementCount; announcement++) {
+      alice.fetch(envelopes);
+    }
+
+    assertThat(alice.receiveTexts()).containsExactly("after the lost reset");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "4, true", "9, true", "4, false", "9, false"})
+  void newestMessageArrivesAfterUnansweredRestores(int restoreCount, boolean newBackups) {
+    MemoryStorage backup = bob.storage.copy();
+    for (int index = 0; index < restoreCount; index++) {
+      bob.takeEnvelopes();
+      clock.advanceSeconds(60);
+      bob.restore(newBackups ? bob.storage : backup);
+    }
+    bob.send("alice", "newest");
+
+    alice.fetch(bob.takeEnvelopes());
+
+    assertThat(alice.receiveTexts()).containsExactly("newest");
+    assertRecoversWithin(2);
+  }
+
+  @Test
+  void resetAtAnAddressThatALostDiskUsedIsAccepted() {
+    MemoryStorage backup = bob.storage.copy();
+    for (int index = 0; index <= SendChain.RECOVERY_INDEX_COUNT; index++) {
+      clock.advanceSeconds(60);
+      bob.restore(backup);
+      bob.send("alice", "restore " + index);
+      List<byte[]> envelopes = bob.takeEnvelopes();
+
+      assertThat(alice.fetch(envelopes)).isEqualTo(2);
+      assertThat(alice.fetch(envelopes)).isZero();
+      assertThat(alice.receiveTexts()).containsExactly("restore " + index);
+    }
+  }
+
+  @Test
+  void restoreAvoidsTheRecoveryAddressesThatItsBackupUsed() {
+    for (int index = 0; index < SendChain.RECOVERY_INDEX_COUNT; index++) {
+      bob.restore(bob.storage);
+      bob.takeEnvelopes();
+    }
+
+    assertThat(bob.usedAddresses).hasSize(SendChain.RECOVERY_INDEX_COUNT).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 0, 600})
+  void crossedAndRepeatedRestoresConvergeInEveryOrderOfArrival(int clockStepSeconds) {
+    MemoryStorage[] backups = {alice.storage.copy(), bob.storage.copy()};
+    for (int schedule = 0; schedule < 1 << 6; schedule++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      List<byte[]> delayed = new ArrayList<>();
+      for (int step = 0; step < 3; step++) {
+        int side = schedule >> 2 * step & 1;
+        TestEndpoint restored = side == 0 ? alice : bob;
+        clock.setWallMillis(clock.getWallMillis() + clockStepSeconds * 1000L);
+        restored.restore(backups[side]);
+        if ((schedule >> 2 * step & 2) == 0) {
+          delayed.addAll(restored.takeEnvelopes());
+        } else {
+          (side == 0 ? bob : alice).fetch(restored.takeEnvelopes());
+          restored.fetch((side == 0 ? bob : alice).takeEnvelopes());
+        }
+      }
+      clock.advanceSeconds(HOUR_SECONDS);
+      alice.fetch(delayed);
+      bob.fetch(delayed);
+
+      assertRecoversWithin(MAX_ROUND_TRIPS);
+    }
+  }
+
+  @Test
+  void messageThatMayHaveLeftAfterTheBackupCannotBeCancelled() {
+    long id = alice.send("bob", "once");
+    MemoryStorage backup = alice.storage.copy();
+    bob.fetch(alice.takeEnvelopes());
+    alice.restore(backup);
+
+    assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(id));
+    exchangeEnvelopes(RECEIPT_HOURS);
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contactAddedJustAfterARestoreIsNotRefused(boolean restoredInvites) {
+    TestEndpoint carol = new TestEndpoint(clock, NETWORK, 3);
+    bob.restore(bob.storage);
+    clock.advanceSeconds(120);
+    if (restoredInvites) {
+      carol.getMessenger().acceptInvitation("bob", bob.getMessenger().createInvitation("carol"));
+    } else {
+      bob.getMessenger().acceptInvitation("carol", carol.getMessenger().createInvitation("bob"));
+    }
+    carol.send("bob", "first");
+    carol.restart();
+
+    carol.fetch(bob.takeEnvelopes());
+    bob.fetch(carol.takeEnvelopes());
+
+    assertThat(bob.receiveTexts()).containsExactly("first");
+  }
+
+  @Test
+  void messageShownBeforeARestoreIsNotRepeatedOnANewChannel() {
+    alice.send("bob", "once");
+    bob.fetch(alice.takeEnvelopes());
+    bob = new TestEndpoint(clock, NETWORK, 3);
+    bob.restore(bob.storage);
+    bob.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("bob"));
+
+    exchangeEnvelopes(RECEIPT_HOURS);
+
+    assertThat(bob.deliveredIds).isEmpty();
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
+  }
+
+  @Test
+  void replacedDeviceCannotOpenWhatFollowsTheReset() {
+    TestEndpoint original = bob;
+    bob = startCopy(original);
+    alice.fetch(bob.takeEnvelopes());
+    alice.takeEnvelopes();
+    alice.send("bob", "for the copy");
+
+    assertThat(original.fetch(alice.takeEnvelopes())).isZero();
+
+    // The original has missed its notice, and its own reset must not take the channel back.
+    original.endpoint.channels.get("alice").session.enter(Session.State.STALE);
+    original.endpoint.resealPending();
+    TestEndpoint.exchangeEnvelopes(alice, original, 2);
+    assertThat(original.getContact("alice").problem()).isEqualTo(Contact.Problem.SUPERSEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {25_000, 1_000_000})
+  void oneDirectRoundRecoversAndDelivers(long bytesPerSecond) {
+    alice.bytesPerSecond = bytesPerSecond;
+    bob.bytesPerSecond = bytesPerSecond;
+    bob.restore(bob.storage);
+    alice.send("bob", "x".repeat(230));
+    bob.send("alice", "short");
+
+    TestEndpoint.exchangeDirectly(alice, bob);
+
+    assertThat(bob.receiveTexts()).hasSize(1);
+    assertThat(alice.receiveTexts()).containsExactly("short");
+  }
+}
