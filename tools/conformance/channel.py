@@ -20,8 +20,7 @@ RECEIPT, MESSAGE, NOTICE, HANDSHAKE = range(4)
 STATUS, TRIP, REPLY_REQUESTED, TTL, SEALING_TIME, MESSAGE_ID, STREAM, KEY_SHARE, INSTANCE = range(1, 10)
 OPTION_BYTES = dict(zip(range(1, 10), [4, 2, 0, 3, 4, 8, 2, 36, 4]))
 ACKNOWLEDGMENTS = 0x80
-# The status of a device that was never restored, and has written nothing.
-DEVICE_STATUS = bytes(14)
+REQUEST, ANSWER = b"\0", b"\1"
 NO_ZONE = 65535
 MAX_TTL_SECONDS = 259_200
 PROLOGUE = b"driftpost channel 1"
@@ -182,12 +181,8 @@ def decode_uri(uri):
     return invitation
 
 
-def compute_session_id(message_1):
-    return decode_integer(compute_sha256(message_1)[:8]) & ~1 | 2
-
-
 class Session:
-    """One handshake. `send_chain` and `receive_chain` are the final chains."""
+    """One end of a channel. `send_chain` and `receive_chain` are the final chains."""
 
     def __init__(self, key_pair=None):
         self.key_pair = key_pair or X25519DH().generate_keypair()
@@ -200,8 +195,7 @@ class Session:
             "IKpsk1", True, PROLOGUE, psk, s=self.key_pair,
             rs=X25519DH().create_public(peer_static_key),
         )  # fmt: skip
-        payload = os.urandom(32) + encode_integer(get_epoch() - 1, 2) + bytes(8)
-        payload += DEVICE_STATUS + b"\xff" * 4
+        payload = os.urandom(32) + encode_integer(get_epoch() - 1, 2)
         self._start_early_chains(payload)
         return write_handshake(self._handshake, payload)[0]
 
@@ -209,22 +203,51 @@ class Session:
         """Returns message 2."""
         self._handshake = start_handshake("IKpsk1", False, PROLOGUE, psk, s=self.key_pair)
         self._start_early_chains(read_handshake(self._handshake, message)[0])
-        message_2, keys = write_handshake(self._handshake, DEVICE_STATUS)
+        message_2, keys = write_handshake(self._handshake, b"")
         self.receive_chain, self.send_chain = self._create_final_chains(keys)
         return message_2
 
     def read_message_2(self, message):
         payload, keys = read_handshake(self._handshake, message)
-        assert len(payload) == len(DEVICE_STATUS)
+        assert not payload
         self.send_chain, self.receive_chain = self._create_final_chains(keys)
+
+    def write_reset(self):
+        """Starts a new generation of the first handshake's initiator, and returns its request."""
+        self._share, self._first_epoch = X25519DH().generate_keypair(), get_epoch() - 1
+        generation = encode_integer(int(time.time()), 4) + os.urandom(2)
+        self._reset_id = generation + encode_integer(1, 4)
+        agreed = X25519DH().dh(self._share, self._handshake.rs)
+        early_secret = derive_channel_key(self.recovery_psk, "reset early", agreed)
+        self.early_chain = Chain(early_secret, "early", self._first_epoch)
+        content = b"".join([
+            REQUEST, self._reset_id, bytes(10), self._share.public.data,
+            encode_integer(self._first_epoch, 2), generation, bytes(4),
+        ])  # fmt: skip
+        return content + self._compute_reset_tag(content)
+
+    def read_reset_answer(self, body):
+        assert body[-16:] == self._compute_reset_tag(body[:-16]), "the tag is wrong"
+        reader, dh = Reader(body), X25519DH()
+        assert reader.read_bytes(1) == ANSWER
+        assert reader.read_bytes(20)[10:] == self._reset_id
+        peer_share = dh.create_public(reader.read_bytes(32))
+        self._first_epoch = min(self._first_epoch, reader.read_integer(2))
+        secret = derive_channel_key(
+            self.root_key, "reset secret", dh.dh(self._share, peer_share),
+            dh.dh(self._share, self._handshake.rs), dh.dh(self.key_pair, peer_share),
+        )  # fmt: skip
+        keys = [derive_channel_key(secret, f"import {side}") for side in ("initiator", "responder")]
+        self.send_chain, self.receive_chain = self._create_final_chains(keys)
+
+    def _compute_reset_tag(self, content):
+        return derive_channel_key(self.recovery_psk, "reset", content)[:16]
 
     def _start_early_chains(self, payload):
         reader = Reader(payload)
         early_secret, self._first_epoch = reader.read_bytes(32), reader.read_integer(2)
-        self.superseded_id = reader.read_integer(8)
         self.early_chain = Chain(early_secret, "early", self._first_epoch)
         self.reply_chain = Chain(early_secret, "reply", self._first_epoch)
-        # These three apply only if this is the channel's first handshake.
         self.root_key = derive_channel_key(early_secret, "recovery")
         self.recovery_psk = derive_channel_key(self.root_key, "recovery psk")
         self.recovery_chains = [

@@ -5,7 +5,7 @@ import re
 
 from channel import (
     HANDSHAKE, MESSAGE, MESSAGE_ID, NOTICE, RECEIPT, SEALING_TIME, STATUS, TTL, Packet, Session,
-    compute_session_id, compute_zone_digest, decode_uri,
+    compute_zone_digest, decode_uri,
 )  # fmt: skip
 from direct import DirectDelivery
 from fixtures import DaemonTestCase
@@ -100,7 +100,6 @@ class ChannelTest(DaemonTestCase):
         message_id = self.send_text("x" * 230, ttl_seconds=7200)
         message_1 = self.take_packet(invitation.create_chain())
         message_2 = self.session.answer_message_1(message_1.body, invitation.derive_psk())
-        self.assertEqual(self.session.superseded_id, 0)
         message = self.take_packet(self.session.early_chain)
         self.assertEqual(
             (message.kind, message.options[MESSAGE_ID], message.get_ttl_seconds(), message.body),
@@ -125,17 +124,16 @@ class ChannelTest(DaemonTestCase):
             encounter.run_until(lambda: encounter.served and encounter.link.is_idle())
         self.assertEqual([each["text"] for each in self.list_records("inbox")], ["x" * 230])
 
-    def test_recovery_takes_three_messages_and_replaces_the_chains(self):
+    def test_reset_delivers_at_once_and_replaces_the_chains(self):
         self.connect_by_envelopes()
-        first, psk = self.session, self.session.recovery_psk
-        own_chain, daemon_chain = first.recovery_chains
-        request = Session(first.key_pair).write_message_1(first.get_peer_static_key(), psk)
-        self.hand_off_packet(own_chain, self.create_packet(HANDSHAKE, request))
+        own_chain, daemon_chain = self.session.recovery_chains
+        self.hand_off_packet(own_chain, self.create_packet(HANDSHAKE, self.session.write_reset()))
+        message = self.create_packet(MESSAGE, b"restored", sequence=1)
+        self.hand_off_packet(self.session.early_chain, message)
+        self.assertEqual([each["text"] for each in self.list_records("inbox")], ["restored"])
 
-        self.session = Session(first.key_pair)
-        message_2 = self.session.answer_message_1(self.take_packet(daemon_chain).body, psk)
-        self.assertEqual(self.session.superseded_id, compute_session_id(request))
-        self.hand_off_packet(self.session.reply_chain, self.create_packet(HANDSHAKE, message_2))
+        self.session.read_reset_answer(self.take_packet(daemon_chain).body)
+        self.hand_off_packet(self.session.send_chain, self.create_packet(RECEIPT))
         self.send_text("new keys")
         self.take_packet(self.session.receive_chain, lambda packet: packet.body == b"new keys")
         self.assert_established()

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Channels continue from the records of release 0.1.0, at each stage of a handshake. */
+/** Channels continue from the records of earlier releases, at each stage of a handshake. */
 class MigrationTest extends EndpointPairFixture {
+ private final List<byte[]> inTransit = new ArrayList<>();
+ private String release = "0.1.0";
+
   @ParameterizedTest
   @ValueSource(strings = {"initiated", "answered", "crossed", "recovering", "established"})
   void pendingMessagesArriveOnce(String stage) throws IOException {
@@ -28,6 +33,32 @@ class MigrationTest extends EndpointPairFixture {
     assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
     assertThat(bob.getContact("alice").missingCount()).isZero();
     assertChannelWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"initiated", "answered", "crossed", "restored", "responded", "replied", "recovered"})
+  void release020ContinuesWithAndWithoutItsEnvelopes(String stage) throws IOException {
+    release = "0.2.0";
+    for (boolean envelopesArrive : List.of(true, false)) {
+      alice = new TestEndpoint(clock, NETWORK, 1);
+      bob = new TestEndpoint(clock, NETWORK, 2);
+      loadPair(stage);
+      alice.fetch(envelopesArrive ? inTransit : List.of());
+      bob.fetch(envelopesArrive ? inTransit : List.of());
+      alice.send("bob", "new");
+      alice.restart();
+
+      TestEndpoint.exchangeDirectly(alice, bob);
+      TestEndpoint.exchangeDirectly(alice, bob);
+
+      assertThat(bob.receiveTexts()).endsWith("pending to bob", "new").doesNotHaveDuplicates();
+      assertThat(alice.receiveTexts()).containsExactly("pending to alice");
+      assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
+      assertThat(bob.getContact("alice").missingCount()).isZero();
+      assertChannelWorks();
+      alice.restore(alice.storage);
+      assertRecoversWithin(2);
+    }
   }
 
   @Test
@@ -59,22 +90,26 @@ class MigrationTest extends EndpointPairFixture {
     loadRecords(bob, stage + "-bob");
   }
 
-  private static void loadRecords(TestEndpoint endpoint, String name) throws IOException {
+  private void loadRecords(TestEndpoint endpoint, String name) throws IOException {
     endpoint.store.forEach(
         RecordType.IDENTITY, (id, buffer, offset, length) -> endpoint.store.remove(id));
     for (String line : readResource(name).lines().toList()) {
       String[] fields = line.split(" ", -1);
       byte[] body = HexFormat.of().parseHex(fields[2]);
-      endpoint.store.insert(
+      if (fields[0].equals("IN_TRANSIT")) {
+ inTransit.add(body);
+ continue;
+}
+ endpoint.store.insert(
           RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
     }
     endpoint.store.commit();
     endpoint.restart();
   }
 
-  private static String readResource(String name) throws IOException {
+  private String readResource(String name) throws IOException {
     try (InputStream input =
-        MigrationTest.class.getResourceAsStream("/channels-0.1.0/" + name + ".txt")) {
+        MigrationTest.class.getResourceAsStream("/channels-" + release + "/" + name + ".txt")) {
       return new String(input.readAllBytes(), UTF_8);
     }
   }
