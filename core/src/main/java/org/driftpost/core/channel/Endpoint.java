@@ -78,7 +78,7 @@ public final class Endpoint {
   private final ZoneResolver zones;
   private final Outbox outbox;
   private final Receipts receipts;
-  private final AddressTable addresses;
+  final AddressTable addresses;
   final Receiver receiver;
   private final HandshakeHandler handshakes;
   private final Scheduler scheduler;

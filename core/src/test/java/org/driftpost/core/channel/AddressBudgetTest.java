@@ -3,6 +3,7 @@ package org.driftpost.core.channel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.driftpost.core.network.Design;
+import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 
 class AddressBudgetTest {
@@ -20,5 +21,27 @@ class AddressBudgetTest {
     LookupBenchmark.Result result =
         new LookupBenchmark(Design.BASELINE, 40, LookupBenchmark.DENSE, 1).run(1);
     assertThat(result.meanTestCount() / 40).isBetween(64.0, 68.0);
+  }
+
+  @Test
+  void connectingManyContactsDoesNotRankAllOfThemAfterEachHandshake() {
+    SettableClock clock = new SettableClock();
+    TestEndpoint hub = new TestEndpoint(clock, EndpointPairFixture.NETWORK, 1);
+    TestEndpoint workers = new TestEndpoint(clock, EndpointPairFixture.NETWORK, 2);
+    int contactCount = 400;
+    for (int index = 0; index < contactCount; index++) {
+      workers
+          .getMessenger()
+          .acceptInvitation("c" + index, hub.getMessenger().createInvitation("c" + index));
+      workers.send("c" + index, "first");
+    }
+
+    for (byte[] envelope : workers.takeEnvelopes()) {
+      hub.runDueTasks();
+      assertThat(hub.endpoint.acceptEnvelope(envelope, 0)).isTrue();
+    }
+
+    assertThat(hub.deliveredIds).hasSize(contactCount);
+    assertThat(hub.endpoint.addresses.getRankingCount()).isLessThan(contactCount / 8);
   }
 }

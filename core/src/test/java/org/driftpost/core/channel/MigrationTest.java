@@ -1,13 +1,13 @@
 package org.driftpost.core.channel;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.store.RecordType;
@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Channels continue from the records of earlier releases, at each stage of a handshake. */
 class MigrationTest extends EndpointPairFixture {
- private final List<byte[]> inTransit = new ArrayList<>();
- private String release = "0.1.0";
+  private final List<byte[]> inTransit = new ArrayList<>();
+  private String release = "0.1.0";
 
   @ParameterizedTest
   @ValueSource(strings = {"initiated", "answered", "crossed", "recovering", "established"})
@@ -36,7 +36,16 @@ class MigrationTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"initiated", "answered", "crossed", "restored", "responded", "replied", "recovered"})
+  @ValueSource(
+      strings = {
+        "initiated",
+        "answered",
+        "crossed",
+        "restored",
+        "responded",
+        "replied",
+        "recovered"
+      })
   void release020ContinuesWithAndWithoutItsEnvelopes(String stage) throws IOException {
     release = "0.2.0";
     for (boolean envelopesArrive : List.of(true, false)) {
@@ -97,10 +106,10 @@ class MigrationTest extends EndpointPairFixture {
       String[] fields = line.split(" ", -1);
       byte[] body = HexFormat.of().parseHex(fields[2]);
       if (fields[0].equals("IN_TRANSIT")) {
- inTransit.add(body);
- continue;
-}
- endpoint.store.insert(
+        inTransit.add(body);
+        continue;
+      }
+      endpoint.store.insert(
           RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
     }
     endpoint.store.commit();

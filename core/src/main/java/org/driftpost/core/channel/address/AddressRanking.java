@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.address;
 
 import org.driftpost.core.channel.state.Session;
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
@@ -117,7 +117,7 @@ final class AddressRanking {
       long nowSeconds,
       AddressingPolicy policy,
       ZoneResolver zones,
-      List<Channel> channels,
+      List<ReceiveChain> chains,
       long untilSeconds,
       int testedCount,
       int rankedCount) {
@@ -126,15 +126,11 @@ final class AddressRanking {
         new AddressRanking((nowSeconds + untilSeconds) / 2, policy.ranksByTraffic());
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
-    for (Channel channel : channels) {
-      if (!channel.isOpen()) {
-        continue;
-      }
+    for (ReceiveChain chain : chains) {
       for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
-        for (int zone : zones.getReceivingZones(channel, epoch).toArray()) {
-          for (ReceiveChain chain : channel.session.receiveChains) {
-            ranking.addCursors(chain.getWindow(epoch, zone));
-          }
+        IntArrayList receivingZones = zones.getReceivingZones(chain.channel, epoch);
+        for (int index = 0; index < receivingZones.size(); index++) {
+          ranking.addCursors(chain.getWindow(epoch, receivingZones.get(index)));
         }
       }
     }

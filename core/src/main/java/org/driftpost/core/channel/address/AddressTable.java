@@ -3,7 +3,10 @@ package org.driftpost.core.channel.address;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.ReceiveChain;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The addresses that this node expects. The ranking is cached for hours; in between, a match adds
- * its neighbours and a delivery removes its address.
+ * its neighbours, a handshake adds its chains, and a delivery removes its address.
  */
 public final class AddressTable {
   /** An address with its window and index. */
@@ -34,6 +37,11 @@ public final class AddressTable {
   private static final int MAX_FOLLOWING_COUNT = 16;
 
   private static final int TESTS_PER_LIST = 128;
+
+  /** New chains are ranked by themselves if at most one channel in this many has any. */
+  private static final int CHANNELS_PER_REKEYED_CHANNEL = 64;
+
+  private static final int TESTS_PER_NEW_CHAIN = 6;
 
   private final NodeClock clock;
   private final RandomSource random;
@@ -52,11 +60,12 @@ public final class AddressTable {
   private AddressList direct = new AddressList(0);
   private final IntArrayList rankedZones = new IntArrayList(0);
   private long rankingPeriod = -1;
-  private int rankingKeyVersion;
+  private final Set<Channel> unranked = new LinkedHashSet<>();
+  private int rankingCount;
   private int rankingZones;
   private boolean outdated;
   private long directPeriod = -1;
-  private int directKeyVersion;
+  private int maxDirectCount = -1;
   private int frequentOffset;
   private int rareOffset;
 
@@ -116,9 +125,64 @@ public final class AddressTable {
   }
 
   private void rankIfOutdated() {
-    if (outdated || rankingKeyVersion != channels.getKeyVersion() || rankingPeriod != getPeriod()) {
+    applyRekeys();
+    if (outdated
+        || rankingPeriod != getPeriod()
+        || unranked.size() * CHANNELS_PER_REKEYED_CHANNEL > channels.getAll().size()) {
       rankAddresses();
+    } else if (!unranked.isEmpty()) {
+      rankNewChains();
     }
+  }
+
+  /** Each list keeps its outdated addresses until it is rebuilt, and its user skips them. */
+  private void applyRekeys() {
+    for (Channel channel; (channel = channels.pollRekeyed()) != null; ) {
+      unranked.add(channel);
+      if (direct.size <= maxDirectCount) {
+        addDirectAddresses(channel);
+      }
+    }
+  }
+
+  /** A full ranking after each handshake would make connecting many contacts quadratic. */
+  private void rankNewChains() {
+    if (!selectUnrankedChains(unranked, true).isEmpty()) {
+      rankAddresses();
+      return;
+    }
+    List<ReceiveChain> chains = selectUnrankedChains(unranked, false);
+    unranked.clear();
+    int testedCount = TESTS_PER_NEW_CHAIN * chains.size();
+    AddressList added = rankChains(chains, testedCount, testedCount);
+    for (int rank = 0; rank < added.size; rank++) {
+      (rank < testedCount ? following : ranked)
+          .add(added.addresses[rank], added.windows[rank], added.indexes[rank]);
+    }
+    rankedZones.clear();
+  }
+
+  /** Returns the chains of lists, or else the others, that the present ranking lacks. */
+  private List<ReceiveChain> selectUnrankedChains(Collection<Channel> selected, boolean ofLists) {
+    List<ReceiveChain> chains = new ArrayList<>();
+    for (Channel channel : selected) {
+      for (ReceiveChain chain : channel.session.receiveChains) {
+        if (channel.isOpen()
+            && (chain.kind == ReceiveChain.Kind.LIST) == ofLists
+            && chain.enterRanking(rankingCount)) {
+          chains.add(chain);
+        }
+      }
+    }
+    return chains;
+  }
+
+  private AddressList rankChains(List<ReceiveChain> chains, int testedCount, int rankedCount) {
+    long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
+    return chains.isEmpty()
+        ? new AddressList(0)
+        : AddressRanking.rank(
+            clock.getNowSeconds(), policy, zones, chains, untilSeconds, testedCount, rankedCount);
   }
 
   /** Appends a cyclic run of the ranks in [{@code start}, {@code end}); returns the next offset. */
@@ -190,18 +254,17 @@ public final class AddressTable {
   /** Returns the direct address of every chain, for each epoch that a contact may be in now. */
   public AddressList getDirectAddresses() {
     long period = clock.getNowSeconds() / Epochs.CLOCK_SKEW_SECONDS;
-    if (directPeriod != period || directKeyVersion != channels.getKeyVersion()) {
+    applyRekeys();
+    if (directPeriod != period || direct.size > maxDirectCount) {
       directPeriod = period;
-      directKeyVersion = channels.getKeyVersion();
       direct = new AddressList(2 * channels.getAll().size());
-      channels.getAll().stream()
-          .filter(channel -> channel.isOpen() && channel.group == null)
-          .forEach(channel -> addDirectAddresses(channel, direct));
+      channels.getAll().forEach(this::addDirectAddresses);
+      maxDirectCount = 2 * direct.size;
     }
     return direct;
   }
 
-  private void addDirectAddresses(Channel channel, AddressList list) {
+  private void addDirectAddresses(Channel channel) {
     long nowSeconds = clock.getNowSeconds();
     int firstEpoch = Epochs.getEpoch(nowSeconds - Epochs.CLOCK_SKEW_SECONDS);
     int lastEpoch = Epochs.getEpoch(nowSeconds + Epochs.CLOCK_SKEW_SECONDS);
@@ -210,8 +273,8 @@ public final class AddressTable {
     for (ReceiveChain chain : channel.session.receiveChains) {
       for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
         ReceiveWindow window = chain.getWindow(epoch, zone);
-        if (window != null) {
-          list.add(window.getDirectAddress(), window, 0);
+        if (window != null && chain.kind != ReceiveChain.Kind.LIST) {
+          direct.add(window.getDirectAddress(), window, 0);
         }
       }
     }
@@ -230,36 +293,26 @@ public final class AddressTable {
     outdated = false;
     rankedZones.clear();
     rankingPeriod = getPeriod();
-    rankingKeyVersion = channels.getKeyVersion();
+    rankingCount++;
+    unranked.clear();
     rankingZones = zones.getOwnZones();
     previousFollowing = following;
     following = new AddressList(0);
-    List<Channel> contacts = new ArrayList<>();
-    List<Channel> lists = new ArrayList<>();
-    for (Channel channel : channels.getAll()) {
-      if (!channel.session.receiveChains.isEmpty()) {
-        (channel.group == null ? contacts : lists).add(channel);
-      }
-    }
-    long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
     ranked =
-        AddressRanking.rank(
-            clock.getNowSeconds(),
-            policy,
-            zones,
-            contacts,
-            untilSeconds,
+        rankChains(
+            selectUnrankedChains(channels.getAll(), false),
             getFixedCount(getBudget(Role.PHONE)),
             getBudget(Role.RELAY));
-    int listCount = TESTS_PER_LIST * lists.size();
-    listed =
-        lists.isEmpty()
-            ? new AddressList(0)
-            : AddressRanking.rank(
-                clock.getNowSeconds(), policy, zones, lists, untilSeconds, listCount, listCount);
+    List<ReceiveChain> lists = selectUnrankedChains(channels.getAll(), true);
+    listed = rankChains(lists, TESTS_PER_LIST * lists.size(), TESTS_PER_LIST * lists.size());
     // A random start keeps a node that restarts often from testing the same part each time.
     frequentOffset = random.nextInt(ranked.size + 1);
     rareOffset = frequentOffset;
+  }
+
+  /** Returns how often all channels have been ranked. */
+  public int getRankingCount() {
+    return rankingCount;
   }
 
   private int getBudget(Role announcer) {

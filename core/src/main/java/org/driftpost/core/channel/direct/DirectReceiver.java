@@ -1,6 +1,6 @@
 package org.driftpost.core.channel.direct;
 
-import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +24,6 @@ import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSalts;
-import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,10 @@ public final class DirectReceiver {
   /** Precedes every packet of the peer, and so bounds how far the peer's clock is ahead. */
   private final long startSeconds;
 
-  private final IntArrayList peerEntries = new IntArrayList(DirectRecords.OFFER_ENTRY_COUNT);
+  /** The number of each entry that the peer has offered. Never iterated. */
+  private final IntIntHashMap peerEntries = new IntIntHashMap(DirectRecords.OFFER_ENTRY_COUNT);
+
+  private int peerEntryCount;
   private final List<Match> matches = new ArrayList<>(0);
   private final ArrayDeque<Match> receiptsDue = new ArrayDeque<>(0);
 
@@ -77,8 +79,10 @@ public final class DirectReceiver {
   void handleOffer(ByteBuffer input) {
     int entryCount = DirectRecords.OFFER_ENTRY_COUNT;
     if (input.remaining() == entryCount * Integer.BYTES
-        && peerEntries.size() < DirectRecords.MAX_OFFER_COUNT * entryCount) {
-      peerEntries.add(Fields.getInts(input, entryCount));
+        && peerEntryCount < DirectRecords.MAX_OFFER_COUNT * entryCount) {
+      while (input.hasRemaining()) {
+        peerEntries.put(input.getInt(), peerEntryCount++);
+      }
       findMatches();
     }
   }
@@ -201,8 +205,12 @@ public final class DirectReceiver {
     AddressList expected = addresses.getDirectAddresses();
     long[] entries = DirectRecords.computeEntries(salts.peer(), expected.addresses, expected.size);
     for (int i = 0; i < entries.length; i++) {
-      int entry = peerEntries.lastIndexOf((int) entries[i]);
-      if (entry >= 0 && findMatch(entry) == null && isAnswerable(expected.windows[i].chain)) {
+      int entry = peerEntries.getOrDefault((int) entries[i], -1);
+      if (entry >= 0
+          && findMatch(entry) == null
+          && expected.windows[i].isLive()
+          && expected.windows[i].chain.channel.isOpen()
+          && isAnswerable(expected.windows[i].chain)) {
         Match match = new Match(entry, expected.windows[i]);
         matches.add(match);
         receiptsDue.add(match);

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ public final class Channels {
   /** The channels that may have something to deliver directly, the latest addition last. */
   public final List<Channel> active = new ArrayList<>();
 
+  private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
   private int keyVersion;
   private long nextDueSeconds;
 
@@ -308,7 +310,13 @@ public final class Channels {
   /** Records that a channel's chains changed, which outdates cached addresses. */
   public void markRekeyed(Channel channel) {
     keyVersion++;
+    rekeyed.add(channel);
     markChanged(channel);
+  }
+
+  /** Removes and returns a channel whose chains have changed, or returns null. */
+  public @Nullable Channel pollRekeyed() {
+    return rekeyed.poll();
   }
 
   public int getKeyVersion() {

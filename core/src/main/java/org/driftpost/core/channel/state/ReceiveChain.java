@@ -60,6 +60,7 @@ public final class ReceiveChain {
   public final KeyChain keys;
   private final List<ReceiveWindow> windows = new ArrayList<>(5);
   private int lastEpoch = UNLIMITED_EPOCH;
+  private int rankingNumber;
 
   ReceiveChain(Channel channel, Kind kind, long sessionId, int updateCount, KeyChain keys) {
     this.updateCount = updateCount;
@@ -97,6 +98,13 @@ public final class ReceiveChain {
   /** Records that the contact sends nothing on this chain after {@code epoch}. */
   public void endAfter(int epoch) {
     lastEpoch = Math.min(lastEpoch, epoch);
+  }
+
+  /** Returns false if the chain is already part of the address ranking {@code number}. */
+  public boolean enterRanking(int number) {
+    boolean isNew = rankingNumber != number;
+    rankingNumber = number;
+    return isNew;
   }
 
   public boolean hasEnded() {
