@@ -131,8 +131,11 @@ public final class Endpoint {
         new MessageHandler(clock, listener, identity, channels, inbox, receipts, transmitter);
     // A receipt has only options, which the receiver applies for every kind.
     receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
-    ResetHandler resets = new ResetHandler(clock, channels, outbox, handshaker, transmitter, receipts);
- handshakes = new HandshakeHandler(clock, random, identity, channels, outbox, handshaker, transmitter, receipts, resets);
+    ResetHandler resets =
+        new ResetHandler(clock, channels, outbox, handshaker, transmitter, receipts);
+    handshakes =
+        new HandshakeHandler(
+            clock, random, identity, channels, outbox, handshaker, transmitter, receipts, resets);
     receiver.setHandler(Packet.Kind.HANDSHAKE, handshakes);
     Resender resender = new Resender(store, clock, counters, policy, zones, timeouts, transmitter);
     scheduler =

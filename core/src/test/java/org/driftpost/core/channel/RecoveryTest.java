@@ -107,11 +107,11 @@ class RecoveryTest extends EndpointPairFixture {
       clock.advanceSeconds(DAY_SECONDS);
       List<byte[]> delayed = new ArrayList<>();
       for (int step = 0; step < 3; step++) {
-        int side = schedule >> 2 * step & 1;
+        int side = (schedule >> (2 * step)) & 1;
         TestEndpoint restored = side == 0 ? alice : bob;
         clock.setWallMillis(clock.getWallMillis() + clockStepSeconds * 1000L);
         restored.restore(backups[side]);
-        if ((schedule >> 2 * step & 2) == 0) {
+        if (((schedule >> (2 * step)) & 2) == 0) {
           delayed.addAll(restored.takeEnvelopes());
         } else {
           (side == 0 ? bob : alice).fetch(restored.takeEnvelopes());

@@ -1,12 +1,12 @@
 package org.driftpost.core.channel.address;
 
-import org.driftpost.core.channel.state.Session;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
+import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
@@ -181,10 +181,10 @@ final class AddressRanking {
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;
- return window.isComplete() || (chain.kind == ReceiveChain.Kind.PAIR
+    return window.isComplete()
+        || (chain.kind == ReceiveChain.Kind.PAIR
             && session.rootKey != null
             && session.findHandshake(ReceiveChain.Kind.INVITATION) == null)
-        
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 

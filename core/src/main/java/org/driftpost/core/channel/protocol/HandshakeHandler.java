@@ -174,9 +174,9 @@ public final class HandshakeHandler implements PacketHandler {
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.INVITATION);
     // Without a pending handshake it is a repeat: the contact awaits a packet on the final chain.
     boolean applied =
-        pending != null && pending.sessionId == chain.sessionId
+        (pending != null && pending.sessionId == chain.sessionId)
             ? completeHandshake(session, pending, packet)
-            : session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId);
+            : (session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
     if (applied) {
       receipts.requestReply(chain.channel);
     }

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.channel.wire.Invitation;
 import java.util.Objects;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
@@ -13,7 +12,7 @@ import org.driftpost.core.channel.state.Recovery;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.KeyShare;
+import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.Zones;

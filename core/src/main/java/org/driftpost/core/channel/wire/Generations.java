@@ -10,7 +10,7 @@ import org.driftpost.core.platform.RandomSource;
 public final class Generations {
   public static final int RANDOM_BITS = 16;
   static final int ENCODED_BYTES = 4 + 2;
-  private static final long MAX = (1L << (Integer.SIZE + RANDOM_BITS)) - 1;
+  public static final long MAX = (1L << (Integer.SIZE + RANDOM_BITS)) - 1;
 
   private Generations() {}
 

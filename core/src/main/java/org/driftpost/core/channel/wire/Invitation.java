@@ -1,13 +1,13 @@
 package org.driftpost.core.channel.wire;
 
-import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.crypto.X25519;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 

@@ -1,8 +1,6 @@
 package org.driftpost.core.channel.wire;
 
 import java.nio.ByteBuffer;
-import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.model.MalformedDataException;
 
 /**
  * One side's half of a key update.
@@ -20,7 +18,6 @@ public record KeyShare(byte[] publicKey, int firstEpoch, int peerKeyCheck) {
   public int computeCheck() {
     return (int) (Fields.hash64(publicKey) >>> 48) | 1;
   }
-
 
   public static KeyShare decode(ByteBuffer input) {
     return new KeyShare(
