@@ -24,6 +24,12 @@ final class CacheLog {
   /** The share of the space that live items may fill. A higher one makes compaction write more. */
   static final double UTILIZATION = 0.92;
 
+  /** In a smaller store, header files would cost more space than their time is worth. */
+  private static final long MIN_CAPACITY_WITH_HEADERS = 48_000_000;
+
+  /** Leaves space for the header files, even if every item is an envelope of the smallest size. */
+  private static final double UTILIZATION_WITH_HEADERS = 0.74;
+
   private static final String SUFFIX = ".log";
   private static final int OFFSET_BITS = 24;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
@@ -45,6 +51,7 @@ final class CacheLog {
     int savedSize;
     int liveBytes;
     boolean failed;
+    boolean headersWritten;
 
     Segment(int slot, long sequence) {
       this.slot = slot;
@@ -56,6 +63,7 @@ final class CacheLog {
   private final SharedStorage storage;
   private final List<CopyIndex> indexes;
   private final int segmentBytes;
+  private final boolean withHeaders;
 
   /** What the durable log may grow by without deleting a cache file. */
   private final long marginBytes;
@@ -76,6 +84,7 @@ final class CacheLog {
             Math.max(
                 4 * CacheItem.MAX_BYTES,
                 Math.min(MAX_BYTES, capacityBytes) / SEGMENTS_PER_CAPACITY);
+    withHeaders = capacityBytes >= MIN_CAPACITY_WITH_HEADERS;
     marginBytes = Math.min(capacityBytes / 8, 80_000 + capacityBytes / 64);
   }
 
@@ -110,13 +119,23 @@ final class CacheLog {
         } else {
           storage.tryDelete(name);
         }
+      } else if (name.endsWith(HeaderFile.SUFFIX)
+          && storage.getKnownSize(name.replace(HeaderFile.SUFFIX, "")) == 0) {
+        storage.tryDelete(name);
       }
     }
     nextSequence = Math.max(nextSequence, minSequence);
   }
 
+  /** Returns the items of {@code segment}, of which only the headers may be filled in. */
+  byte[] readHeaders(Segment segment) {
+    byte[] content = HeaderFile.read(storage, segment);
+    segment.headersWritten = content != null;
+    return content == null ? readVerified(segment) : content;
+  }
+
   /** Returns the items of {@code segment} up to the first write whose checksum fails. */
-  byte[] readVerified(Segment segment) {
+  private byte[] readVerified(Segment segment) {
     byte[] content = new byte[segment.size];
     if (!readFile(segment, 0, content, 0, content.length)) {
       return EMPTY;
@@ -141,7 +160,7 @@ final class CacheLog {
 
   /** Returns the bytes that live items and their saved state may take, beside a log of any size. */
   long getBudgetBytes(long bytesBesideLog) {
-    return (long) (Math.max(0, getLimitBytes(bytesBesideLog)) * UTILIZATION);
+    return (long) (Math.max(0, getLimitBytes(bytesBesideLog)) * (withHeaders ? UTILIZATION_WITH_HEADERS : UTILIZATION));
   }
 
   /** Appends an item, and returns its location or {@link #NO_LOCATION}. It may move other items. */
@@ -199,6 +218,11 @@ final class CacheLog {
     compactDownTo(
         Math.min(getLimitBytes(storage.getBytesBesideLog()), 2 * (liveBytes + segmentBytes)));
     flush();
+    // One at a time, so that no call takes long.
+    segments.stream()
+        .filter(segment -> withHeaders && segment != head && !segment.headersWritten)
+        .findFirst()
+        .ifPresent(this::writeHeaders);
   }
 
   /** Deletes the oldest segment, with its copies. */
@@ -207,6 +231,12 @@ final class CacheLog {
     if (!segments.isEmpty()) {
       removeSegment(segments.get(0), EMPTY);
     }
+  }
+
+  private void writeHeaders(Segment segment) {
+    segment.headersWritten = true;
+    storage.tryDelete(segment.name + HeaderFile.SUFFIX);
+    HeaderFile.write(storage, segment.name, readVerified(segment));
   }
 
   private long getLimitBytes(long bytesBesideLog) {
@@ -255,6 +285,7 @@ final class CacheLog {
       head = null;
       bufferedBytes = 0;
     }
+    storage.tryDelete(segment.name + HeaderFile.SUFFIX);
     storage.tryDelete(segment.name);
     for (CopyIndex index : indexes) {
       for (int slot = index.getSize() - 1; slot >= 0 && segment.liveBytes > 0; slot--) {

@@ -109,7 +109,7 @@ public final class CopyLoader {
   }
 
   private void loadSegment(CacheLog.Segment segment) {
-    byte[] content = store.log.readVerified(segment);
+    byte[] content = store.log.readHeaders(segment);
     IntToLongFunction attributesByOffset = state.getAttributes(segment);
     for (int offset = 0; offset < content.length; offset += CacheItem.getLength(content[offset])) {
       long attributes = attributesByOffset.applyAsLong(offset);

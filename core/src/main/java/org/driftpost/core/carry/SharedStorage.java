@@ -120,6 +120,19 @@ public final class SharedStorage extends ForwardingStorage {
     }
   }
 
+  /** Returns the content of a cache file, or no bytes if it is missing or unreadable. */
+  byte[] readFile(String name) {
+    byte[] content = new byte[(int) getKnownSize(name)];
+    try {
+      if (content.length > 0) {
+        read(name, 0, content, 0, content.length);
+      }
+      return content;
+    } catch (IOException unreadable) {
+      return new byte[0];
+    }
+  }
+
   boolean hasSpace(int length) {
     return getUsedBytes() + length <= capacityBytes;
   }

@@ -91,12 +91,7 @@ final class StateLog {
   }
 
   private List<Batch> readFile(String name) {
-    byte[] content = new byte[(int) storage.getKnownSize(name)];
-    try {
-      storage.read(name, 0, content, 0, content.length);
-    } catch (IOException unreadable) {
-      return List.of();
-    }
+    byte[] content = storage.readFile(name);
     List<Batch> batches = new ArrayList<>();
     int lastEnd = content.length - Integer.BYTES;
     for (int start = 0; start + HEADER_BYTES <= lastEnd; ) {

@@ -26,6 +26,7 @@ public final class MemoryStorage implements Storage {
   private boolean nextSyncFails;
   private long peakBytes;
   private long writtenBytes;
+  private long readBytes;
   private long syncCount;
 
   /** Returns an independent copy in which everything is durable, like a disk image. */
@@ -99,6 +100,10 @@ public final class MemoryStorage implements Storage {
     return writtenBytes;
   }
 
+  public long getReadBytes() {
+    return readBytes;
+  }
+
   public long getSyncCount() {
     return syncCount;
   }
@@ -143,6 +148,7 @@ public final class MemoryStorage implements Storage {
     if (position + length > file.size) {
       throw new EOFException(name + " ends at " + file.size + ", before " + (position + length));
     }
+    readBytes += length;
     System.arraycopy(file.bytes, (int) position, target, offset, length);
   }
 
