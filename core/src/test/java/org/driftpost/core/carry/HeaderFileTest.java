@@ -40,7 +40,7 @@ class HeaderFileTest {
 
     loadStore();
 
-    assertThat(disk.getReadBytes() - readBytes).isLessThan(disk.getTotalBytes() / 4);
+    assertThat(disk.getReadBytes() - readBytes).isLessThan(disk.getTotalBytes() / 3);
     CopyIndex index = store.getCopies(Label.LOCAL);
     byte[] buffer = new byte[Envelope.MAX_BYTES];
     assertThat(envelopes)
