@@ -1,11 +1,16 @@
-"""Prints the operator's spreadsheet for the scenario in argv[1], with the trips of its first two days."""
+"""Prints the operator's spreadsheet for the scenario in argv[1], with the trips of its first two days.
+
+A trip leads from one village center to another. Work on a field beyond the midpoint of two relays is none.
+"""
 import collections
 import csv
 import functools
+import math
 import sys
 
 METRES_PER_DEGREE = 111_195
 DAY_COUNT = 2
+CENTER_METRES = 300
 
 nodes = list(csv.DictReader(open(sys.argv[1] + "/nodes.csv")))
 relays = [(int(node["x_m"]), int(node["y_m"])) for node in nodes if node["role"] == "relay"]
@@ -24,6 +29,8 @@ for row in csv.DictReader(open(sys.argv[1] + "/encounters.csv")):
     if int(row["start_s"]) > DAY_COUNT * 86_400:
         break
     relay = find_relay(row["x_m"], row["y_m"])
+    if math.dist(relays[relay], (int(row["x_m"]), int(row["y_m"]))) > CENTER_METRES:
+        continue
     for node in (row["node_a"], row["node_b"]):
         if node in phones:
             if last_relays.get(node, relay) != relay:
