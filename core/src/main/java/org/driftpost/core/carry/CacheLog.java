@@ -1,6 +1,6 @@
 package org.driftpost.core.carry;
 
-import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,8 +44,8 @@ final class CacheLog {
     final long sequence;
     final String name;
 
-    /** The items that have become garbage since the state was saved. */
-    final IntArrayList removedLocations = new IntArrayList(0);
+    /** The entries of {@link CacheState} for the next save. */
+    final LongArrayList unsavedEntries = new LongArrayList(0);
 
     int size;
     int savedSize;
@@ -165,6 +165,10 @@ final class CacheLog {
             * (withHeaders ? UTILIZATION_WITH_HEADERS : UTILIZATION));
   }
 
+  boolean isMostlyEmpty() {
+    return 2 * storage.getCacheBytes() < getLimitBytes(storage.getBytesBesideLog());
+  }
+
   /** Appends an item, and returns its location or {@link #NO_LOCATION}. It may move other items. */
   int append(byte[] source, int offset, int length) {
     if ((head == null || head.size + length > segmentBytes) && !prepareSegment()) {
@@ -193,7 +197,7 @@ final class CacheLog {
   void release(int location, int length) {
     Segment segment = getSegment(location);
     segment.liveBytes -= length;
-    segment.removedLocations.add(location);
+    segment.unsavedEntries.add(CacheState.createEntry(location, CacheState.DEAD));
   }
 
   /** Writes the buffer, and drops the segments that are empty or lost, with their copies. */
@@ -370,7 +374,7 @@ final class CacheLog {
     return segment;
   }
 
-  private Segment getSegment(int location) {
+  Segment getSegment(int location) {
     Segment segment = segmentsBySlot[getSegmentSlot(location)];
     if (segment == null) {
       throw new IllegalStateException("cache location " + location + " has no segment");

@@ -5,7 +5,6 @@ import com.carrotsearch.hppc.LongLongHashMap;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -13,15 +12,15 @@ import java.util.function.IntToLongFunction;
 
 /**
  * The saved attributes of the copies: back-off, weight, hint, label and flags. A save writes only
- * those that changed. Losing them costs no copy: an item that they do not cover is private and has
- * a default weight.
+ * those that {@link CopyIndex} marks as changed. Losing them costs no copy: an item that they do
+ * not cover is private and has a default weight.
  *
  * <p>A batch has the stay's ID and state, the counted copies by record, and for each segment its
  * size and its items by offset. An item within that size that no batch lists is garbage.
  */
 final class CacheState {
-  /** What one cache copy adds to a batch, unless it is over 2,000 bytes after the last. */
-  static final int ENTRY_BYTES = 6;
+  /** What one cache copy adds to a batch. */
+  static final int ENTRY_BYTES = 7;
 
   /** The attributes of an item that was garbage at the last save. */
   static final long DEAD = 0;
@@ -29,20 +28,18 @@ final class CacheState {
   /** The attributes of an item that is newer than the last save. */
   static final long UNKNOWN = -1;
 
+  /** Version 1 stores the gaps between sorted offsets, in a byte or after this one in four. */
   private static final int LONG_GAP = 0xff;
 
   /** Shorter than every item but a checksum, so a rounded offset still identifies its item. */
   private static final int OFFSET_UNIT_BYTES = 8;
 
   private static final int PRIVATE_BIT = 0x80;
-  private static final int INDEX_SHIFT = CopyIndex.SLOT_BITS;
+  private static final int BACKOFF_BITS = 3;
+  private static final int SEGMENT_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  private static final int COUNTED_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
-  /** In place of the index and slot in the key of a removed item. */
-  private static final int NO_SLOT = -1;
-
-  private static final int COUNTED_ENTRY_BYTES = Long.BYTES + ENTRY_BYTES - 1;
-
-  /** Changes may add half a snapshot and this much to the file, before a snapshot replaces it. */
+  /** The changes that a file may always take before a snapshot replaces it. */
   private static final int MIN_CHANGE_BYTES = 2048;
 
   /** The entries of one segment in each batch, and how much of the segment they cover. */
@@ -69,50 +66,48 @@ final class CacheState {
   /** Saves the changes. {@code indexes} alternate between the local and the private label. */
   static void save(
       StateLog file, CacheLog log, List<CopyIndex> indexes, long stayId, byte[] stayState) {
-    int copyCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
+    long copyCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
     int changeCount = indexes.stream().mapToInt(i -> i.getUnsavedSlots().cardinality()).sum();
+    // A longer file needs fewer snapshots, but would displace copies from a full store.
+    long maxEntryCount = log.isMostlyEmpty() ? 4 * copyCount : copyCount * 3 / 2;
     boolean snapshot =
-        !file.canAppend(ENTRY_BYTES * (copyCount * 3L / 2 - changeCount) + MIN_CHANGE_BYTES);
-    LongArrayList cached = new LongArrayList();
+        !file.canAppend(ENTRY_BYTES * (maxEntryCount - changeCount) + MIN_CHANGE_BYTES);
     LongArrayList counted = new LongArrayList();
+    if (snapshot) {
+      log.getSegments().forEach(segment -> segment.unsavedEntries.clear());
+    }
     for (int i = 0; i < indexes.size(); i++) {
       CopyIndex index = indexes.get(i);
-      BitSet slots = index.getUnsavedSlots();
-      slots.set(0, snapshot ? index.getSize() : 0);
-      for (int slot = slots.nextSetBit(0);
-          slot >= 0 && slot < index.getSize();
-          slot = slots.nextSetBit(slot + 1)) {
-        (index.hasFlag(slot, CopyIndex.COUNTED) ? counted : cached)
-            .add(toKey(index.getLocation(slot), i << INDEX_SHIFT | slot));
-      }
-      slots.clear();
+      index.getUnsavedSlots().set(0, snapshot ? index.getSize() : 0);
+      collectEntries(index, i % 2 == 0 ? 0 : PRIVATE_BIT, log, counted);
     }
-    for (CacheLog.Segment segment : log.getSegments()) {
-      for (int i = 0; i < segment.removedLocations.size() && !snapshot; i++) {
-        cached.add(toKey(segment.removedLocations.get(i), NO_SLOT));
-      }
-      segment.removedLocations.release();
-      segment.savedSize = snapshot ? 0 : segment.savedSize;
-    }
-    Arrays.sort(cached.buffer, 0, cached.size());
     ByteBuffer output =
         StateLog.allocateBatch(
-            16 * (1 + log.getSegments().size())
+            SEGMENT_HEADER_BYTES * (1 + log.getSegments().size())
                 + stayState.length
-                + (ENTRY_BYTES + Integer.BYTES) * cached.size()
-                + COUNTED_ENTRY_BYTES * counted.size());
-    output.putLong(stayId).put((byte) stayState.length).put(stayState).putInt(counted.size());
-    for (int i = 0; i < counted.size(); i++) {
-      long key = counted.get(i);
-      long address = getIndex(indexes, key).getAddress(getSlot(key));
-      encodeAttributes(indexes, key, output.putLong(getCountedKey(getLocation(key), address)));
+                + ENTRY_BYTES
+                    * log.getSegments().stream().mapToInt(s -> s.unsavedEntries.size()).sum()
+                + COUNTED_ENTRY_BYTES * counted.size() / 2);
+    output.putLong(stayId).put((byte) stayState.length).put(stayState).putInt(counted.size() / 2);
+    for (int i = 0; i < counted.size(); i += 2) {
+      output.putLong(counted.get(i)).putInt((int) counted.get(i + 1));
     }
-    log.getSegments().forEach(segment -> encodeSegment(segment, cached, indexes, output));
+    for (CacheLog.Segment segment : log.getSegments()) {
+      if (snapshot || !segment.unsavedEntries.isEmpty() || segment.savedSize != segment.size) {
+        encodeSegment(segment, output);
+      }
+    }
     if (snapshot) {
       file.writeSnapshot(output);
     } else {
       file.appendChanges(output);
     }
+  }
+
+  /** Returns the entry of a cache item: its rounded offset above its attributes. */
+  static long createEntry(int location, long attributes) {
+    long unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
+    return unit << (BACKOFF_BITS + Integer.SIZE) | attributes;
   }
 
   long getStayId() {
@@ -133,10 +128,18 @@ final class CacheState {
     SavedSegment saved = segmentsBySequence.getOrDefault(segment.sequence, new SavedSegment());
     long[] attributesByUnit = new long[segment.size / OFFSET_UNIT_BYTES + 1];
     for (StateLog.Batch run : saved.runs) {
+      ByteBuffer input = run.body();
       int unit = 0;
-      for (int remaining = run.body().getInt(); remaining > 0; remaining--) {
-        unit += decodeGap(run.body());
-        long attributes = decodeAttributes(run);
+      for (int remaining = input.getInt(); remaining > 0; remaining--) {
+        int backoff = 0;
+        if (run.version() == 1) {
+          unit += decodeGap(input);
+        } else {
+          int highBits = (input.get() & 0xff) << Character.SIZE | input.getChar();
+          unit = highBits >>> BACKOFF_BITS;
+          backoff = highBits & ((1 << BACKOFF_BITS) - 1);
+        }
+        long attributes = toLong(backoff, input.getInt());
         // A power loss may have truncated the segment.
         if (unit >= 0 && unit < attributesByUnit.length) {
           attributesByUnit[unit] = attributes;
@@ -166,38 +169,35 @@ final class CacheState {
     index.setHint(slot, (int) attributes >>> Byte.SIZE & 0xff);
   }
 
-  private static void encodeSegment(
-      CacheLog.Segment segment, LongArrayList cached, List<CopyIndex> indexes, ByteBuffer output) {
-    int start = findFirst(cached, CacheLog.toLocation(segment, 0));
-    int end = findFirst(cached, CacheLog.toLocation(segment, segment.size));
-    if (start == end && segment.savedSize == segment.size) {
-      return;
-    }
-    segment.savedSize = segment.size;
-    output.putLong(segment.sequence).putInt(segment.size).putInt(end - start);
-    int previousUnit = 0;
-    for (int i = start; i < end; i++) {
-      int unit = CacheLog.getOffset(getLocation(cached.get(i))) / OFFSET_UNIT_BYTES;
-      int gap = unit - previousUnit;
-      output.put((byte) Math.min(gap, LONG_GAP));
-      if (gap >= LONG_GAP) {
-        output.putInt(gap);
+  /** Adds the unsaved cache copies to their segments, and the others' keys and attributes. */
+  private static void collectEntries(
+      CopyIndex index, int labelBit, CacheLog log, LongArrayList counted) {
+    BitSet slots = index.getUnsavedSlots();
+    for (int slot = slots.nextSetBit(0);
+        slot >= 0 && slot < index.getSize();
+        slot = slots.nextSetBit(slot + 1)) {
+      int location = index.getLocation(slot);
+      int lowBits = index.getHint(slot) << Byte.SIZE | labelBit | index.getFlags(slot);
+      long attributes =
+          toLong(index.getBackoff(slot), index.getWeightCode(slot) << Short.SIZE | lowBits);
+      if (index.hasFlag(slot, CopyIndex.COUNTED)) {
+        counted.add(getCountedKey(location, index.getAddress(slot)), attributes);
+      } else {
+        log.getSegment(location).unsavedEntries.add(createEntry(location, attributes));
       }
-      encodeAttributes(indexes, cached.get(i), output);
-      previousUnit = unit;
     }
+    slots.clear();
   }
 
-  private static void encodeAttributes(List<CopyIndex> indexes, long key, ByteBuffer output) {
-    if ((int) key == NO_SLOT) {
-      output.put((byte) DEAD).putInt((int) DEAD);
-      return;
+  private static void encodeSegment(CacheLog.Segment segment, ByteBuffer output) {
+    LongArrayList entries = segment.unsavedEntries;
+    output.putLong(segment.sequence).putInt(segment.size).putInt(entries.size());
+    for (int i = 0; i < entries.size(); i++) {
+      long entry = entries.get(i);
+      output.put((byte) (entry >>> 48)).putChar((char) (entry >>> 32)).putInt((int) entry);
     }
-    CopyIndex index = getIndex(indexes, key);
-    int slot = getSlot(key);
-    int label = ((int) key >>> INDEX_SHIFT) % 2 == 0 ? 0 : PRIVATE_BIT;
-    output.put((byte) index.getBackoff(slot)).putShort((short) index.getWeightCode(slot));
-    output.put((byte) index.getHint(slot)).put((byte) (label | index.getFlags(slot)));
+    entries.release();
+    segment.savedSize = segment.size;
   }
 
   private void decodeBatch(StateLog.Batch batch) {
@@ -206,7 +206,7 @@ final class CacheState {
     stayState = new byte[batch.version() == 1 ? 0 : input.get() & 0xff];
     input.get(stayState);
     for (int remaining = input.getInt(); remaining > 0; remaining--) {
-      attributesByCountedKey.put(input.getLong(), decodeAttributes(batch));
+      attributesByCountedKey.put(input.getLong(), toLong(0, input.getInt()));
     }
     while (input.hasRemaining()) {
       SavedSegment saved =
@@ -215,8 +215,13 @@ final class CacheState {
       // The entries are decoded one segment at a time, which keeps the heap small.
       saved.runs.add(new StateLog.Batch(batch.version(), input.slice()));
       for (int remaining = input.getInt(); remaining > 0; remaining--) {
-        decodeGap(input);
-        decodeAttributes(batch);
+        if (batch.version() == 1) {
+          decodeGap(input);
+        } else {
+          input.get();
+          input.getChar();
+        }
+        input.getInt();
       }
     }
   }
@@ -226,35 +231,12 @@ final class CacheState {
     return gap == LONG_GAP ? input.getInt() : gap;
   }
 
-  /** Version 1 has no back-off. */
-  private static long decodeAttributes(StateLog.Batch batch) {
-    int backoff = batch.version() == 1 ? 0 : batch.body().get() & 0xff;
-    return toKey(backoff, batch.body().getInt());
-  }
-
-  private static int findFirst(LongArrayList sorted, int location) {
-    int position = Arrays.binarySearch(sorted.buffer, 0, sorted.size(), toKey(location, 0));
-    return position < 0 ? ~position : position;
-  }
-
   /** A record ID is reused, so the key includes part of the address. */
   private static long getCountedKey(int recordId, long address) {
-    return Long.MIN_VALUE | toKey(recordId, (int) address);
+    return Long.MIN_VALUE | toLong(recordId, (int) address);
   }
 
-  private static long toKey(int location, int lowBits) {
-    return (long) location << Integer.SIZE | Integer.toUnsignedLong(lowBits);
-  }
-
-  private static CopyIndex getIndex(List<CopyIndex> indexes, long key) {
-    return indexes.get((int) key >>> INDEX_SHIFT);
-  }
-
-  private static int getSlot(long key) {
-    return (int) key & ((1 << INDEX_SHIFT) - 1);
-  }
-
-  private static int getLocation(long key) {
-    return (int) (key >>> Integer.SIZE);
+  private static long toLong(int highBits, int lowBits) {
+    return (long) highBits << Integer.SIZE | Integer.toUnsignedLong(lowBits);
   }
 }

@@ -56,7 +56,10 @@ public final class CopyIndex {
   /** Secret and odd, so that a peer cannot choose addresses that collide in the table. */
   private final long tableMultiplier;
 
-  /** The slots that have changed since the state was saved. Bits from the size on mean nothing. */
+  /**
+   * The slots that have changed since the state was saved, by more than a back-off or half an
+   * octave of weight. Bits from the size on mean nothing.
+   */
   private final BitSet unsavedSlots = new BitSet();
 
   private long[] addresses = new long[0];
@@ -130,8 +133,9 @@ public final class CopyIndex {
   }
 
   public void setWeight(int slot, float weight) {
-    unsavedSlots.set(slot);
-    weights[slot] = (char) Weight.encode(weight);
+    int code = Weight.encode(weight);
+    markUnsavedIf(slot, (code ^ weights[slot]) >>> Weight.HALF_OCTAVE_SHIFT != 0);
+    weights[slot] = (char) code;
   }
 
   /** Returns the destination zone. */
@@ -150,7 +154,6 @@ public final class CopyIndex {
   }
 
   public void setBackoff(int slot, int backoff) {
-    unsavedSlots.set(slot);
     expiriesAndHints[slot] =
         (expiriesAndHints[slot] & ((1 << BACKOFF_SHIFT) - 1))
             | Math.min(MAX_BACKOFF, backoff) << BACKOFF_SHIFT;
@@ -162,7 +165,7 @@ public final class CopyIndex {
   }
 
   public void setHint(int slot, int hint) {
-    unsavedSlots.set(slot);
+    markUnsavedIf(slot, hint != getHint(slot));
     expiriesAndHints[slot] = (expiriesAndHints[slot] & ~NO_HINT) | hint;
   }
 
@@ -177,7 +180,7 @@ public final class CopyIndex {
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
   public void setFlag(int slot, int flag, boolean value) {
-    unsavedSlots.set(slot);
+    markUnsavedIf(slot, (getFlags(slot) & flag) != (value ? flag : 0));
     int bits = flag << LENGTH_BITS;
     chargeUrgency(slot, -1);
     flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
@@ -426,6 +429,12 @@ public final class CopyIndex {
       } else {
         urgentAddresses.remove(addresses[slot]);
       }
+    }
+  }
+
+  private void markUnsavedIf(int slot, boolean changed) {
+    if (changed) {
+      unsavedSlots.set(slot);
     }
   }
 

@@ -21,6 +21,7 @@ final class StateLog {
 
   private final SharedStorage storage;
   private long fileNumber;
+  private String fileName = PREFIX;
 
   /** The size of the current file, or -1 until this instance has written it whole. */
   private long fileBytes = -1;
@@ -47,7 +48,7 @@ final class StateLog {
   /** Returns whether the file can take changes: it is intact, and smaller than {@code maxBytes}. */
   boolean canAppend(long maxBytes) {
     // The durable log may have reclaimed the file.
-    return fileBytes == storage.getKnownSize(getName()) && fileBytes < maxBytes;
+    return fileBytes == storage.getKnownSize(fileName) && fileBytes < maxBytes;
   }
 
   /** Returns a buffer for a body of at most {@code maxBodyBytes}. */
@@ -66,27 +67,27 @@ final class StateLog {
   /** Writes the next file, and then deletes the earlier ones; before, if both do not fit. */
   void writeSnapshot(ByteBuffer batch) {
     List<String> oldNames = listFiles();
-    fileNumber++;
+    fileName = String.format(Locale.ROOT, "%s%010d", PREFIX, ++fileNumber);
     fileBytes = 0;
     try {
       if (!storage.hasSpace(batch.position() + Integer.BYTES)) {
         oldNames.forEach(storage::tryDelete);
       }
       appendBatch(batch);
-      storage.sync(getName());
+      storage.sync(fileName);
       // Also keeps a power loss from bringing back the cache files deleted since the last sync.
       storage.syncDirectory();
       oldNames.forEach(storage::tryDelete);
     } catch (IOException e) {
       fileBytes = -1;
-      storage.tryDelete(getName());
+      storage.tryDelete(fileName);
     }
   }
 
   private void appendBatch(ByteBuffer batch) throws IOException {
     batch.putInt(1, batch.position() - HEADER_BYTES);
     batch.putInt(CacheLog.computeChecksum(batch.array(), 0, batch.position()));
-    storage.append(getName(), batch.array(), 0, batch.position());
+    storage.append(fileName, batch.array(), 0, batch.position());
     fileBytes += batch.position();
   }
 
@@ -118,9 +119,5 @@ final class StateLog {
       }
     }
     return names;
-  }
-
-  private String getName() {
-    return String.format(Locale.ROOT, "%s%010d", PREFIX, fileNumber);
   }
 }

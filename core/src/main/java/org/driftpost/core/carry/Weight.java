@@ -14,6 +14,9 @@ public final class Weight {
   /** Coarse codes count half octaves down from 4, and are below this. */
   public static final int COARSE_CODE_LIMIT = 64;
 
+  /** Without this many low bits, a stored code counts half octaves. */
+  static final int HALF_OCTAVE_SHIFT = 7;
+
   private static final int CODE_SHIFT = 15;
   private static final int MANTISSA_BITS = 23;
   private static final int COARSE_SHIFT = MANTISSA_BITS - 1;

@@ -40,7 +40,7 @@ import org.driftpost.core.time.NodeClock;
  * and replaces it after a storage error or a network update.
  */
 public final class LoadedNode implements EncounterHost {
-  /** Besides the save after each encounter. It is shorter than the host's maintenance period. */
+  /** Shorter than the host's maintenance period, so that each maintenance saves. */
   private static final long STATE_SAVE_MILLIS = 4 * 60_000;
 
   private static final int STAY_STATE_BYTES =
@@ -314,6 +314,10 @@ public final class LoadedNode implements EncounterHost {
     }
   }
 
+  private boolean isStateSaveDue() {
+    return platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS;
+  }
+
   private void saveState() {
     ByteBuffer stay = ByteBuffer.allocate(STAY_STATE_BYTES);
     stay.putLong(clock.getNowSeconds()).put((byte) (staying ? 1 : 0));
@@ -355,7 +359,7 @@ public final class LoadedNode implements EncounterHost {
     endpoint.runDueTasks();
     committer.commitIfDue();
     ownCopies.runDueTasks();
-    if (platform.clock().getMonotonicMillis() - stateSavedMillis >= STATE_SAVE_MILLIS) {
+    if (isStateSaveDue()) {
       saveState();
     }
   }
@@ -414,6 +418,9 @@ public final class LoadedNode implements EncounterHost {
     commit();
     ownCopies.runDueTasks();
     copies.flush();
-    saveState();
+    // A copy whose label is lost becomes private, and a gateway's link never sees it.
+    if (keyring.isCourier() || isStateSaveDue()) {
+      saveState();
+    }
   }
 }

@@ -30,7 +30,7 @@ class CachePropertyTest {
   private static final int CAPACITY_BYTES = 100_000;
   private static final int STEP_COUNT = 3400;
 
-  private record Copy(Label label, int weightCode, int hint, int backoff) {}
+  private record Copy(Label label, int halfOctave, int hint) {}
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final MemoryStorage disk = new MemoryStorage();
@@ -105,17 +105,17 @@ class CachePropertyTest {
     CopyIndex index = store.getCopies(label);
     index.setWeight(slot, (float) random.nextDouble());
     index.setHint(slot, random.nextInt(256));
-    index.setBackoff(slot, random.nextInt(8));
     expected.put(
         index.getAddress(slot),
-        new Copy(label, index.getWeightCode(slot), index.getHint(slot), index.getBackoff(slot)));
+        new Copy(
+            label, index.getWeightCode(slot) >> Weight.HALF_OCTAVE_SHIFT, index.getHint(slot)));
   }
 
   private void endStay() {
     store.endStay();
     stayId++;
     addressesOfThisStay.clear();
-    expected.replaceAll((address, copy) -> new Copy(Label.PRIVATE, copy.weightCode, copy.hint, 0));
+    expected.replaceAll((address, copy) -> new Copy(Label.PRIVATE, copy.halfOctave, copy.hint));
   }
 
   private void injectFault() throws IOException {
@@ -189,7 +189,7 @@ class CachePropertyTest {
         copies.put(
             address,
             new Copy(
-                label, index.getWeightCode(slot), index.getHint(slot), index.getBackoff(slot)));
+                label, index.getWeightCode(slot) >> Weight.HALF_OCTAVE_SHIFT, index.getHint(slot)));
       }
     }
     return copies;

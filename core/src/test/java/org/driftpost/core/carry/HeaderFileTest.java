@@ -34,6 +34,7 @@ class HeaderFileTest {
   void openingReadsFewPayloadsAndADamagedFileLosesNothing() throws IOException {
     List<byte[]> envelopes = network.createEnvelopes(30_000, Envelope.SIZE_CLASS_COUNT - 1, 0);
     envelopes.forEach(this::addCopy);
+    store.getCopies(Label.LOCAL).setBackoff(0, 5);
     store.saveState(0, new byte[0]);
     disk.corruptByte(listHeaderFiles().get(0), 100);
     long readBytes = disk.getReadBytes();
@@ -42,6 +43,7 @@ class HeaderFileTest {
 
     assertThat(disk.getReadBytes() - readBytes).isLessThan(disk.getTotalBytes() / 3);
     CopyIndex index = store.getCopies(Label.LOCAL);
+    assertThat(index.getBackoff(0)).isEqualTo(5);
     byte[] buffer = new byte[Envelope.MAX_BYTES];
     assertThat(envelopes)
         .allMatch(
