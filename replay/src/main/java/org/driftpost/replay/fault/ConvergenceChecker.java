@@ -83,11 +83,7 @@ final class ConvergenceChecker {
     }
     for (Phone phone : phones) {
       phones.stream()
-          .filter(
-              other ->
-                  phone.mayConnect(other)
-                      && phone.isEstablished(other)
-                      && other.isEstablished(phone))
+          .filter(other -> phone.mayConnect(other) && phone.isEstablished(other))
           .forEach(phone::addPeer);
     }
   }

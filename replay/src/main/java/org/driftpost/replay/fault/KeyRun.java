@@ -1,12 +1,13 @@
 package org.driftpost.replay.fault;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.driftpost.core.Node;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
@@ -28,8 +29,8 @@ final class KeyRun {
   /** One encounter for the file, and one because its installation ends the first. */
   private static final int DEADLINE_ENCOUNTERS = 2;
 
-  /** A revoked number takes up to 5 bytes, and a generation's numbers may be longer than before. */
-  private static final int BYTES_PER_REVOCATION = 8;
+  /** The revoked number, and the record that the new code needs in the current generation. */
+  private static final int BYTES_PER_REVOCATION = 128;
 
   private final SimulationContext context;
   private final Topology topology;
@@ -130,10 +131,13 @@ final class KeyRun {
     // The first update has records of one generation, and no file needs more than two.
     maxFileBytes =
         maxFileBytes == 0 ? 2 * network.getEncodedLength() : maxFileBytes + BYTES_PER_REVOCATION;
-    if (network.getEncodedLength() > maxFileBytes) {
+    int generationCount = network.getKeySchedule().getGenerations().size();
+    if (network.getEncodedLength() > maxFileBytes || generationCount > 2) {
       throw new Violation(
           "keys",
           "the network file has "
+              + generationCount
+              + " generations in "
               + network.getEncodedLength()
               + " bytes; expected at most "
               + maxFileBytes);
@@ -191,7 +195,8 @@ final class KeyRun {
     boolean revoked = context.countIf(isRevoked(phone), Statistic.REVOKED_PHONES);
     if (status.state()
             != (revoked ? EnrollmentStatus.State.REVOKED : EnrollmentStatus.State.ENROLLED)
-        || phone.getNode().getStatus().networkSerialNumber() != network.getSerialNumber()) {
+        || (!revoked
+            && phone.getNode().getStatus().networkSerialNumber() != network.getSerialNumber())) {
       throw new Violation(
           "keys",
           phone.name
@@ -220,21 +225,14 @@ final class KeyRun {
         .importChannel("absent", secret, true, office.getNode().getStatus().currentZone());
     for (Device phone : phones.keySet()) {
       if (phone != office) {
-        office
-            .getNode()
-            .getMessenger()
-            .send("absent", "text".getBytes(UTF_8), Envelope.MAX_TTL_SECONDS, null);
+        Messenger messenger = office.getNode().getMessenger();
+        long id = messenger.send("absent", new byte[1], Envelope.MAX_TTL_SECONDS, null);
         LinkGroup.meetReliably(context, office, phone, () -> {});
-        int envelopeCount = phone.getNode().getStatus().envelopeCount();
-        if ((envelopeCount == 0) != isRevoked(phone)) {
+        SentMessage.State state = Objects.requireNonNull(messenger.findSentMessage(id)).state();
+        if ((state == SentMessage.State.QUEUED) != isRevoked(phone)) {
           throw new Violation(
               "keys",
-              phone.name
-                  + " is "
-                  + getStatus(phone).state()
-                  + ", and gets "
-                  + envelopeCount
-                  + " envelopes");
+              phone.name + " is " + getStatus(phone).state() + ", and leaves a message " + state);
         }
       }
     }

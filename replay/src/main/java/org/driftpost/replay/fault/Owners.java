@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
@@ -88,7 +89,9 @@ final class Owners {
         && office.change(messenger -> messenger.introduceContacts(first.name(), second.name()))) {
       context.log(() -> office + " introduces " + phone + " and " + other);
       context.count(Statistic.INTRODUCTIONS);
-      if (phone.mayConnect(other) && office.peers.containsAll(List.of(phone, other))) {
+      if (phone.mayConnect(other)
+          && Stream.of(phone, other)
+              .allMatch(each -> office.peers.contains(each) && office.isEstablished(each))) {
         phone.addPeer(other);
       }
     }
@@ -105,6 +108,8 @@ final class Owners {
     context.count(Statistic.BLOCKED_CONTACTS);
     cutOff(phone, other);
     phone.change(messenger -> messenger.removeContact(contact.name()));
+    listPosts(post -> post.author == phone)
+        .forEach(post -> post.requiredReaders.remove(other.owner));
     voidPendingPeers();
     for (GroupModel group : groups) {
       if (group.creator == phone) {

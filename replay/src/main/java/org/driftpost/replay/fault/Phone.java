@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,8 @@ final class Phone implements Device.Observer {
   }
 
   boolean isEstablished(Phone other) {
-    Contact contact = findConnected(other);
-    return contact != null && contact.state() == Contact.State.ESTABLISHED;
+    return Stream.of(findConnected(other), other.findConnected(this))
+        .allMatch(contact -> contact != null && contact.state() == Contact.State.ESTABLISHED);
   }
 
   boolean mayConnect(Phone other) {
