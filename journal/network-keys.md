@@ -59,3 +59,30 @@ Someone who photographs the ticket and claims it first gets the keys; the collea
 
 Random offsets average out over several files, so positions are rounded to a grid. The cell is at most a third of the distance to the next
 relay, so that a phone beside a relay still finds that relay's site, to which the wrap key is bound.
+
+## A file of bounded size, and catching up
+
+Each revocation added a generation, so eight within one overlap made 362 KB, which phones ignored. And the network key rotated, so a device
+that had missed a switch could open no link at all. These options were reasoned about; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A revocation while a switch is pending | Restart the overlap: at three revocations a day the switch never comes. Queue it: the operator would have to sign again later. | Replace the pending generation, and keep the earlier start |
+| What an old proof is | A hash chain of worker keys: the verifier tries every generation, and stored keys are no chain. No proof: any relay reads a phone's serial number. | The worker key of generation 0, which every generation passes on, with those of the last 0.2.0 file |
+| Where replaced zone keys stay for 100 h | In the file: a third generation or more | In each node's store |
+| A link to the node itself | Remember open handshake hashes: a relay can close one end first, or flush the list | A hello code under a key that exists only in memory; 8 bytes |
+
+The network key no longer shuts out a stolen relay. It never proved anything, and relays now need no key records.
+
+## Giving relays the file
+
+The offer at home told a relay where a phone lives. No rule can hide everything: a relay that learns a file from a phone learns that the phone has it.
+
+| Option | Verdict |
+|---|---|
+| Offer wherever the phone has the zone's key | With several updates a day, the serial number links visits |
+| Offer only in the stay in which the file arrived | Silence then means "has just arrived" |
+| Offer once for each file, or once a day | A lying relay uses the offer up, and so marks the phone |
+| Offer with a small probability | Sound, but a small village's relay refuses uploads for days after a switch |
+| Only couriers offer | Most villages have none |
+| A signed edition for each generation, which revocations do not change | It shows the map, the settings and the generation, which the zone signature shows anyway. About 70 bytes a generation. Chosen. |

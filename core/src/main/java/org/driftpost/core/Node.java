@@ -343,6 +343,7 @@ public final class Node implements AutoCloseable {
             && node.keyring.getZoneKeys(zone, nowSeconds).isEmpty(),
         node.getPreferences().stationaryPosition() != null,
         node.getPreferences().privateTravel(),
+        !node.getPreferences().travelChosen() && node.keyring.offersPrivateTravel(),
         node.getPreferences().limits(),
         node.movement.getStatedTrip(),
         node.getLastEncounterSeconds());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param positionNeeded whether the phone lacks a recent fix, and so only receives and carries
  * @param zoneKeyMissing whether it is not enrolled in or next to its current zone
+ * @param carryChoiceNeeded whether the owner has yet to decide for or against private travel
  * @param lastEncounterSeconds the wall time of the latest encounter since the start, or 0
  */
 public record NodeStatus(
@@ -32,6 +33,7 @@ public record NodeStatus(
     boolean zoneKeyMissing,
     boolean stationary,
     boolean privateTravel,
+    boolean carryChoiceNeeded,
     UsageLimits limits,
     @Nullable Trip trip,
     long lastEncounterSeconds) {}

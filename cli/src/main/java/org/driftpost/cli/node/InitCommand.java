@@ -1,11 +1,14 @@
 package org.driftpost.cli.node;
 
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.driftpost.cli.TerminalText;
 import org.driftpost.cli.node.EncryptionOptions.Default;
 import org.driftpost.cli.operator.DirectoryOptions;
@@ -34,6 +37,11 @@ import picocli.CommandLine.Spec;
 public final class InitCommand implements Callable<Integer> {
   public static final long PHONE_STORAGE_BYTES = 32_000_000;
   public static final long RELAY_STORAGE_BYTES = 8_000_000;
+
+  private static final String CARRY_EXPLANATION =
+      "Messages reach other villages only because phones like this one carry them there.\n"
+          + "But someone who is enrolled in two villages can use a carried message to learn that"
+          + " you went from one to the other.\n";
 
   @Spec private CommandSpec spec;
 
@@ -161,6 +169,7 @@ public final class InitCommand implements Callable<Integer> {
     }
   }
 
+  @SuppressWarnings("SystemConsoleNull") // Java 17 has no Console.isTerminal.
   private void setUpNode(Node node, @Nullable EnrollmentCode code) {
     // Only a node without a home checks that the position is near a relay.
     if (position != null) {
@@ -170,6 +179,25 @@ public final class InitCommand implements Callable<Integer> {
       node.enroll(code);
       village = node.getStatus().enrollment().village();
     }
+    Console console = System.console();
+    if (console != null && node.getStatus().carryChoiceNeeded()) {
+      askWhetherToCarry(prompt -> console.readLine("%s", prompt))
+          .ifPresent(carries -> node.setPrivateTravel(!carries));
+    }
+  }
+
+  /** {@code reader} returns null at the end of the input, which leaves the question open. */
+  static Optional<Boolean> askWhetherToCarry(Function<String, @Nullable String> reader) {
+    String question = "Carry messages between villages? Type yes or no: ";
+    for (String answer = reader.apply(CARRY_EXPLANATION + question);
+        answer != null;
+        answer = reader.apply(question)) {
+      String word = answer.strip().toLowerCase(Locale.ROOT);
+      if (word.matches("y|yes|n|no")) {
+        return Optional.of(word.startsWith("y"));
+      }
+    }
+    return Optional.empty();
   }
 
   private void printLine(String line) {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.Json;
@@ -74,12 +73,13 @@ public final class InviteCommand {
         names = "--out",
         required = true,
         paramLabel = "FILE",
-        description = "The new CSV file, with the columns name and uri. Keep it private.")
+        description =
+            "The new CSV file, with the column uri added. A repeated name gets a number. Keep it private.")
     private Path outputFile;
 
     @Override
     protected void execute(NodeClient client) throws IOException {
-      List<String> names = ContactTables.readNames(namesFile);
+      ContactTables.Table invitees = ContactTables.readInvitees(namesFile);
       // An unwritable output must stop the command before it creates any contact.
       PrivateFiles.createFile(outputFile, new byte[0]);
       Map<String, String> urisByName = new LinkedHashMap<>();
@@ -87,12 +87,12 @@ public final class InviteCommand {
         executeItems(
             client,
             Route.CREATE_INVITATION,
-            names,
+            invitees.rows().keySet(),
             name -> Json.createObject().put("name", name),
             (name, invitation) -> urisByName.put(name, invitation.path("uri").asText()));
       } finally {
         Files.delete(outputFile);
-        PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(urisByName));
+        PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(invitees, urisByName));
       }
       printRecord(
           Json.createObject().put("created", urisByName.size()),

@@ -78,6 +78,13 @@ final class NetworkCreateCommand extends OperatorCommand {
           StatedPosition.setPosition(node, office.row().latitude(), office.row().longitude());
         });
     NetworkDirectory.writeFiles(outputDirectory, state, secret);
+    if (secret == null) {
+      printWarning(
+          "the signing key in "
+              + outputDirectory
+              + " is not encrypted, and whoever reads it controls the network; to encrypt it,"
+              + " create the network with --passphrase-file");
+    }
     printSummary(state);
     printFiles(outputDirectory);
     printLine("Your node:       " + nodePath + " (enrolled in " + office.name() + ")");

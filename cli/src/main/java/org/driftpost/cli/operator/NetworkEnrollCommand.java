@@ -111,5 +111,9 @@ final class NetworkEnrollCommand extends OperatorCommand {
     OperatorState state = directory.getState();
     Provisioner.writeCode(file, state.issueCourierCode(state.findCourier(name).orElseThrow()));
     printLine(name + " (network file " + state.network().getSerialNumber() + "): " + file);
+    if (gateway) {
+      printLine(
+          "A gateway must start unattended: use 'init --enrollment' with --no-encrypt or --key-file.");
+    }
   }
 }

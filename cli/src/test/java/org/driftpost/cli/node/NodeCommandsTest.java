@@ -103,7 +103,9 @@ class NodeCommandsTest {
             "\uFEFFTeam list\r\n\r\nVillage; NAME \r\nx;\"Müller; A\"\r\n;\r\ny;=1+1\r\n");
     Path invitations = root.resolve("invitations.csv");
     dispatcher.run("invite", "export", names.toString(), "--out", invitations.toString());
-    assertThat(Files.readString(invitations)).contains("\n'=1+1,driftpost:");
+    assertThat(Files.readString(invitations))
+        .contains("name,uri,Village\r\n")
+        .containsPattern("\n'=1\\+1,driftpost:.*,y");
     dispatcher.checkFailure(1, "exists", "invite", "export", "" + names, "--out=" + invitations);
 
     TestNode other = TestNode.create(root, "other");
@@ -111,10 +113,25 @@ class NodeCommandsTest {
     assertThat(other.listField("name", "contact", "list")).containsExactly("=1+1", "Müller; A");
 
     Files.writeString(names, "name\nnew\nnew\n");
-    other.checkFailure(1, "line 3", "invite", "export", "" + names, "--out=" + root.resolve("x"));
+    other.checkFailure(1, "line 3", "send", "--to-file", "" + names, "text");
     Files.writeString(names, "name\nOkello, P.\n");
     other.checkFailure(1, "line 2", "invite", "export", "" + names, "--out=" + root.resolve("x"));
     assertThat(other.runJson("contact", "list")).hasSize(2);
+  }
+
+  @Test
+  void exportNumbersWorkersWithOneNameAndKeepsTheirOtherColumnsAsText() throws IOException {
+    TestNode node = TestNode.create(root, "a");
+    Path names =
+        Files.writeString(
+            root.resolve("names.csv"), "name,village,uri\nAna,Ford,old\nAna,=Mill,old\n");
+    Path output = root.resolve("invitations.csv");
+
+    node.run("invite", "export", names.toString(), "--out", output.toString());
+
+    assertThat(Files.readString(output).replaceAll("driftpost:[^,]*", "URI").lines())
+        .containsExactly("\uFEFFname,uri,village", "Ana,URI,Ford", "Ana (2),URI,'=Mill");
+    assertThat(node.listField("name", "contact", "list")).containsExactly("Ana", "Ana (2)");
   }
 
   @ParameterizedTest

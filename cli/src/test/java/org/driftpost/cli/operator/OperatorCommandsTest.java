@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.cli.operator.TestOperator.ROWS;
 import static org.driftpost.cli.operator.TestOperator.assertRefused;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.driftpost.cli.node.TestNode;
 import org.driftpost.cli.node.TestNode.Result;
 import org.driftpost.core.network.NetworkFile;
@@ -38,6 +42,66 @@ class OperatorCommandsTest {
     assertThat(stateFile).hasContent(state);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(stateFile)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void scriptedCreationSaysThatTheSigningKeyIsNotEncrypted(@TempDir Path root) throws IOException {
+    assertThat(new TestOperator(root).createNetwork(ROWS).err()).contains("is not encrypted");
+  }
+
+  @Test
+  void gatewayCreatedAsDocumentedOpensWithoutAPassphrase() throws IOException {
+    String code = operator.root().resolve("uplink.code").toString();
+    assertThat(
+            operator.run(
+                "network",
+                "enroll",
+                "--courier=uplink",
+                "--gateway",
+                "--out",
+                code,
+                "--route",
+                "Market"))
+        .contains("--no-encrypt");
+    Matcher command =
+        Pattern.compile("driftpost init --enrollment - (.*) < uplink.code")
+            .matcher(Files.readString(Path.of("../docs/gateways.md")));
+    assertThat(command.find()).isTrue();
+    List<String> options = new ArrayList<>(List.of(command.group(1).split(" ")));
+    options.add("--enrollment=" + code);
+
+    TestNode gateway = TestNode.create(operator.root(), "uplink", options.toArray(String[]::new));
+
+    JsonNode status = gateway.runJson("status").get(0);
+    assertThat(status.path("encrypted").asBoolean(true)).isFalse();
+    assertThat(status.path("warnings")).isEmpty();
+    assertThat(status.at("/settings/carry_choice_needed").asBoolean(true)).isFalse();
+  }
+
+  @Test
+  void phoneThatEnrollsInANewVillageHasNoWarning() throws IOException {
+    TestNode phone = operator.createPhone("phone", "Market");
+    phone.run("position", "set", "-3.33,36.74");
+    phone.run("network", "join", operator.writeCode("Ford"));
+
+    JsonNode status = phone.runJson("status").get(0);
+    assertThat(status.path("warnings")).isEmpty();
+  }
+
+  @Test
+  void carryQuestionIsOpenUntilEitherAnswerIsStored() throws IOException {
+    TestNode phone = operator.createPhone("phone", "Market");
+    assertThat(phone.listField("carry_choice_needed", "settings")).containsExactly("true");
+    phone.run("settings", "--private-travel=off");
+    assertThat(phone.listField("carry_choice_needed", "settings")).containsExactly("false");
+    assertThat(phone.listField("private_travel", "settings")).containsExactly("false");
+  }
+
+  @Test
+  void laterProtocolVersionIsAWarning() throws IOException {
+    operator.run("network", "update", "--set=protocol_version=4");
+    assertThat(operator.getNode().runJson("status").get(0).findValuesAsText("code"))
+        .contains("software_outdated");
   }
 
   @Test

@@ -182,6 +182,13 @@ public final class Keyring {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
   }
 
+  /**
+   * Returns whether private travel could protect the owner. A courier has agreed to be followed.
+   */
+  public boolean offersPrivateTravel() {
+    return role == Role.PHONE && !isCourier() && !isDerivedFromNetworkKey();
+  }
+
   /** Returns the zone of the home position, or -1 on a relay or an unenrolled phone. */
   public int getEnrolledZone() {
     return enrollment == null || role == Role.RELAY

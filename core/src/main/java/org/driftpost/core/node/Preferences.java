@@ -11,27 +11,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner's stored choices.
  *
+ * @param travelChosen whether the owner has set {@code privateTravel}, to either value
  * @param stationaryPosition where the owner has declared that the device stays, or null
  */
 public record Preferences(
-    boolean privateTravel, UsageLimits limits, @Nullable Position stationaryPosition) {
+    boolean privateTravel,
+    boolean travelChosen,
+    UsageLimits limits,
+    @Nullable Position stationaryPosition) {
   static final int RECORD_BYTES = 3 + 4 * Integer.BYTES + Long.BYTES;
-  private static final Preferences DEFAULT = new Preferences(false, UsageLimits.DEFAULT, null);
+  private static final Preferences DEFAULT =
+      new Preferences(false, false, UsageLimits.DEFAULT, null);
+  private static final byte PRIVATE_TRAVEL = 1;
+  private static final byte CARRYING = 2;
   private static final byte VERSION = 2;
 
   /** A record of version 1 has this limit unless the owner chose one. */
   private static final long VERSION_1_DEFAULT_FLASH_BYTES = 50_000_000;
 
   public Preferences withPrivateTravel(boolean enabled) {
-    return new Preferences(enabled, limits, stationaryPosition);
+    return new Preferences(enabled, true, limits, stationaryPosition);
   }
 
   public Preferences withLimits(UsageLimits newLimits) {
-    return new Preferences(privateTravel, newLimits, stationaryPosition);
+    return new Preferences(privateTravel, travelChosen, newLimits, stationaryPosition);
   }
 
   Preferences withStationaryPosition(@Nullable Position position) {
-    return new Preferences(privateTravel, limits, position);
+    return new Preferences(privateTravel, travelChosen, limits, position);
   }
 
   static Preferences load(RecordStore records) {
@@ -45,7 +52,7 @@ public record Preferences(
   private static Preferences decode(byte[] buffer, int offset, int length) {
     int version = buffer[offset] == 1 ? 1 : VERSION;
     ByteBuffer body = RecordBody.open(buffer, offset, length, version);
-    boolean privateTravel = body.get() == 1;
+    byte travel = body.get();
     UsageLimits limits = new UsageLimits(body.getInt(), body.getInt(), body.getLong());
     if (version == 1 && limits.flashBytes() == VERSION_1_DEFAULT_FLASH_BYTES) {
       limits =
@@ -53,12 +60,12 @@ public record Preferences(
               limits.radioSeconds(), limits.wifiSeconds(), UsageLimits.DEFAULT.flashBytes());
     }
     Position position = body.get() == 1 ? new Position(body.getInt(), body.getInt()) : null;
-    return new Preferences(privateTravel, limits, position);
+    return new Preferences(travel == PRIVATE_TRAVEL, travel != 0, limits, position);
   }
 
   byte[] encode() {
     ByteBuffer body = ByteBuffer.allocate(RECORD_BYTES).put(VERSION);
-    body.put((byte) (privateTravel ? 1 : 0));
+    body.put(privateTravel ? PRIVATE_TRAVEL : travelChosen ? CARRYING : 0);
     body.putInt(limits.radioSeconds()).putInt(limits.wifiSeconds()).putLong(limits.flashBytes());
     if (stationaryPosition != null) {
       body.put((byte) 1).putInt(stationaryPosition.xMetres()).putInt(stationaryPosition.yMetres());

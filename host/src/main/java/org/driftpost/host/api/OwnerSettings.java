@@ -44,6 +44,7 @@ final class OwnerSettings {
     return Json.createObject()
         .put("retention_days", node.getMessenger().getRetentionDays())
         .put("private_travel", status.privateTravel())
+        .put("carry_choice_needed", status.carryChoiceNeeded())
         .put("stationary", status.stationary())
         .put("radio_seconds_per_day", status.limits().radioSeconds())
         .put("wifi_seconds_per_day", status.limits().wifiSeconds())
