@@ -2,6 +2,7 @@ package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -304,7 +305,8 @@ public final class CopyIndex {
 
   /** Passes the slot of each {@link #URGENT} copy to {@code action}, which must move none. */
   public void forEachUrgent(IntConsumer action) {
-    urgentAddresses.forEach(address -> action.accept(find(address)));
+    // Setting any flag of an urgent copy inserts its address again.
+    new ArrayList<>(urgentAddresses).forEach(address -> action.accept(find(address)));
   }
 
   /** Passes the slot of each {@link #AUTHORED} copy to {@code action}, which must move none. */
