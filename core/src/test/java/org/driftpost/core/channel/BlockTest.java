@@ -1,0 +1,110 @@
+package org.driftpost.core.channel;
+
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A removed contact stays removed until the owner undoes that, and can then reconnect. */
+class BlockTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint cai = addContact("cai");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noTeamIntroductionOrNewDeviceBringsARemovedContactBack(boolean deletesHistory) {
+    addContact("dawa");
+    createGroup(false, "ben", "cai");
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    if (deletesHistory) {
+      cai.getMessenger().deleteConversation(benId);
+    }
+    cai.restart();
+    setMembers("ben", "cai", "dawa");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    ben.send("group", "abuse");
+    ben.send("cai", "abuse");
+    exchangeAll(RECEIPT_HOURS);
+    TestEndpoint newBen = replaceDevice("ben");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(newBen);
+    newBen.send("group", "abuse");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeInbox(cai)).isEmpty();
+    assertThat(cai.getMessenger().listContacts()).extracting(Contact::name).containsExactly("alice", "dawa", "group");
+    assertThat(cai.getMessenger().listBlockedContacts()).extracting(Contact::id).containsExactly(benId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "team", "introduction"})
+  void unblockedContactReconnectsWithItsHistory(String offer) {
+    connect(ben, "ben", cai, "cai");
+    ben.send("cai", "before");
+    exchangeAll(1);
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    if (offer.equals("team")) {
+      createGroup(false, "ben", "cai");
+    } else if (offer.equals("introduction")) {
+      alice.getMessenger().introduceContacts("ben", "cai");
+    }
+    exchangeAll(1);
+    cai.getMessenger().unblockContact(benId);
+    exchangeAll(3);
+    ben.send("cai", "after");
+    cai.send("ben", "answer");
+    exchangeAll(1);
+
+    assertThat(describeConversation(cai, "ben")).containsExactly("before", "answer", "after");
+    assertThat(describeConversation(ben, "cai")).containsExactly("before", "after", "answer");
+    assertThat(ben.getContact("cai").problem()).isNull();
+    assertThat(cai.getMessenger().listBlockedContacts()).isEmpty();
+    assertRefused("nothing_pending", () -> cai.getMessenger().unblockContact(benId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staticKeyAloneTakesNoChannelThatAnOldBackupCouldNot(boolean confirmed) {
+    connect(ben, "ben", cai, "cai");
+    MemoryStorage stolen = cai.storage.copy();
+    for (int day = 0; day < 25; day++) {
+      ben.send("cai", "daily");
+      cai.send("ben", "daily");
+      exchangeAll(24, alice);
+    }
+    TestEndpoint copy = createEndpoint();
+    restore(copy, stolen);
+    long benId = copy.getContact("ben").id();
+    copy.getMessenger().removeContact("ben");
+    copy.getMessenger().unblockContact(benId);
+    exchangeAll(3, alice);
+    assertThat(ben.getContact("cai").problem()).isEqualTo(Contact.Problem.RECONNECT_REQUESTED);
+
+    if (confirmed) {
+      ben.confirmContact("cai");
+    } else {
+      ben.getMessenger().declineContact(ben.getContact("cai").id());
+    }
+    ben.send("cai", "secret");
+    exchangeAll(48, alice);
+    assertThat(ben.getContact("cai").problem()).isNull();
+    assertThat(describeInbox(confirmed ? copy : cai)).contains("ben: secret");
+    assertThat(describeInbox(confirmed ? cai : copy)).doesNotContain("ben: secret");
+  }
+
+  @Test
+  void deletingARemovedContactsHistoryErasesItsName() {
+    TestEndpoint informant = createEndpoint();
+    connect(cai, "cai", informant, "an informant");
+    long id = cai.getContact("an informant").id();
+    cai.getMessenger().removeContact("an informant");
+    cai.getMessenger().deleteConversation(id);
+    assertThat(cai.containsText("an informant")).isFalse();
+    assertThat(cai.getMessenger().listBlockedContacts()).extracting(Contact::id).containsExactly(id);
+  }
+}

@@ -1,0 +1,173 @@
+package org.driftpost.core.channel;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import org.driftpost.core.channel.api.Conversation;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.driftpost.core.channel.api.SentMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What teams and lists share: a state for each member, re-sends, order and deletion. */
+class GroupMessageTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint carol = addContact("carol");
+
+  @Test
+  void messageThatOvertakesTheInvitationWaitsUnacknowledgedForItsTeam() {
+    connect(ben, "ben", carol, "carol");
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    List<byte[]> invitations = alice.takeEnvelopes();
+    ben.fetch(invitations);
+    acceptGroup(ben);
+    long id = ben.send("group", "early");
+    carol.vaccines.clear();
+    carol.fetch(ben.takeEnvelopes());
+    carol.restart();
+    assertThat(describeInbox(carol)).isEmpty();
+    assertThat(carol.vaccines).isEmpty();
+
+    carol.fetch(invitations);
+    assertThat(describeInbox(carol)).containsExactly("group: early");
+    assertThat(carol.deliveredIds).containsExactly(id);
+  }
+
+  @Test
+  void messageReachesAMemberWhoseEntryArrivesAfterItWasWritten() {
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    List<byte[]> notices = alice.takeEnvelopes();
+    ben.fetch(notices.subList(0, 1));
+    acceptGroup(ben);
+    long id = ben.send("group", "early");
+    exchangeAll(1);
+    inFlight.addAll(notices);
+    exchangeAll(1);
+    acceptGroup(carol);
+    exchangeAll(RECEIPT_HOURS + 3);
+    assertThat(listStates(ben, id)).containsExactlyInAnyOrder("alice DELIVERED", "carol DELIVERED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendGoesToTheMembersThatLackTheMessage(boolean announceOnly) {
+    createGroup(announceOnly, "ben", "carol");
+    long id = alice.send("group", "hello");
+    assertThat(listStates(alice, id)).containsExactly("ben QUEUED", "carol QUEUED");
+    exchangeAll(RECEIPT_HOURS, carol);
+    assertThat(listStates(alice, id)).containsExactly("ben DELIVERED", "carol SENT");
+    assertRefused("already_sent", () -> alice.getMessenger().resendMessage(id));
+    exchangeAll(72, carol);
+    alice.restart();
+    assertThat(listStates(alice, id)).containsExactly("ben DELIVERED", "carol UNCONFIRMED");
+
+    long secondId = alice.getMessenger().resendMessage(id);
+    assertThat(alice.getMessenger().resendMessage(id)).isEqualTo(secondId);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listStates(alice, secondId)).containsExactly("ben DELIVERED", "carol DELIVERED");
+    for (TestEndpoint endpoint : endpoints) {
+      assertThat(describeConversation(endpoint, "group")).containsExactly("hello");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendDoesNotBringBackAMessageThatTheMemberDeleted(boolean announceOnly) {
+    createGroup(announceOnly, "ben");
+    long id = alice.send("group", "hello");
+    ben.fetch(alice.takeEnvelopes());
+    ben.getMessenger().deleteMessage(id);
+    for (int day = 0; day < 5; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      ben.takeEnvelopes();
+    }
+    long secondId = alice.getMessenger().resendMessage(id);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeInbox(ben)).isEmpty();
+    assertThat(getState(alice, secondId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredMemberRefusesAMessageInTransitAndGetsItsResend(boolean announceOnly) {
+    TestEndpoint dawa = addContact("dawa");
+    createGroup(announceOnly, "ben", "carol", "dawa");
+    MemoryStorage backup = ben.storage.copy();
+    long id = alice.send("group", "in transit");
+    inFlight.addAll(alice.takeEnvelopes());
+    restore(ben, backup);
+    exchangeAll(2 * RECEIPT_HOURS, dawa);
+    assertThat(listStates(alice, id)).containsExactly("ben REFUSED", "carol DELIVERED", "dawa SENT");
+
+    assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("group").id())).isOne();
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(List.of(ben, carol, dawa)).allMatch(member -> describeInbox(member).equals(List.of("group: in transit")));
+    assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredWritersMessageComesLast(boolean announceOnly) {
+    createGroup(announceOnly, "ben", "carol");
+    MemoryStorage backup = alice.storage.copy();
+    List.of("1", "2", "3").forEach(text -> alice.send("group", text));
+    exchangeAll(1);
+    restore(alice, backup);
+    alice.send("group", "4");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(ben, "group")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void messageOfAMemberThatMissedOthersComesLastOnEachNode() {
+    createGroup(false, "ben", "carol");
+    List<String> expected = new ArrayList<>();
+    for (int number = 0; number < 23; number++) {
+      expected.add("message " + number);
+      (number % 3 == 0 ? alice : ben).send("group", expected.get(number));
+      exchangeAll(1, carol);
+    }
+    expected.add("latest");
+    carol.send("group", "latest");
+    exchangeAll(2);
+
+    for (TestEndpoint endpoint : endpoints) {
+      endpoint.restart();
+      assertThat(describeConversation(endpoint, "group")).isEqualTo(expected);
+      Conversation.Item preview = endpoint.getMessenger().listConversations(0).conversations().get(0).lastItem();
+      assertThat(describePage(new Conversation.Page(List.of(preview), false, false, null))).containsExactly("latest");
+    }
+  }
+
+  @Test
+  void answerFollowsItsQuestionWithinOneSecondAndCrossedMessagesHaveOneOrder() {
+    createGroup(false, "ben", "carol");
+    for (int round = 0; round < 4; round++) {
+      for (TestEndpoint writer : endpoints) {
+        writer.send("group", "round " + round + " of " + endpoints.indexOf(writer));
+      }
+      endpoints.forEach(writer -> inFlight.addAll(writer.takeEnvelopes()));
+      endpoints.forEach(reader -> reader.fetch(inFlight));
+    }
+    assertThat(describeConversation(alice, "group"))
+        .hasSize(12)
+        .isSortedAccordingTo(Comparator.comparing(text -> text.substring(0, 7)))
+        .isEqualTo(describeConversation(ben, "group"))
+        .isEqualTo(describeConversation(carol, "group"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 15", "false, 90", "true, 0", "true, 15", "true, 90"})
+  void deletionErasesTheTextOfEveryCopy(boolean announceOnly, int hourCount) {
+    createGroup(announceOnly, "ben", "carol");
+    long id = alice.send("group", "a text to be erased");
+    exchangeAll(hourCount, carol);
+    alice.restart();
+    assertThat(alice.containsText("a text to be erased")).isTrue();
+    alice.getMessenger().deleteMessage(id);
+    assertThat(alice.containsText("a text to be erased")).isFalse();
+  }
+}

@@ -1,0 +1,220 @@
+package org.driftpost.core.channel;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.api.Contact;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.bouncycastle.util.Pack;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.driftpost.core.channel.api.SentMessage;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The members and keys of announcement lists. */
+class ListTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint carol = addContact("carol");
+
+  @Test
+  void membersThatConnectAfterTheMessageWasWrittenGetIt() {
+    Map<String, String> invitations = new LinkedHashMap<>();
+    for (int index = 0; index < 400; index++) {
+      invitations.put("worker" + index, alice.getMessenger().createInvitation("worker" + index));
+    }
+    alice.getMessenger().createGroup("group", List.copyOf(invitations.keySet()), true);
+    long id = alice.send("group", "welcome");
+    assertThat(alice.getMessenger().findSentMessage(id).queuedReason()).isEqualTo(SentMessage.QueuedReason.NOT_CONNECTED);
+    for (String uri : invitations.values()) {
+      TestEndpoint worker = new TestEndpoint(clock, NETWORK, uri.hashCode());
+      worker.getMessenger().acceptInvitation("alice", uri);
+      TestEndpoint.exchangeDirectly(alice, worker);
+      worker.fetch(alice.takeEnvelopes());
+      assertThat(describeInbox(worker)).containsExactly("group: welcome");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pendingMessageFollowsAReplacedDevice(boolean hasLeft) {
+    createGroup(true, "ben", "carol");
+    long id = alice.send("group", "pending");
+    if (hasLeft) {
+      carol.fetch(alice.takeEnvelopes());
+    }
+    TestEndpoint newBen = replaceDevice("ben");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeInbox(ben)).isEmpty();
+    assertThat(describeInbox(newBen)).containsExactly("group: pending");
+    assertThat(describeInbox(carol)).containsExactly("group: pending");
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void pendingMessageSurvivesAChangeOfKeyAndAMove() {
+    addContact("dawa");
+    createGroup(true, "ben", "carol", "dawa");
+    ben.homeZone = 2;
+    alice.send("group", "pending");
+    setMembers("ben", "carol");
+    alice.send("group", "later");
+    exchangeAll(4);
+    assertThat(List.of(ben, carol)).allSatisfy(member -> assertThat(describeConversation(member, "group")).containsExactly("pending", "later"));
+  }
+
+  @Test
+  void removalsChangeTheKeyOnceAndItsNoticesLeaveSpaceForOtherMessages() {
+    List<String> names = new ArrayList<>(List.of("ben"));
+    alice.getMessenger().runBatch(() -> {
+      while (names.size() < 4000) {
+        names.add("worker" + names.size());
+        alice.getMessenger().importChannel(names.get(names.size() - 1), Arrays.copyOf(Pack.intToBigEndian(names.size()), 32), true, 3);
+      }
+    });
+    alice.getMessenger().importOwnedList("group", new byte[32], names, clock.getWallMillis() / 1000);
+    alice.takeEnvelopes();
+    for (int removedCount = 1; removedCount <= 8; removedCount++) {
+      setMembers(names.subList(0, names.size() - removedCount).toArray(new String[0]));
+    }
+    assertThat(alice.takeEnvelopes()).hasSize(8);
+
+    alice.send("group", "later");
+    assertThat(alice.getMessenger().getOutboxUsedShare()).isBetween(0.1, 0.5);
+    alice.send("ben", "direct");
+    ben.fetch(alice.takeEnvelopes());
+    assertThat(describeInbox(ben)).containsExactly("alice: direct");
+    Set<Long> keyedIds = new HashSet<>();
+    for (int round = 0; round < 4; round++) {
+      acknowledgeNotices(keyedIds);
+    }
+    assertThat(keyedIds).hasSize(4000);
+  }
+
+  @Test
+  void newMemberGetsNoKeyForEarlierMessagesAndSeesNoGap() {
+    createGroup(true, "ben");
+    alice.send("group", "earlier");
+    List<byte[]> earlier = alice.takeEnvelopes();
+    setMembers("ben", "carol");
+    exchangeAll(1);
+    acceptGroup(carol);
+    assertThat(carol.fetch(earlier)).isZero();
+    alice.send("group", "today");
+    alice.endpoint.resealPending();
+    exchangeAll(24);
+    alice.send("group", "tomorrow");
+    List<byte[]> envelopes = alice.takeEnvelopes();
+    carol.fetch(envelopes);
+
+    assertThat(envelopes).hasSize(1);
+    assertThat(describeConversation(carol, "group")).containsExactly("today", "tomorrow");
+    assertThat(describeConversation(ben, "group")).containsExactly("earlier", "today");
+  }
+
+  @Test
+  void cancelledMessageLeavesNoGapButALostOneDoes() {
+    createGroup(true, "ben");
+    alice.getMessenger().cancelMessage(alice.send("group", "cancelled"));
+    alice.send("group", "first");
+    exchangeAll(1);
+    alice.send("group", "lost");
+    alice.takeEnvelopes();
+    alice.send("group", "third");
+    exchangeAll(1);
+    assertThat(describeConversation(ben, "group")).containsExactly("first", "gap of 1", "third");
+
+    exchangeAll(60);
+    assertThat(describeConversation(ben, "group")).containsExactly("first", "lost", "third");
+  }
+
+  @Test
+  void receiptsComeWithoutOtherTraffic() {
+    createGroup(true, "ben", "carol");
+    long id = alice.send("group", "hello");
+    List<byte[]> carried = alice.takeEnvelopes();
+    for (int trip = 0; trip < 2; trip++) {
+      for (TestEndpoint member : List.of(ben, carol)) {
+        member.fetch(carried);
+        alice.fetch(member.takeEnvelopes());
+      }
+      clock.advanceSeconds(18 * HOUR_SECONDS);
+    }
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalSurvivesTheOwnersRestore(boolean removedMemberAnswers) {
+    createGroup(true, "ben", "carol");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben");
+    alice.send("group", "first");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(getMembership(carol)).isEqualTo(Contact.Membership.REMOVED);
+    restore(alice, backup);
+    alice.send("group", "second");
+    exchangeAll(RECEIPT_HOURS, removedMemberAnswers ? ben : carol);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(describeInbox(ben)).containsExactly("group: first", "group: second");
+    assertThat(describeInbox(carol)).isEmpty();
+  }
+
+  @Test
+  void listReturnsToAMemberThatRestoresABackupFromBeforeIt() {
+    MemoryStorage backup = ben.storage.copy();
+    createGroup(true, "ben");
+    restore(ben, backup);
+    long id = alice.send("group", "later");
+    exchangeAll(RECEIPT_HOURS + 3);
+    assertThat(describeInbox(ben)).containsExactly("group: later");
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatLeavesIsRemovedAndCanBeInvitedAgain(boolean removes) {
+    createGroup(true, "ben", "carol");
+    assertRefused("contact_blocked", () -> alice.getMessenger().leaveGroup(alice.getContact("group").id()));
+    if (removes) {
+      ben.getMessenger().removeContact("group");
+    } else {
+      ben.getMessenger().leaveGroup(ben.getContact("group").id());
+    }
+    exchangeAll(1);
+    assertThat(listMemberNames(alice)).containsExactly("carol");
+    alice.send("group", "while away");
+    exchangeAll(2);
+    setMembers("ben", "carol");
+    exchangeAll(1);
+    assertThat(ben.getContact("group").state()).isEqualTo(Contact.State.INTRODUCED);
+    acceptGroup(ben);
+    alice.send("group", "back");
+    exchangeAll(1);
+    assertThat(describeConversation(ben, "group")).containsExactly("back");
+  }
+
+  /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
+  private void acknowledgeNotices(Set<Long> recipientIds) {
+    for (Channel contact : alice.endpoint.channels.getAll()) {
+      for (OutboxEntry entry : List.copyOf(contact.pendingMessages)) {
+        if (entry.transmission != null && entry.transmission.groupLink != null) {
+          recipientIds.add(contact.id);
+          alice.endpoint.handleVaccine(entry.transmission.computeAddress(0));
+          alice.store.commit();
+        }
+      }
+    }
+    clock.advanceSeconds(HOUR_SECONDS);
+    alice.takeEnvelopes();
+  }
+}
