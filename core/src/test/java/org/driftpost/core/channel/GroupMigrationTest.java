@@ -1,5 +1,13 @@
 package org.driftpost.core.channel;
 
+import org.junit.jupiter.api.BeforeEach;
+import org.driftpost.core.channel.api.Contact;
+import java.io.IOException;
+import java.util.List;
+import org.driftpost.core.channel.api.SentMessage;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * A team and a list from the records of release 0.2.0. Dawa was removed from both, and carol has
  * missed that and one pending message in each.
