@@ -153,12 +153,11 @@ public final class Endpoint {
     maintenance =
         new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
     MessageComposer composer = new MessageComposer(store, clock, identity, outbox, transmitter);
-    ContactDevices devices = new ContactDevices(channels, groupChannels, outbox);
+    ContactDevices devices = new ContactDevices(receipts, channels, groupChannels, outbox);
     PairHandshakes pairs =
         new PairHandshakes(store, identity, zones, channels, handshaker, handshakes, devices);
     ContactManager contacts =
-        new ContactManager(
-            store,
+        new ContactManager( store, clock,
             random,
             zones,
             identity,

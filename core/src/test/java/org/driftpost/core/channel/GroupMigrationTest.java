@@ -1,8 +1,11 @@
 package org.driftpost.core.channel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.junit.jupiter.api.BeforeEach;
 import org.driftpost.core.channel.api.Contact;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import org.driftpost.core.channel.api.SentMessage;
 import org.junit.jupiter.api.Test;
@@ -24,8 +27,9 @@ class GroupMigrationTest extends GroupFixture {
     clock.advanceSeconds((STORED_HOURS + 1) * HOUR_SECONDS);
     List<String> names = List.of("alice", "ben", "carol", "dawa");
     for (int index = 0; index < names.size(); index++) {
-      MigrationTest.loadRecords(endpoints.get(index), "groups-0.2.0/" + names.get(index));
-    }
+      try (InputStream input = getClass().getResourceAsStream("/groups-0.2.0/" + names.get(index) + ".txt")) {
+ endpoints.get(index).loadRecords(new String(input.readAllBytes(), UTF_8)); }
+}
   }
 
   @Test

@@ -100,20 +100,7 @@ class MigrationTest extends EndpointPairFixture {
   }
 
   private void loadRecords(TestEndpoint endpoint, String name) throws IOException {
-    endpoint.store.forEach(
-        RecordType.IDENTITY, (id, buffer, offset, length) -> endpoint.store.remove(id));
-    for (String line : readResource(name).lines().toList()) {
-      String[] fields = line.split(" ", -1);
-      byte[] body = HexFormat.of().parseHex(fields[2]);
-      if (fields[0].equals("IN_TRANSIT")) {
-        inTransit.add(body);
-        continue;
-      }
-      endpoint.store.insert(
-          RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
-    }
-    endpoint.store.commit();
-    endpoint.restart();
+    inTransit.addAll(endpoint.loadRecords(readResource(name)));
   }
 
   private String readResource(String name) throws IOException {

@@ -35,7 +35,7 @@ class TeamConvergenceTest extends GroupFixture {
     return IntStream.range(Integer.getInteger("firstSeed", 0), Integer.getInteger("endSeed", 12));
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void membersAgreeAndReachEachOther(int seed) {
     random = new Random(seed);
@@ -68,7 +68,7 @@ class TeamConvergenceTest extends GroupFixture {
       if (!members.contains(endpoint)) {
         assertThat(describeInbox(endpoint)).noneMatch(line -> line.contains("final"));
       } else if (!expected.isEmpty()) {
-        assertThat(describeConversation(endpoint, "group")).endsWith(expected.toArray(new String[0]));
+        assertThat(describeConversation(endpoint, "group")).filteredOn(text -> text.startsWith("final")).as("seed %d", seed).isEqualTo(expected);
         assertThat(endpoint.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
       }
     }

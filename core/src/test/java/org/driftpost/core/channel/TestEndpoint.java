@@ -1,10 +1,13 @@
 package org.driftpost.core.channel;
 
+import org.driftpost.core.store.RecordType;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.channel.api.Contact;
@@ -224,6 +227,24 @@ final class TestEndpoint implements Carrier, NodeListener {
     restart();
     endpoint.handleRestore();
     store.commit();
+  }
+
+  /** Replaces the records by those of a release, and returns the envelopes listed with them. */
+  List<byte[]> loadRecords(String lines) {
+    List<byte[]> inTransit = new ArrayList<>();
+    store.forEach(RecordType.IDENTITY, (id, buffer, offset, length) -> store.remove(id));
+    for (String line : lines.lines().toList()) {
+      String[] fields = line.split(" ", -1);
+      byte[] body = HexFormat.of().parseHex(fields[2]);
+      if (fields[0].equals("IN_TRANSIT")) {
+        inTransit.add(body);
+      } else {
+        store.insert(RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
+      }
+    }
+    store.commit();
+    restart();
+    return inTransit;
   }
 
   @Override

@@ -158,9 +158,10 @@ final class AddressRanking {
     double probability = (rate + ACTIVE_PRIOR) / (rate + TOTAL_PRIOR);
     double decay = MIN_DECAY + IDLE_DECAY / (rate + DECAY_PRIOR);
     if (window.isReusable()) {
-      boolean awaitsAnswer =
-          chain.channel.session.findHandshake(ReceiveChain.Kind.RECOVERY) != null;
-      probability = awaitsAnswer ? 1.0 / SendChain.RECOVERY_INDEX_COUNT : RESET_PROBABILITY;
+      Session session = chain.channel.session;
+      boolean isPair = chain.kind == ReceiveChain.Kind.PAIR;
+      boolean awaitsAnswer = session.findHandshake(isPair ? ReceiveChain.Kind.INVITATION : ReceiveChain.Kind.RECOVERY) != null;
+      probability = awaitsAnswer ? 1.0 / SendChain.RECOVERY_INDEX_COUNT : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
       decay = 0;
     } else if (isUnexpected(window)) {
       probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
@@ -182,9 +183,7 @@ final class AddressRanking {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;
     return window.isComplete()
-        || (chain.kind == ReceiveChain.Kind.PAIR
-            && session.rootKey != null
-            && session.findHandshake(ReceiveChain.Kind.INVITATION) == null)
+        
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 

@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.contact;
 
+import org.driftpost.core.time.NodeClock;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -35,7 +37,8 @@ public final class ContactManager {
   private static final int MIN_SECRET_BYTES = 16;
 
   private final ChannelStore store;
-  private final RandomSource random;
+  private final NodeClock clock;
+ private final RandomSource random;
   private final ZoneResolver zones;
   private final Identity identity;
   private final Channels channels;
@@ -50,8 +53,7 @@ public final class ContactManager {
   private final PairHandshakes pairs;
 
   public ContactManager(
-      ChannelStore store,
-      RandomSource random,
+      ChannelStore store, NodeClock clock, RandomSource random,
       ZoneResolver zones,
       Identity identity,
       Channels channels,
@@ -65,7 +67,8 @@ public final class ContactManager {
       ContactDevices devices,
       PairHandshakes pairs) {
     this.store = store;
-    this.random = random;
+    this.clock = clock;
+ this.random = random;
     this.zones = zones;
     this.identity = identity;
     this.channels = channels;
@@ -177,7 +180,7 @@ public final class ContactManager {
     channel.restriction = null;
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
       channels.reinstate(channel, "contact");
-      pairs.connect(channel, block.staticKey(), block.zone());
+      reconnect(channel, block);
     }
     channels.markRekeyed(channel);
     saveAndSend(channel);
@@ -323,7 +326,7 @@ public final class ContactManager {
     if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED
         && restriction.zone() != Zones.NONE) {
       devices.forgetDevice(channel);
-      pairs.connect(channel, restriction.staticKey(), restriction.zone());
+      reconnect(channel, restriction);
     } else if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED) {
       remove(channel, true);
     } else {
@@ -333,6 +336,12 @@ public final class ContactManager {
     }
     channels.markChanged(channel);
     saveAndSend(channel);
+  }
+
+  /** The device's earlier handshakes belong to the channel that this node has erased. */
+  private void reconnect(Channel channel, DeviceRestriction device) {
+    channel.zones.peerSeconds = clock.getNowSeconds();
+    pairs.connect(channel, device.staticKey(), device.zone());
   }
 
   private String inviteDevice(Channel channel) {

@@ -258,7 +258,7 @@ public final class GroupManager {
         done = false;
       }
     }
-    pairs.listenToAll();
+    pairs.scanContacts();
     scannedKeyVersion = channels.getKeyVersion();
     scanSeconds = nowSeconds;
     scanIntervalSeconds =

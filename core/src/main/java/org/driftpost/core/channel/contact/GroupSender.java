@@ -212,10 +212,10 @@ public final class GroupSender {
       entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
       OutboxEntry copy = entry.createCopy(contact);
       // The copy must not claim to be new to a restored member that an earlier one has reached.
-      copy.getTransmission().loaded =
-          entry.getTransmission().loaded
-              || entry.getProgress().getState(index, SentMessage.State.SENT)
-                  == SentMessage.State.SENT;
+      if (entry.getProgress().getState(index, SentMessage.State.SENT) == SentMessage.State.SENT
+          || (entry.getTransmission().loaded && entry.hasAnyFlag(OutboxEntry.LEFT))) {
+        copy.state |= OutboxEntry.SENT;
+      }
       transmitter.enqueue(copy, text);
     }
   }

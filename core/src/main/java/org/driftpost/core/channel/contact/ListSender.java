@@ -95,7 +95,7 @@ public final class ListSender {
     GroupProgress progress = entry.getProgress();
     store.commitIfStagingIsFull();
     store.requireSpace(getStagedBytes(channel));
-    outbox.withdrawEnvelopes(entry);
+    
  outbox.forgetEnvelopes(entry);
     boolean hasLaterMember = false;
     for (int index = 0; index < list.members.size(); index++) {

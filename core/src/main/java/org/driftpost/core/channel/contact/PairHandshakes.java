@@ -28,6 +28,10 @@ import org.driftpost.core.crypto.X25519;
  * which of them has removed the other, restored an older backup, or joined a team first.
  */
 public final class PairHandshakes implements PacketHandler {
+  /** After this many unconfirmed replies, the message 1 may have been an abandoned one. */
+  private static final int MAX_REPLY_COUNT = 3;
+
+
   private final ChannelStore store;
   private final Identity identity;
   private final ZoneResolver zones;
@@ -64,25 +68,36 @@ public final class PairHandshakes implements PacketHandler {
 
   /** Starts the channel over, with a handshake that is due now. The caller saves the channel. */
   void connect(Channel channel, byte[] staticKey, int zone) {
+    // A message 1 from before this time may belong to the channel that this node has lost.
+    long staleSeconds = Math.max(channel.zones.peerSeconds, identity.getRestoreSeconds());
     devices.resetSession(channel);
+    channel.zones.peerSeconds = staleSeconds;
     channel.zones.announced = zones.getOwnZones();
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
     channel.session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
     listen(channel);
   }
 
-  /** Adds the chain to each contact whose static key has become known. */
-  void listenToAll() {
+  /** Listens to each contact whose static key has become known, and restarts stalled handshakes. */
+  void scanContacts() {
     for (Channel channel : channels.getAll()) {
-      if (channel.session.peerStaticKey != null
-          && channel.session.getState() != Session.State.NONE
-          && !channel.session.isStopped()
-          && channel.session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null) {
+      Session session = channel.session;
+      byte[] key = session.peerStaticKey;
+      PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
+      boolean stalled = reply != null && reply.sendCount > MAX_REPLY_COUNT && session.usedInvitation == null;
+      if (key != null
+          && channel.isOpen()
+          && (stalled || session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null)) {
         store.commitIfStagingIsFull();
-        if (store.reserveSpace(0)) {
-          listen(channel);
-          channels.save(channel);
+        if (!store.reserveSpace(0)) {
+          return;
         }
+        if (stalled) {
+          connect(channel, key, Zones.getHome(channel.zones.peer));
+        } else {
+          listen(channel);
+        }
+        channels.save(channel);
       }
     }
   }
@@ -140,6 +155,7 @@ public final class PairHandshakes implements PacketHandler {
     channel.zones.peer = packet.senderZones;
     channel.zones.peerSeconds = packet.sealedSeconds;
     handshaker.awaitInitiation(session, createInvitation(key, 0, key));
+ session.recovery.markOriginal();
     Outcome outcome =
         handshakes.handlePacket(
             Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.INVITATION, 0)),

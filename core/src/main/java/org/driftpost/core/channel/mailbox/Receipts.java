@@ -85,6 +85,12 @@ public final class Receipts {
     channel.replyPending = true;
   }
 
+  /** A new session numbers its pending messages anew, so each must come again to leave no gap. */
+  public void dropPending(Channel channel) {
+    takePendingIds(channel.pendingReceipts, Integer.MAX_VALUE);
+    channel.recentReceipts = Packet.NO_IDS;
+  }
+
   /** Returns the packet bytes that all pending acknowledgments and refusals need. */
   public static int getPendingBytes(Channel channel) {
     return Packet.getIdListBytes(channel.pendingReceipts.size())

@@ -107,7 +107,7 @@ public final class ReceiveWindow {
 
   /** Returns whether the window's addresses stay outstanding after their use. */
   public boolean isReusable() {
-    return chain.kind == ReceiveChain.Kind.RECOVERY;
+    return chain.kind.isPermanent();
   }
 
   public boolean hasHandled(long envelopeHash) {

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.state;
 
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -214,6 +215,12 @@ public final class Session {
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code chain} is a recovery or pair chain, whose count a node can lose. */
+  public boolean drawsIndexes(SendChain chain) {
+    return chain.equals(recoverySendChain)
+        || (!chain.keys.isRatcheted() && handshakes.stream().anyMatch(handshake -> handshake.chain.equals(chain)));
   }
 
   /**

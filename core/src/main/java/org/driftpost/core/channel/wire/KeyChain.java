@@ -51,6 +51,10 @@ public final class KeyChain {
     return firstEpoch;
   }
 
+  public boolean isRatcheted() {
+    return ratcheted;
+  }
+
   public byte[] deriveEpochKey(int epoch) {
     if (epoch < firstEpoch) {
       throw new IllegalArgumentException("epoch " + epoch + " precedes firstEpoch " + firstEpoch);
