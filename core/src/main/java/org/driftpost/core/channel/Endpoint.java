@@ -157,7 +157,9 @@ public final class Endpoint {
     PairHandshakes pairs =
         new PairHandshakes(store, identity, zones, channels, handshaker, handshakes, devices);
     ContactManager contacts =
-        new ContactManager( store, clock,
+        new ContactManager(
+            store,
+            clock,
             random,
             zones,
             identity,

@@ -1,11 +1,12 @@
 package org.driftpost.core.channel;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A removed contact stays removed until the owner undoes that, and can then reconnect. */
 class BlockTest extends GroupFixture {
@@ -36,8 +37,12 @@ class BlockTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
 
     assertThat(describeInbox(cai)).isEmpty();
-    assertThat(cai.getMessenger().listContacts()).extracting(Contact::name).containsExactly("alice", "dawa", "group");
-    assertThat(cai.getMessenger().listBlockedContacts()).extracting(Contact::id).containsExactly(benId);
+    assertThat(cai.getMessenger().listContacts())
+        .extracting(Contact::name)
+        .containsExactly("alice", "dawa", "group");
+    assertThat(cai.getMessenger().listBlockedContacts())
+        .extracting(Contact::id)
+        .containsExactly(benId);
   }
 
   @ParameterizedTest
@@ -105,6 +110,8 @@ class BlockTest extends GroupFixture {
     cai.getMessenger().removeContact("an informant");
     cai.getMessenger().deleteConversation(id);
     assertThat(cai.containsText("an informant")).isFalse();
-    assertThat(cai.getMessenger().listBlockedContacts()).extracting(Contact::id).containsExactly(id);
+    assertThat(cai.getMessenger().listBlockedContacts())
+        .extracting(Contact::id)
+        .containsExactly(id);
   }
 }

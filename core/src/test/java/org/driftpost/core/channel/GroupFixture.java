@@ -1,14 +1,17 @@
 package org.driftpost.core.channel;
 
-import java.util.ArrayList;
-import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.envelope.Envelope;
-import java.util.List;
-import org.driftpost.core.testing.MemoryStorage;
-import org.driftpost.core.channel.api.SentMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Alice, who creates the groups, her contacts, and a network that keeps envelopes to their expiry. */
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.testing.MemoryStorage;
+
+/**
+ * Alice, who creates the groups, her contacts, and a network that keeps envelopes to their expiry.
+ */
 abstract class GroupFixture extends EndpointPairFixture {
   final List<TestEndpoint> endpoints = new ArrayList<>(List.of(alice));
   final List<byte[]> inFlight = new ArrayList<>();
@@ -27,8 +30,11 @@ abstract class GroupFixture extends EndpointPairFixture {
   }
 
   /** Each name is that of the endpoint before it. */
-  static void connect(TestEndpoint first, String firstName, TestEndpoint second, String secondName) {
-    second.getMessenger().acceptInvitation(firstName, first.getMessenger().createInvitation(secondName));
+  static void connect(
+      TestEndpoint first, String firstName, TestEndpoint second, String secondName) {
+    second
+        .getMessenger()
+        .acceptInvitation(firstName, first.getMessenger().createInvitation(secondName));
     TestEndpoint.exchangeDirectly(first, second);
   }
 
@@ -66,12 +72,15 @@ abstract class GroupFixture extends EndpointPairFixture {
     for (int hour = 0; hour < hourCount; hour++) {
       clock.advanceSeconds(HOUR_SECONDS);
       online.forEach(endpoint -> inFlight.addAll(endpoint.takeEnvelopes()));
-      inFlight.removeIf(envelope -> Envelope.getExpirySeconds(envelope, 0) * 1000 < clock.getWallMillis());
+      inFlight.removeIf(
+          envelope -> Envelope.getExpirySeconds(envelope, 0) * 1000 < clock.getWallMillis());
       online.forEach(endpoint -> endpoint.fetch(inFlight));
     }
   }
 
-  /** Restores a backup an hour later, and passes the time in which any message may be a duplicate. */
+  /**
+   * Restores a backup an hour later, and passes the time in which any message may be a duplicate.
+   */
   void restore(TestEndpoint endpoint, MemoryStorage backup) {
     clock.advanceSeconds(HOUR_SECONDS);
     endpoint.restore(backup);

@@ -1,16 +1,17 @@
 package org.driftpost.core.channel;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.driftpost.core.channel.api.Conversation;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
-import org.driftpost.core.testing.MemoryStorage;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What teams and lists share: a state for each member, re-sends, order and deletion. */
 class GroupMessageTest extends GroupFixture {
@@ -100,11 +101,13 @@ class GroupMessageTest extends GroupFixture {
     inFlight.addAll(alice.takeEnvelopes());
     restore(ben, backup);
     exchangeAll(2 * RECEIPT_HOURS, dawa);
-    assertThat(listStates(alice, id)).containsExactly("ben REFUSED", "carol DELIVERED", "dawa SENT");
+    assertThat(listStates(alice, id))
+        .containsExactly("ben REFUSED", "carol DELIVERED", "dawa SENT");
 
     assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("group").id())).isOne();
     exchangeAll(RECEIPT_HOURS);
-    assertThat(List.of(ben, carol, dawa)).allMatch(member -> describeInbox(member).equals(List.of("group: in transit")));
+    assertThat(List.of(ben, carol, dawa))
+        .allMatch(member -> describeInbox(member).equals(List.of("group: in transit")));
     assertThat(alice.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
   }
 
@@ -137,8 +140,10 @@ class GroupMessageTest extends GroupFixture {
     for (TestEndpoint endpoint : endpoints) {
       endpoint.restart();
       assertThat(describeConversation(endpoint, "group")).isEqualTo(expected);
-      Conversation.Item preview = endpoint.getMessenger().listConversations(0).conversations().get(0).lastItem();
-      assertThat(describePage(new Conversation.Page(List.of(preview), false, false, null))).containsExactly("latest");
+      Conversation.Item preview =
+          endpoint.getMessenger().listConversations(0).conversations().get(0).lastItem();
+      assertThat(describePage(new Conversation.Page(List.of(preview), false, false, null)))
+          .containsExactly("latest");
     }
   }
 

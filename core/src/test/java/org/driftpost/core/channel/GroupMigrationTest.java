@@ -1,15 +1,15 @@
 package org.driftpost.core.channel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.driftpost.core.channel.api.Contact;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A team and a list from the records of release 0.2.0. Dawa was removed from both, and carol has
@@ -27,17 +27,21 @@ class GroupMigrationTest extends GroupFixture {
     clock.advanceSeconds((STORED_HOURS + 1) * HOUR_SECONDS);
     List<String> names = List.of("alice", "ben", "carol", "dawa");
     for (int index = 0; index < names.size(); index++) {
-      try (InputStream input = getClass().getResourceAsStream("/groups-0.2.0/" + names.get(index) + ".txt")) {
- endpoints.get(index).loadRecords(new String(input.readAllBytes(), UTF_8)); }
-}
+      try (InputStream input =
+          getClass().getResourceAsStream("/groups-0.2.0/" + names.get(index) + ".txt")) {
+        endpoints.get(index).loadRecords(new String(input.readAllBytes(), UTF_8));
+      }
+    }
   }
 
   @Test
   void historyAndStatesOpenWhole() {
     assertThat(describeConversation(ben, "group")).containsExactly("question", "answer", "pending");
     assertThat(describeConversation(ben, "list")).containsExactly("announcement", "pending");
-    assertThat(ben.getMessenger().listInbox("list", 9)).allMatch(message -> message.author().equals("alice"));
-    assertThat(listStates(ben, ben.getMessenger().listOutbox("group", 1).get(0).id())).containsExactly("alice DELIVERED", "carol SENT");
+    assertThat(ben.getMessenger().listInbox("list", 9))
+        .allMatch(message -> message.author().equals("alice"));
+    assertThat(listStates(ben, ben.getMessenger().listOutbox("group", 1).get(0).id()))
+        .containsExactly("alice DELIVERED", "carol SENT");
     assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
   }
 
@@ -51,8 +55,10 @@ class GroupMigrationTest extends GroupFixture {
     exchangeAll(3 * RECEIPT_HOURS);
 
     for (TestEndpoint member : List.of(alice, ben, carol)) {
-      assertThat(describeConversation(member, "group")).containsExactly("question", "answer", "pending", "new");
-      assertThat(describeConversation(member, "list")).containsExactly("announcement", "pending", "new");
+      assertThat(describeConversation(member, "group"))
+          .containsExactly("question", "answer", "pending", "new");
+      assertThat(describeConversation(member, "list"))
+          .containsExactly("announcement", "pending", "new");
     }
     assertThat(ben.getOutboxStates()).containsOnly(SentMessage.State.DELIVERED);
     assertThat(describeInbox(dawa)).hasSize(3);
@@ -70,7 +76,8 @@ class GroupMigrationTest extends GroupFixture {
     ben.getMessenger().leaveGroup(ben.getContact("group").id());
     ben.getMessenger().leaveGroup(ben.getContact("list").id());
     exchangeAll(3);
-    assertThat(alice.getContact("list").group().memberIds()).containsExactly(alice.getContact("carol").id());
+    assertThat(alice.getContact("list").group().memberIds())
+        .containsExactly(alice.getContact("carol").id());
     assertThat(listMemberNames(alice)).containsExactly("carol");
 
     TestEndpoint emil = addContact("emil");

@@ -1,22 +1,23 @@
 package org.driftpost.core.channel;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.api.Contact;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.driftpost.core.testing.MemoryStorage;
-import org.driftpost.core.channel.state.OutboxEntry;
-import org.bouncycastle.util.Pack;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.driftpost.core.channel.api.SentMessage;
 import java.util.Set;
+import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The members and keys of announcement lists. */
 class ListTest extends GroupFixture {
@@ -31,7 +32,8 @@ class ListTest extends GroupFixture {
     }
     alice.getMessenger().createGroup("group", List.copyOf(invitations.keySet()), true);
     long id = alice.send("group", "welcome");
-    assertThat(alice.getMessenger().findSentMessage(id).queuedReason()).isEqualTo(SentMessage.QueuedReason.NOT_CONNECTED);
+    assertThat(alice.getMessenger().findSentMessage(id).queuedReason())
+        .isEqualTo(SentMessage.QueuedReason.NOT_CONNECTED);
     for (String uri : invitations.values()) {
       TestEndpoint worker = new TestEndpoint(clock, NETWORK, uri.hashCode());
       worker.getMessenger().acceptInvitation("alice", uri);
@@ -67,19 +69,34 @@ class ListTest extends GroupFixture {
     setMembers("ben", "carol");
     alice.send("group", "later");
     exchangeAll(4);
-    assertThat(List.of(ben, carol)).allSatisfy(member -> assertThat(describeConversation(member, "group")).containsExactly("pending", "later"));
+    assertThat(List.of(ben, carol))
+        .allSatisfy(
+            member ->
+                assertThat(describeConversation(member, "group"))
+                    .containsExactly("pending", "later"));
   }
 
   @Test
   void removalsChangeTheKeyOnceAndItsNoticesLeaveSpaceForOtherMessages() {
     List<String> names = new ArrayList<>(List.of("ben"));
-    alice.getMessenger().runBatch(() -> {
-      while (names.size() < 4000) {
-        names.add("worker" + names.size());
-        alice.getMessenger().importChannel(names.get(names.size() - 1), Arrays.copyOf(Pack.intToBigEndian(names.size()), 32), true, 3);
-      }
-    });
-    alice.getMessenger().importOwnedList("group", new byte[32], names, clock.getWallMillis() / 1000);
+    alice
+        .getMessenger()
+        .runBatch(
+            () -> {
+              while (names.size() < 4000) {
+                names.add("worker" + names.size());
+                alice
+                    .getMessenger()
+                    .importChannel(
+                        names.get(names.size() - 1),
+                        Arrays.copyOf(Pack.intToBigEndian(names.size()), 32),
+                        true,
+                        3);
+              }
+            });
+    alice
+        .getMessenger()
+        .importOwnedList("group", new byte[32], names, clock.getWallMillis() / 1000);
     alice.takeEnvelopes();
     for (int removedCount = 1; removedCount <= 8; removedCount++) {
       setMembers(names.subList(0, names.size() - removedCount).toArray(new String[0]));
@@ -184,7 +201,8 @@ class ListTest extends GroupFixture {
   @ValueSource(booleans = {false, true})
   void memberThatLeavesIsRemovedAndCanBeInvitedAgain(boolean removes) {
     createGroup(true, "ben", "carol");
-    assertRefused("contact_blocked", () -> alice.getMessenger().leaveGroup(alice.getContact("group").id()));
+    assertRefused(
+        "contact_blocked", () -> alice.getMessenger().leaveGroup(alice.getContact("group").id()));
     if (removes) {
       ben.getMessenger().removeContact("group");
     } else {

@@ -1,19 +1,20 @@
 package org.driftpost.core.channel;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.driftpost.core.channel.api.Contact;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.driftpost.core.testing.MemoryStorage;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import org.driftpost.core.model.RefusedException;
+import java.util.stream.IntStream;
+import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random changes, losses, reordering and restores, after which every member must agree in time. */
 class TeamConvergenceTest extends GroupFixture {
@@ -64,11 +65,16 @@ class TeamConvergenceTest extends GroupFixture {
     }
     exchangeAll(ROUND_TRIP_HOURS);
     for (TestEndpoint endpoint : endpoints) {
-      assertThat(describeInbox(endpoint)).allMatch(line -> line.startsWith("group: ")).doesNotHaveDuplicates();
+      assertThat(describeInbox(endpoint))
+          .allMatch(line -> line.startsWith("group: "))
+          .doesNotHaveDuplicates();
       if (!members.contains(endpoint)) {
         assertThat(describeInbox(endpoint)).noneMatch(line -> line.contains("final"));
       } else if (!expected.isEmpty()) {
-        assertThat(describeConversation(endpoint, "group")).filteredOn(text -> text.startsWith("final")).as("seed %d", seed).isEqualTo(expected);
+        assertThat(describeConversation(endpoint, "group"))
+            .filteredOn(text -> text.startsWith("final"))
+            .as("seed %d", seed)
+            .isEqualTo(expected);
         assertThat(endpoint.getOutboxStates()).endsWith(SentMessage.State.DELIVERED);
       }
     }
@@ -80,7 +86,12 @@ class TeamConvergenceTest extends GroupFixture {
     Contact group = endpoint.getMessenger().findContact("group");
     try {
       switch (random.nextInt(16)) {
-        case 0, 1, 2 -> setMembers(devices.keySet().stream().skip(1).filter(unused -> random.nextInt(4) > 0).toArray(String[]::new));
+        case 0, 1, 2 ->
+            setMembers(
+                devices.keySet().stream()
+                    .skip(1)
+                    .filter(unused -> random.nextInt(4) > 0)
+                    .toArray(String[]::new));
         case 3 -> {
           if (group != null && !endpoint.equals(alice)) {
             endpoint.getMessenger().leaveGroup(group.id());
@@ -93,7 +104,8 @@ class TeamConvergenceTest extends GroupFixture {
         default -> acceptAndWrite(endpoint);
       }
     } catch (RefusedException refusal) {
-      assertThat(refusal.getMessage()).containsAnyOf("has 1 to 64 members", "before it has connected");
+      assertThat(refusal.getMessage())
+          .containsAnyOf("has 1 to 64 members", "before it has connected");
     }
   }
 
@@ -116,7 +128,9 @@ class TeamConvergenceTest extends GroupFixture {
   private void exchangeWithFaults() {
     clock.advanceSeconds(HOUR_SECONDS);
     for (TestEndpoint endpoint : endpoints) {
-      endpoint.takeEnvelopes().stream().filter(unused -> random.nextInt(4) > 0).forEach(inFlight::add);
+      endpoint.takeEnvelopes().stream()
+          .filter(unused -> random.nextInt(4) > 0)
+          .forEach(inFlight::add);
       endpoint.fetch(inFlight.stream().filter(unused -> random.nextInt(5) == 0).toList());
     }
   }

@@ -1,17 +1,20 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.state.Group;
-import java.util.List;
-import org.driftpost.core.testing.MemoryStorage;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.driftpost.core.channel.wire.RosterEntry;
-import org.driftpost.core.channel.api.SentMessage;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Who is in a team, whatever the order of its notices, and across restores and replaced devices. */
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.state.Group;
+import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Who is in a team, whatever the order of its notices, and across restores and replaced devices.
+ */
 class TeamRosterTest extends GroupFixture {
   private final TestEndpoint ben = addContact("ben");
   private final TestEndpoint carol = addContact("carol");
@@ -186,7 +189,8 @@ class TeamRosterTest extends GroupFixture {
     assertThat(describeInbox(ben)).isEmpty();
     assertThat(listMemberNames(alice)).containsExactly("carol");
     assertThat(listMemberNames(carol)).containsExactly("alice");
-    assertThat(ben.getMessenger().listContacts()).noneMatch(contact -> contact.state() == Contact.State.INTRODUCED);
+    assertThat(ben.getMessenger().listContacts())
+        .noneMatch(contact -> contact.state() == Contact.State.INTRODUCED);
 
     exchangeAll(72);
     setMembers("ben", "carol");
@@ -248,7 +252,8 @@ class TeamRosterTest extends GroupFixture {
     carol.send("group", "later");
     exchangeAll(RECEIPT_HOURS);
 
-    assertThat(getState(carol, inTransitId)).isIn(SentMessage.State.DELIVERED, SentMessage.State.REFUSED);
+    assertThat(getState(carol, inTransitId))
+        .isIn(SentMessage.State.DELIVERED, SentMessage.State.REFUSED);
     assertThat(listStates(restored, id)).hasSize(2).allMatch(state -> state.endsWith("DELIVERED"));
     assertThat(describeInbox(restored)).endsWith("group: later");
     assertThat(restored.getContact("group").group().owned()).isEqualTo(creator);
@@ -263,6 +268,10 @@ class TeamRosterTest extends GroupFixture {
     assertThat(entry.isAuthentic(team.id, team.signatureKey)).isTrue();
     assertThat(entry.isAuthentic(team.id + 1, team.signatureKey)).isFalse();
     assertThat(entry.sign(team.id, new byte[32]).isAuthentic(team.id, team.signatureKey)).isFalse();
-    assertThat(entry.createLeave(new byte[RosterEntry.LEAVE_TOKEN_BYTES]).isAuthentic(team.id, team.signatureKey)).isFalse();
+    assertThat(
+            entry
+                .createLeave(new byte[RosterEntry.LEAVE_TOKEN_BYTES])
+                .isAuthentic(team.id, team.signatureKey))
+        .isFalse();
   }
 }

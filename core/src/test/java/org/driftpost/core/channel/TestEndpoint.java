@@ -1,7 +1,5 @@
 package org.driftpost.core.channel;
 
-import org.driftpost.core.store.RecordType;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
@@ -24,6 +22,7 @@ import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.SeededRandom;
 import org.driftpost.core.testing.SettableClock;
@@ -239,7 +238,8 @@ final class TestEndpoint implements Carrier, NodeListener {
       if (fields[0].equals("IN_TRANSIT")) {
         inTransit.add(body);
       } else {
-        store.insert(RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
+        store.insert(
+            RecordType.valueOf(fields[0]), body, 0, body.length, Long.parseLong(fields[1]));
       }
     }
     store.commit();

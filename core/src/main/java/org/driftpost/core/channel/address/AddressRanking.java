@@ -160,8 +160,13 @@ final class AddressRanking {
     if (window.isReusable()) {
       Session session = chain.channel.session;
       boolean isPair = chain.kind == ReceiveChain.Kind.PAIR;
-      boolean awaitsAnswer = session.findHandshake(isPair ? ReceiveChain.Kind.INVITATION : ReceiveChain.Kind.RECOVERY) != null;
-      probability = awaitsAnswer ? 1.0 / SendChain.RECOVERY_INDEX_COUNT : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
+      boolean awaitsAnswer =
+          session.findHandshake(isPair ? ReceiveChain.Kind.INVITATION : ReceiveChain.Kind.RECOVERY)
+              != null;
+      probability =
+          awaitsAnswer
+              ? 1.0 / SendChain.RECOVERY_INDEX_COUNT
+              : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
       decay = 0;
     } else if (isUnexpected(window)) {
       probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
@@ -183,7 +188,6 @@ final class AddressRanking {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;
     return window.isComplete()
-        
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 

@@ -1,11 +1,10 @@
 package org.driftpost.core.channel.contact;
 
-import org.driftpost.core.channel.mailbox.Receipts;
-
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
@@ -19,13 +18,13 @@ import org.driftpost.core.channel.wire.Zones;
 /** Ends a contact's session, and blocks devices. Every method only stages. */
 public final class ContactDevices {
   private final Receipts receipts;
- private final Channels channels;
+  private final Channels channels;
   private final Groups groups;
   private final Outbox outbox;
 
   public ContactDevices(Receipts receipts, Channels channels, Groups groups, Outbox outbox) {
     this.receipts = receipts;
- this.channels = channels;
+    this.channels = channels;
     this.groups = groups;
     this.outbox = outbox;
   }
@@ -97,7 +96,7 @@ public final class ContactDevices {
 
   private void endSession(Channel channel) {
     outbox.withdrawEnvelopes(channel);
- receipts.dropPending(channel);
+    receipts.dropPending(channel);
     for (OutboxEntry entry : channel.pendingMessages) {
       // An introduction is for one device, and a group sends again what the next one may have.
       if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0) {

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.contact;
 
-import org.driftpost.core.time.NodeClock;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,6 +26,7 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ public final class ContactManager {
 
   private final ChannelStore store;
   private final NodeClock clock;
- private final RandomSource random;
+  private final RandomSource random;
   private final ZoneResolver zones;
   private final Identity identity;
   private final Channels channels;
@@ -53,7 +52,9 @@ public final class ContactManager {
   private final PairHandshakes pairs;
 
   public ContactManager(
-      ChannelStore store, NodeClock clock, RandomSource random,
+      ChannelStore store,
+      NodeClock clock,
+      RandomSource random,
       ZoneResolver zones,
       Identity identity,
       Channels channels,
@@ -68,7 +69,7 @@ public final class ContactManager {
       PairHandshakes pairs) {
     this.store = store;
     this.clock = clock;
- this.random = random;
+    this.random = random;
     this.zones = zones;
     this.identity = identity;
     this.channels = channels;

@@ -148,7 +148,8 @@ public final class GroupNotices {
   @Nullable OutboxEntry findPending(Channel contact, long groupId, int item) {
     Transmission.GroupLink link = new Transmission.GroupLink(groupId, false, item);
     for (OutboxEntry entry : contact.pendingMessages) {
-      if (outbox.isPending(entry) && link.equals(entry.getTransmission().groupLink)) {
+      if (entry.isPending(clock.getWallSeconds())
+          && link.equals(entry.getTransmission().groupLink)) {
         return entry;
       }
     }
@@ -183,7 +184,7 @@ public final class GroupNotices {
   }
 
   private boolean isPaced(OutboxEntry entry) {
-    return outbox.isPending(entry)
+    return entry.isPending(clock.getWallSeconds())
         && entry.getTransmission().groupLink != null
         && (entry.parent == null || !entry.parent.channel.isTeam());
   }

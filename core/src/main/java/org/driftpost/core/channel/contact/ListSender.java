@@ -95,8 +95,8 @@ public final class ListSender {
     GroupProgress progress = entry.getProgress();
     store.commitIfStagingIsFull();
     store.requireSpace(getStagedBytes(channel));
-    
- outbox.forgetEnvelopes(entry);
+
+    outbox.forgetEnvelopes(entry);
     boolean hasLaterMember = false;
     for (int index = 0; index < list.members.size(); index++) {
       progress.uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));

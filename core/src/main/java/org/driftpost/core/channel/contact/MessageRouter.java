@@ -179,6 +179,8 @@ public final class MessageRouter implements PacketHandler {
     int code = packet.body[0];
     boolean isListNotice = code == GroupNotices.LIST_KEY || code == GroupNotices.LIST_STATUS;
     if ((code == GroupNotices.ENTRY && (known == null || known.getGroup().signatureKey.length == 0))
+        || (code == GroupNotices.INVENTORY
+            && (known == null || TeamSync.mayBecomePeer(known.getGroup(), sender)))
         || (code == GroupNotices.LIST_STATUS && known == null)
         || (isListNotice && sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED))) {
       return null;

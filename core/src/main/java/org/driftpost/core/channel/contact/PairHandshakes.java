@@ -31,7 +31,6 @@ public final class PairHandshakes implements PacketHandler {
   /** After this many unconfirmed replies, the message 1 may have been an abandoned one. */
   private static final int MAX_REPLY_COUNT = 3;
 
-
   private final ChannelStore store;
   private final Identity identity;
   private final ZoneResolver zones;
@@ -84,7 +83,8 @@ public final class PairHandshakes implements PacketHandler {
       Session session = channel.session;
       byte[] key = session.peerStaticKey;
       PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
-      boolean stalled = reply != null && reply.sendCount > MAX_REPLY_COUNT && session.usedInvitation == null;
+      boolean stalled =
+          reply != null && reply.sendCount > MAX_REPLY_COUNT && session.usedInvitation == null;
       if (key != null
           && channel.isOpen()
           && (stalled || session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null)) {
@@ -155,7 +155,7 @@ public final class PairHandshakes implements PacketHandler {
     channel.zones.peer = packet.senderZones;
     channel.zones.peerSeconds = packet.sealedSeconds;
     handshaker.awaitInitiation(session, createInvitation(key, 0, key));
- session.recovery.markOriginal();
+    session.recovery.markOriginal();
     Outcome outcome =
         handshakes.handlePacket(
             Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.INVITATION, 0)),

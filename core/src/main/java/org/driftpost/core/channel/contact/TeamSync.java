@@ -90,7 +90,7 @@ public final class TeamSync {
       return subject == null ? null : encodeEntry(team, subject);
     }
     if (item == GroupNotices.INVENTORY_REPLY
-        && Arrays.stream(member.getDueItems()).anyMatch(other -> other < 0)) {
+        && (Arrays.stream(member.getDueItems()).anyMatch(other -> other < 0) || !takePull(team))) {
       // The reply tells a restored node that it has all of this node's entries.
       return null;
     }
@@ -184,7 +184,7 @@ public final class TeamSync {
       }
     }
     peer.answered |= isReply;
-    if (!isReply && (digest == team.computeDigest() || takePull(team))) {
+    if (!isReply) {
       peer.addDueItem(GroupNotices.INVENTORY_REPLY);
     }
   }
@@ -221,6 +221,12 @@ public final class TeamSync {
     return team.isActive()
         ? team.findMember(member -> member.isActive() && member.matches(sender))
         : null;
+  }
+
+  static boolean mayBecomePeer(Group team, Channel sender) {
+    return team.isActive()
+        && !team.isRosterComplete()
+        && team.findMember(member -> member.matches(sender)) == null;
   }
 
   /**

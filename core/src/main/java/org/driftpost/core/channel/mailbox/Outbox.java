@@ -192,7 +192,7 @@ public final class Outbox {
   }
 
   public void forgetEnvelopes(OutboxEntry entry) {
- withdrawEnvelopes(entry);
+    withdrawEnvelopes(entry);
     dropTransmission(entry);
     entry.transmission = new Transmission();
   }

@@ -253,7 +253,8 @@ public final class Transmitter {
     int space = getSpace(chain, zone);
     int epoch = AddressSpace.getEpoch(space);
     int index;
-    if (channel.session.drawsIndexes(chain)) { index = chain.drawRecoveryIndex(space, random);
+    if (channel.session.drawsIndexes(chain)) {
+      index = chain.drawRecoveryIndex(space, random);
     } else {
       index = chain.getCount(space);
       chain.setCount(space, index + 1);

@@ -1,6 +1,5 @@
 package org.driftpost.core.channel.state;
 
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -220,7 +219,8 @@ public final class Session {
   /** Returns whether {@code chain} is a recovery or pair chain, whose count a node can lose. */
   public boolean drawsIndexes(SendChain chain) {
     return chain.equals(recoverySendChain)
-        || (!chain.keys.isRatcheted() && handshakes.stream().anyMatch(handshake -> handshake.chain.equals(chain)));
+        || (!chain.keys.isRatcheted()
+            && handshakes.stream().anyMatch(handshake -> handshake.chain.equals(chain)));
   }
 
   /**
