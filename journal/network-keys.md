@@ -86,3 +86,11 @@ The offer at home told a relay where a phone lives. No rule can hide everything:
 | Offer with a small probability | Sound, but a small village's relay refuses uploads for days after a switch |
 | Only couriers offer | Most villages have none |
 | A signed edition for each generation, which revocations do not change | It shows the map, the settings and the generation, which the zone signature shows anyway. About 70 bytes a generation. Chosen. |
+
+Sizes of `network.dpn` for 300 random villages in 208 zones, all relays provisioned:
+
+| | 0.2.0 | Now |
+|---|---|---|
+| 8 revocations in the first overlap | 490,187 | 59,576 |
+| The same 0.2.0 directory after one update | | 59,885 |
+| 100 revocations, with a current and a next generation | not measured | 113,137 |
