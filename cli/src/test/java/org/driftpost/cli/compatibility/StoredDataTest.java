@@ -8,6 +8,7 @@ import static org.driftpost.cli.node.InProcessLink.runEncounter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.cli.node.TestNode;
@@ -39,8 +40,12 @@ class StoredDataTest {
     FixtureNode.copyRelease(release, root);
     for (String name : FixtureGenerator.NODE_NAMES) {
       try (FixtureNode node = FixtureNode.openCopy(root, name)) {
-        assertThat(node.describeContent())
-            .isEqualTo(Files.readAllLines(root.resolve(name + ".txt")));
+        List<String> expected = new ArrayList<>(Files.readAllLines(root.resolve(name + ".txt")));
+        if (name.equals("relay") && release.endsWith("0.2.0")) {
+          // Its wrapped items are now in a block, without their tags: see relayDeliversFromItsCache.
+          expected.removeIf(line -> line.startsWith("[envelope") && line.endsWith(", 0]"));
+        }
+        assertThat(node.describeContent()).isEqualTo(expected);
       }
     }
   }

@@ -4,7 +4,7 @@ import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The pages that have arrived of the peer's announcement or inventory. */
+/** The pages that have arrived of the peer's announcement. */
 final class PeerAnnouncement {
   private @Nullable ValueTable table;
   private boolean complete;

@@ -187,7 +187,7 @@ final class ZonedPolicy implements RoutingPolicy {
   @Override
   public void runDueTasks() {
     if (blindRelay) {
-      // A relay that was upgraded holds unwrapped copies, which must not keep the cache small.
+      // A relay that was upgraded holds plain copies, which must not keep the cache small.
       eviction.demotePrivateDownTo(getCountedLimitBytes());
       return;
     }

@@ -140,6 +140,9 @@ public final class FuzzingRelay extends LinkAdapter implements Link.Handler {
     byte[] part = Arrays.copyOfRange(upload, offset, offset + length);
     if (random.nextInt(8) == 0) {
       part[random.nextInt(length)] ^= 1;
+    } else if (random.nextInt(8) == 0) {
+      // The nonce of a migrated block.
+      Arrays.fill(part, 0, BlockFormat.NONCE_BYTES, (byte) 0);
     }
     return part;
   }

@@ -31,9 +31,6 @@ final class BlockLog {
   private static final String BLOCK_PREFIX = SharedStorage.CACHE_PREFIX + "blocks-";
   private static final String INDEX_PREFIX = SharedStorage.CACHE_PREFIX + "indexes-";
 
-  /** What a relay of 0.2.0 had evicted. */
-  private static final String OBSOLETE_FILE = SharedStorage.CACHE_PREFIX + "evicted";
-
   /** The period's number, the block's position in its upload, and the index. */
   private static final int INDEX_RECORD_BYTES = Integer.BYTES + 1 + INDEX_BYTES;
 
@@ -143,7 +140,7 @@ final class BlockLog {
     unusedNames.stream()
         .filter(name -> name.startsWith(BLOCK_PREFIX) || name.startsWith(INDEX_PREFIX))
         .forEach(storage::tryDelete);
-    storage.tryDelete(OBSOLETE_FILE);
+    WrappedItemMigration.migrate(storage, this);
   }
 
   private @Nullable Segment loadSegment(String indexFile) {

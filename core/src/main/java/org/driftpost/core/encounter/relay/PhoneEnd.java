@@ -81,6 +81,9 @@ final class PhoneEnd implements RelaySession {
       }
       int streamCount = body.get() & 0xff;
       byte[] content = cipher.openBlock(body.array(), body.position());
+      if (content == null && body.getLong() == 0) {
+        content = links.unwrapMigratedBlock(body);
+      }
       if (content != null) {
         getVisit().downloader.handleBlock(content, streamCount);
       }

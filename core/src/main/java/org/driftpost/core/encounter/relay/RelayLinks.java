@@ -2,6 +2,7 @@ package org.driftpost.core.encounter.relay;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -169,6 +170,14 @@ public final class RelayLinks {
     int site =
         position == null || movement.hasOneZone() ? 0 : network.getZoneMap().findSite(position);
     return keys.isEmpty() ? null : new BlockCipher(keys, site);
+  }
+
+  byte[] unwrapMigratedBlock(ByteBuffer block) {
+    Position position = movement.getSite();
+    return WrappedItemMigration.unwrap(
+        block,
+        keyring.getZoneKeys(movement.getCurrentZone(), clock.getNowSeconds()),
+        position == null ? 0 : network.getZoneMap().findSite(position));
   }
 
   /**

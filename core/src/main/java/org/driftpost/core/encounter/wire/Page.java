@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.model.MalformedDataException;
 
-/** A part of an announcement or an inventory: the top {@code valueBits} bits of salted hashes. */
+/** A part of an announcement: the top {@code valueBits} bits of salted hashes. */
 public record Page(boolean last, int valueBits, int[] values) {
   /** The values of every page but the last. */
   public static final int ENTRY_COUNT = RicePage.MAX_VALUES;
