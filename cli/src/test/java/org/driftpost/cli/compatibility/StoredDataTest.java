@@ -42,7 +42,8 @@ class StoredDataTest {
       try (FixtureNode node = FixtureNode.openCopy(root, name)) {
         List<String> expected = new ArrayList<>(Files.readAllLines(root.resolve(name + ".txt")));
         if (name.equals("relay") && release.endsWith("0.2.0")) {
-          // Its wrapped items are now in a block, without their tags: see relayDeliversFromItsCache.
+          // Its wrapped items are now in a block, without their tags: see
+          // relayDeliversFromItsCache.
           expected.removeIf(line -> line.startsWith("[envelope") && line.endsWith(", 0]"));
         }
         assertThat(node.describeContent()).isEqualTo(expected);

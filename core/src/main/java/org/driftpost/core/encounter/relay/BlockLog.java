@@ -75,8 +75,7 @@ final class BlockLog {
 
   /** The blocks that arrived in one half hour. */
   static final class Period {
-    /** In the order of the stream, dropped ones included. */
-    final TreeSet<Entry> entries =
+    private final TreeSet<Entry> entries =
         new TreeSet<>(
             Comparator.<Entry>comparingLong(entry -> entry.rank)
                 .thenComparingLong(entry -> entry.sequence));
@@ -84,10 +83,19 @@ final class BlockLog {
     long lastSequence;
     int blockCount;
     private final int number;
+    private Entry @Nullable [] snapshot;
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
 
     private Period(int number) {
       this.number = number;
+    }
+
+    /** Returns the entries in the order of the stream, in an array that never changes. */
+    Entry[] getEntries() {
+      if (snapshot == null) {
+        snapshot = entries.toArray(new Entry[0]);
+      }
+      return snapshot;
     }
   }
 
@@ -269,6 +277,7 @@ final class BlockLog {
     Entry entry = new Entry(++lastSequence, position, index, linkNumber, segment);
     segment.entries.add(entry);
     segment.period.entries.add(entry);
+    segment.period.snapshot = null;
     segment.period.lastSequence = lastSequence;
     indexCount++;
   }
@@ -294,6 +303,7 @@ final class BlockLog {
     storage.tryDelete(segment.indexFile);
     indexCount -= segment.entries.size();
     segment.entries.forEach(segment.period.entries::remove);
+    segment.period.snapshot = null;
     segment.period.segments.remove(segment);
     if (segment.period.segments.isEmpty()) {
       periods.remove(segment.period);

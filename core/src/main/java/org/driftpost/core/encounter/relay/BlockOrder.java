@@ -1,6 +1,5 @@
 package org.driftpost.core.encounter.relay;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.driftpost.core.encounter.relay.BlockLog.Entry;
@@ -10,38 +9,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * Iterates a log from the newest blocks, which have been streamed least often. Each period gets a
  * share that falls with its age and does not grow with its size, so a flood hides no other period.
- * The log may change meanwhile.
+ * It covers the log as it was at the start.
  */
 final class BlockOrder {
-  /** The newest period gives this many blocks for each step of age before another gives any. */
+  /** The newest period gives three times this many blocks before the next gives any. */
   private static final int HEAD_START_COUNT = 16;
 
-  private static final double AGE_EXPONENT = 2;
-
-  private final PriorityQueue<Cursor> cursors =
-      new PriorityQueue<>(
-          Comparator.comparingDouble(Cursor::getCost).thenComparingInt(cursor -> cursor.age));
-
+  private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
   private final long knownSequence;
-  private final long lastSequence;
   private final long linkNumber;
 
-  private static final class Cursor {
-    final Period period;
+  private static final class Cursor implements Comparable<Cursor> {
     final int age;
-    final double ageFactor;
-    Entry entry;
-    int takenCount;
+    final Entry[] entries;
+    int position;
+
+    /** Rises by the square of the age with each block. */
+    long cost;
 
     Cursor(Period period, int age) {
-      this.period = period;
+      entries = period.getEntries();
       this.age = age;
-      ageFactor = StrictMath.pow(age, AGE_EXPONENT);
-      entry = period.entries.first();
+      cost = (long) age * age * HEAD_START_COUNT;
     }
 
-    double getCost() {
-      return ageFactor * (takenCount + HEAD_START_COUNT);
+    @Override
+    public int compareTo(Cursor other) {
+      return cost != other.cost ? Long.compare(cost, other.cost) : Integer.compare(age, other.age);
     }
   }
 
@@ -49,7 +43,6 @@ final class BlockOrder {
   BlockOrder(BlockLog log, long knownSequence, long linkNumber) {
     this.knownSequence = knownSequence;
     this.linkNumber = linkNumber;
-    lastSequence = log.getLastSequence();
     List<Period> periods = log.getPeriods();
     for (int age = 1; age <= periods.size(); age++) {
       Period period = periods.get(periods.size() - age);
@@ -62,16 +55,12 @@ final class BlockOrder {
   /** Returns the next entry, whose block may be dropped, or null at the end. */
   @Nullable Entry poll() {
     for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
-      Entry entry = cursor.entry;
-      Entry next = cursor.period.entries.higher(entry);
-      if (next != null) {
-        cursor.entry = next;
-        cursor.takenCount += entry.isDropped() ? 0 : 1;
+      Entry entry = cursor.entries[cursor.position++];
+      if (cursor.position < cursor.entries.length) {
+        cursor.cost += entry.isDropped() ? 0 : (long) cursor.age * cursor.age;
         cursors.add(cursor);
       }
-      if (entry.sequence > knownSequence
-          && entry.sequence <= lastSequence
-          && entry.linkNumber != linkNumber) {
+      if (entry.sequence > knownSequence && entry.linkNumber != linkNumber) {
         return entry;
       }
     }

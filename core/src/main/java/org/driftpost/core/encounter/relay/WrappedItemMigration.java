@@ -64,7 +64,9 @@ final class WrappedItemMigration {
           // The blocks need the file's space.
           deleter.run();
           appendIfUsed(upload, log);
-          upload = ByteBuffer.allocate(INDEX_BYTES + BLOCK_BYTES).put(new byte[INDEX_BYTES + NONCE_BYTES]);
+          upload =
+              ByteBuffer.allocate(INDEX_BYTES + BLOCK_BYTES)
+                  .put(new byte[INDEX_BYTES + NONCE_BYTES]);
         }
         upload.put(innerByte).put(item, HEADER_BYTES, length - HEADER_BYTES);
       }
