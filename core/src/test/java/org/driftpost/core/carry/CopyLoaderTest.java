@@ -2,6 +2,7 @@ package org.driftpost.core.carry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A store that is large enough to have header files. */
-class HeaderFileTest {
+class CopyLoaderTest {
   private static final int CAPACITY_BYTES = 48_000_000;
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
@@ -64,6 +65,31 @@ class HeaderFileTest {
 
     assertThat(listHeaderFiles()).hasSizeGreaterThan(25);
     assertThat(store.getCopies(Label.LOCAL).getSize()).isEqualTo(copyCount);
+  }
+
+  @Test
+  void stateOfRelease020KeepsItsWeightsLabelsAndGarbage() throws IOException {
+    List<byte[]> envelopes = network.createEnvelopes(12, Envelope.SIZE_CLASS_COUNT - 1, 0);
+    envelopes.forEach(envelope -> store.addCached(Label.LOCAL, envelope, 0));
+    store.flush();
+    int segmentBytes = (int) disk.getSize("cache-0000000000.log");
+    ByteBuffer state = ByteBuffer.allocate(100).put((byte) 1).putLong(0).putInt(0);
+    state.putLong(0).putInt(segmentBytes).putInt(2);
+    state.put((byte) 0).putInt(Weight.encode(2) << 16 | 9 << 8);
+    state.put((byte) 0xff).putInt(11 * Envelope.MAX_BYTES / 8);
+    state.putInt(Weight.encode(0.5f) << 16 | 0x80);
+    state.putInt(CacheLog.computeChecksum(state.array(), 0, state.position()));
+    disk.append("cache-state", state.array(), 0, state.position());
+
+    loadStore();
+
+    CopyIndex local = store.getCopies(Label.LOCAL);
+    CopyIndex carried = store.getCopies(Label.PRIVATE);
+    assertThat(local.getSize() + carried.getSize()).isEqualTo(2);
+    assertThat(local.getWeight(local.find(Envelope.getAddress(envelopes.get(0), 0)))).isEqualTo(2);
+    assertThat(local.getHint(0)).isEqualTo(9);
+    assertThat(carried.getWeight(carried.find(Envelope.getAddress(envelopes.get(11), 0))))
+        .isEqualTo(0.5f);
   }
 
   private void addCopy(byte[] envelope) {
