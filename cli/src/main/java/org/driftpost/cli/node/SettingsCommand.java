@@ -40,13 +40,10 @@ public final class SettingsCommand extends NodeCommand {
   @Option(
       names = "--radio-seconds-per-day",
       paramLabel = "N",
-      description = "The airtime on slow links to spend on others' messages.")
+      description = "The airtime on Bluetooth or a packet radio to spend on others' messages.")
   private @Nullable Integer radioSeconds;
 
-  @Option(
-      names = "--wifi-seconds-per-day",
-      paramLabel = "N",
-      description = "The same on fast links.")
+  @Option(names = "--wifi-seconds-per-day", paramLabel = "N", description = "The same on Wi-Fi.")
   private @Nullable Integer wifiSeconds;
 
   @Option(

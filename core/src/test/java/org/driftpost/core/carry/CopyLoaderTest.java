@@ -2,8 +2,8 @@ package org.driftpost.core.carry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.envelope.Envelope;

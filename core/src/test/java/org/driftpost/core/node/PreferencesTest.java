@@ -15,12 +15,12 @@ class PreferencesTest {
   @ParameterizedTest
   @CsvSource({"1, 50000000, 400000000", "1, 7000000, 7000000", "2, 50000000, 50000000"})
   void onlyTheFormerDefaultFlashLimitIsRaised(byte version, long storedBytes, long expectedBytes) {
-    byte[] body = new Preferences(true, new UsageLimits(100, 10, storedBytes), null).encode();
+    byte[] body = new Preferences(true, true, new UsageLimits(100, 10, storedBytes), null).encode();
     body[0] = version;
     RecordStore records = RecordStore.create(new MemoryStorage(), 100_000, NodeListener.NONE);
     SingleRecords.put(records, RecordType.PREFERENCES, body);
 
     assertThat(Preferences.load(records))
-        .isEqualTo(new Preferences(true, new UsageLimits(100, 10, expectedBytes), null));
+        .isEqualTo(new Preferences(true, true, new UsageLimits(100, 10, expectedBytes), null));
   }
 }

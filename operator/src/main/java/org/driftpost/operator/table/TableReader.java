@@ -205,6 +205,9 @@ public final class TableReader implements AutoCloseable {
     if (name.chars().anyMatch(Character::isISOControl)) {
       throw createError(column, "free of control characters");
     }
+    if (name.matches("(?i)(grand )?totals?:?")) {
+      throw createError(quote(name) + " looks like a row of totals; delete or rename it");
+    }
     if (LOST_LETTER.matcher(name).find()) {
       throw createError(
           names.get(column)

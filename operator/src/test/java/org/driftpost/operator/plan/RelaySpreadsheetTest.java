@@ -131,6 +131,12 @@ class RelaySpreadsheetTest {
   }
 
   @Test
+  void rowOfTotalsIsRefused() {
+    assertThatThrownBy(() -> readRows("name,lat,lon,workers\nA,1,1,5\nB,1,2,6\nTotal,2,3,11"))
+        .hasMessageContaining("line 4: \"Total\" looks like a row of totals");
+  }
+
+  @Test
   void everyBadRowIsReportedInOneRun() {
     String rows =
         IntStream.range(0, 1166)

@@ -2,6 +2,7 @@ package org.driftpost.replay.scenario.generate;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,10 @@ final class RecordedTrace {
   private static final int SOCIOPATTERNS_INTERVAL_SECONDS = 20;
   private static final int MAX_DAYS = 1_000;
   private static final Pattern INTEGER = Pattern.compile("0*(\\d+)(?:[.,]0{1,2})?");
+
+  /** A missing value or a rounded number would merge several devices into one. */
+  private static final Pattern NOT_AN_ID =
+      Pattern.compile("(?i)nan|n/a|null|#.*|\\d[.,]\\d+e\\+\\d+");
 
   /** Orders integers by value. */
   private static final Comparator<String> ID_ORDER =
@@ -204,11 +209,15 @@ final class RecordedTrace {
 
   /** Returns one instance per spelling, which all of a node's pairs share. */
   private String readId(int column) {
-    return idsBySpelling.computeIfAbsent(reader.getText(column), RecordedTrace::normalizeId);
+    return idsBySpelling.computeIfAbsent(reader.getText(column), this::normalizeId);
   }
 
   /** Spreadsheets write 7 as 007 or 7.0, and a MAC address comes in either case. */
-  private static String normalizeId(String id) {
+  private String normalizeId(String text) {
+    String id = Normalizer.normalize(text, Normalizer.Form.NFKC);
+    if (NOT_AN_ID.matcher(id).matches()) {
+      throw reader.createError(TableReader.quote(text) + " is not a device's ID");
+    }
     Matcher integer = INTEGER.matcher(id);
     return integer.matches() ? integer.group(1) : id.toLowerCase(Locale.ROOT);
   }
