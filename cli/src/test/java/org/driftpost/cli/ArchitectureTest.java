@@ -113,6 +113,23 @@ class ArchitectureTest {
     }
   }
 
+  @Test
+  void stateOfAChannelChangesOnlyThroughMethods() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..core.channel.state")
+        .should()
+        .setFieldWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the field is in channel.state, and not a group's",
+                access ->
+                    access
+                        .getTargetOwner()
+                        .getName()
+                        .matches(".*\\.channel\\.state\\.(?!Group).*")))
+        .check(CLASSES);
+  }
+
   /** The network file stores the design, and so must name it. */
   @Test
   void onlyThePolicyKnowsWhichDesignRuns() {

@@ -256,7 +256,7 @@ public final class Endpoint {
 
   /** Appends the addresses to test against one announcement, the likeliest first. */
   public void collectExpectedAddresses(Role announcer, LongArrayList expected) {
-    maintenance.catchUp();
+    maintenance.runDeferredTasks();
     if (maintenance.isReady()) {
       addresses.collectExpected(announcer, expected);
     }
@@ -279,7 +279,7 @@ public final class Endpoint {
 
   /** Stages the delivery of an envelope, and returns whether it was authentic and stored. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
-    maintenance.catchUp();
+    maintenance.runDeferredTasks();
     return maintenance.isReady() && receiver.acceptEnvelope(buffer, offset);
   }
 
@@ -297,7 +297,7 @@ public final class Endpoint {
   public void resealPending() {
     for (Channel channel : channels.getAll()) {
       outbox.withdrawEnvelopes(channel);
-      channel.session.handshakes.forEach(handshake -> handshake.dueSeconds = 0);
+      channel.session.scheduleHandshakes(0);
     }
     channels.setNextDueSeconds(0);
     groupChannels.requestScan();
@@ -313,6 +313,7 @@ public final class Endpoint {
     return new DirectSession(
         store,
         maintenance,
+        channels,
         policy.padsDirectDelivery()
             ? DirectSlots.createPadded(bytesPerSecond)
             : DirectSlots.UNPADDED,
@@ -335,7 +336,7 @@ public final class Endpoint {
    * day it erases old keys, which commits.
    */
   public void runDueTasks() {
-    maintenance.catchUp();
+    maintenance.runDeferredTasks();
     if (maintenance.isReady()) {
       maintenance.runDailyTasks();
       groups.runDueTasks();

@@ -25,7 +25,7 @@ import org.driftpost.core.testing.SettableClock;
  * Measures the address tests of a phone with many channels, and the delivery that their budget
  * loses against an unbounded window. Real endpoints seal and open every envelope; a seeded model
  * decides when an envelope reaches the zone and which announcements hold it. Receipts and re-sends
- * are off, so that nothing hides a loss. See docs/channels.md for the command.
+ * are off, so that nothing hides a loss. See journal/address-ranking.md.
  */
 public final class LookupBenchmark {
   private static final int HOUR_SECONDS = TestEndpoint.HOUR_SECONDS;
@@ -39,7 +39,7 @@ public final class LookupBenchmark {
   /** The probability that a relay announces an envelope that has reached the zone. */
   private static final double RELAY_HOLDING_PROBABILITY = 0.6;
 
-  /** The strangers' entries among which each test is looked up. */
+  /** The entries of other nodes' envelopes among which each test is looked up. */
   private static final int ANNOUNCEMENT_ENTRY_COUNT = 512;
 
   /** The probabilities that an envelope is lost, and that a phone announces one that is not. */
@@ -75,17 +75,17 @@ public final class LookupBenchmark {
   private final TestEndpoint recipient;
   private final List<Sender> senders = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
-  private final LongHashSet strangerEntries;
+  private final LongHashSet otherEntries;
   private long nowSeconds;
   private long announcementCount;
   private long testCount;
   private long testNanos;
-  private long strangerMatchCount;
+  private long falseMatchCount;
 
   LookupBenchmark(Design design, int channelCount, Conditions conditions, long seed) {
     this.conditions = conditions;
     random = new Random(seed);
-    strangerEntries = LongHashSet.from(random.longs(ANNOUNCEMENT_ENTRY_COUNT).toArray());
+    otherEntries = LongHashSet.from(random.longs(ANNOUNCEMENT_ENTRY_COUNT).toArray());
     NetworkFile network =
         TestEndpoint.createNetworkBuilder().setDesign(design).set(Setting.RECEIPTS, 0).build();
     recipient = new TestEndpoint(clock, network, -1, 32_000_000);
@@ -213,11 +213,11 @@ public final class LookupBenchmark {
     long[] hashes = new long[addresses.size()];
     new AddressPrf(salt).apply(addresses.buffer, 0, hashes.length, hashes, 0);
     for (long hash : hashes) {
-      strangerMatchCount += strangerEntries.contains(hash) ? 1 : 0;
+      falseMatchCount += otherEntries.contains(hash) ? 1 : 0;
     }
     testNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
     testCount += hashes.length;
-    assertThat(strangerMatchCount).isZero();
+    assertThat(falseMatchCount).isZero();
   }
 
   private double getPercent(boolean unbounded, int limitSeconds) {

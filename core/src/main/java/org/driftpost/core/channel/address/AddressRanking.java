@@ -10,6 +10,7 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class AddressRanking {
 
   /** How long an envelope may wait in the zone before an announcement shows it. */
-  private static final int FETCH_SECONDS = 16 * Epochs.HOUR_SECONDS;
+  private static final int FETCH_SECONDS = 16 * Durations.HOUR_SECONDS;
 
   private static final double UNKNOWN_DELAY_WEIGHT = 0.4;
   private static final double MIN_WEIGHT = 0.05;
@@ -142,8 +143,7 @@ final class AddressRanking {
       return;
     }
     int knownCount = window.getKnownCount();
-    window.testedStart = knownCount;
-    window.testedEnd = knownCount;
+    window.setTestedRange(knownCount, knownCount);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
     if (gap >= 0) {
@@ -227,8 +227,7 @@ final class AddressRanking {
         continue;
       }
       if (list.size < testedCount) {
-        cursor.window.testedStart = Math.min(cursor.window.testedStart, cursor.index);
-        cursor.window.testedEnd = Math.max(cursor.window.testedEnd, cursor.index + 1);
+        cursor.window.widenTestedRange(cursor.index, cursor.index + 1);
       }
       if (append(cursor, list)) {
         enqueue(cursor, buckets);

@@ -16,6 +16,7 @@ import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.AddressingPolicy;
@@ -31,7 +32,7 @@ public final class AddressTable {
   public record Match(long address, ReceiveWindow window, int index) {}
 
   /** Divides the day, so that a new epoch always starts a new ranking. */
-  private static final int RANKING_PERIOD_SECONDS = 6 * Epochs.HOUR_SECONDS;
+  private static final int RANKING_PERIOD_SECONDS = 6 * Durations.HOUR_SECONDS;
 
   /** The most indexes on each side of a match that become part of every test. */
   private static final int MAX_FOLLOWING_COUNT = 16;
@@ -246,9 +247,11 @@ public final class AddressTable {
             .add(window.computeAddress(next), window, next);
       }
     }
-    boolean adjoins = start <= window.testedEnd && end >= window.testedStart;
-    window.testedStart = adjoins ? Math.min(window.testedStart, start) : start;
-    window.testedEnd = adjoins ? Math.max(window.testedEnd, end) : end;
+    if (start <= window.testedEnd && end >= window.testedStart) {
+      window.widenTestedRange(start, end);
+    } else {
+      window.setTestedRange(start, end);
+    }
   }
 
   /** Returns the direct address of every chain, for each epoch that a contact may be in now. */

@@ -47,9 +47,8 @@ public final class ContactDevices {
     boolean unconfirmed = channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
     endSession(channel);
     channel.forgetDevice();
-    channel.introducerId = introducerId;
-    channel.introducerName = introducerName;
-    channel.restriction = unconfirmed ? restriction : null;
+    channel.setIntroducer(introducerId, introducerName);
+    channel.setRestriction(unconfirmed ? restriction : null);
   }
 
   /** Returns a restriction from which the owner can return to the contact's current device. */
@@ -71,10 +70,10 @@ public final class ContactDevices {
       if (!Arrays.equals(previousKey, staticKey)) {
         addReplacedKey(blocked, previousKey);
       }
-      blocked.restriction =
-          new DeviceRestriction(DeviceRestriction.Kind.BLOCKED, 0, staticKey, zone);
+      blocked.setRestriction(
+          new DeviceRestriction(DeviceRestriction.Kind.BLOCKED, 0, staticKey, zone));
     }
-    blocked.name = blocked.name.isEmpty() ? name : blocked.name;
+    blocked.setLabel(blocked.name.isEmpty() ? name : blocked.name);
     channels.save(blocked);
   }
 
@@ -108,10 +107,10 @@ public final class ContactDevices {
   }
 
   private static void addReplacedKey(Channel channel, byte[] staticKey) {
-    channel.replacedKeyHashes =
+    channel.setReplacedKeyHashes(
         LongStream.concat(
                 LongStream.of(Fields.hash64(staticKey)), Arrays.stream(channel.replacedKeyHashes))
             .limit(Notice.MAX_REPLACED_KEYS)
-            .toArray();
+            .toArray());
   }
 }

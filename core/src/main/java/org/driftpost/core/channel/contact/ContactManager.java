@@ -112,7 +112,7 @@ public final class ContactManager {
     prepareHandshake();
     checkInvitation(invitation);
     Channel channel = channels.create(name);
-    channel.zones.announced = zones.getOwnZones();
+    channel.zones.startWithZones(zones.getOwnZones());
     handshaker.acceptInvitation(channel.session, invitation);
     saveAndSend(channel);
   }
@@ -128,8 +128,8 @@ public final class ContactManager {
     }
     store.requireSpace(0);
     Channel channel = channels.create(name);
-    channel.zones.announced = zones.getOwnZones();
-    channel.zones.peer = Zones.pack(peerZone, -1);
+    channel.zones.startWithZones(zones.getOwnZones());
+    channel.zones.setPeerZones(Zones.pack(peerZone, -1));
     handshaker.importSecret(channel.session, secret, initiator, Epochs.getEpoch(agreedSeconds) - 1);
     channels.save(channel);
   }
@@ -178,7 +178,7 @@ public final class ContactManager {
           "nothing_pending", "contact '" + channel.name + "' is not blocked");
     }
     prepareHandshake();
-    channel.restriction = null;
+    channel.setRestriction(null);
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
       channels.reinstate(channel, "contact");
       reconnect(channel, block);
@@ -241,7 +241,7 @@ public final class ContactManager {
     if (channel.referral != null) {
       acceptReferral(channel, channel.referral);
     } else if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
-      channel.restriction = null;
+      channel.setRestriction(null);
       channels.markRekeyed(channel);
       channels.requestResendScan(channel);
     } else if (channel.restriction != null
@@ -274,7 +274,7 @@ public final class ContactManager {
     }
     store.requireSpace(0);
     if (channel.referral != null) {
-      channel.referral = null;
+      channel.setReferral(null);
     } else {
       channel.session.recovery.endDecision();
     }
@@ -300,23 +300,22 @@ public final class ContactManager {
     }
     if (Arrays.equals(channel.session.peerStaticKey, invitation.staticKey())) {
       // A repeated introduction of one device does not replace that device.
-      channel.session.peerStaticKey = null;
+      channel.session.setPeerStaticKey(null);
     }
     devices.forgetDevice(channel);
     Channel introducer = channels.find(referral.introducerId());
-    channel.referral = null;
+    channel.setReferral(null);
     if (introducer != null) {
-      channel.introducerId = introducer.id;
-      channel.introducerName = introducer.name;
+      channel.setIntroducer(introducer.id, introducer.name);
     }
-    channel.zones.announced = zones.getOwnZones();
+    channel.zones.startWithZones(zones.getOwnZones());
     // After a restore, the other side may still have a channel, and so ignore the introduction.
     if (invitation.firstEpoch() == Invitation.PERMANENT || identity.getRestoreSeconds() != 0) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
     } else {
-      channel.session.peerStaticKey = invitation.staticKey();
+      channel.session.setPeerStaticKey(invitation.staticKey());
       handshaker.awaitInitiation(channel.session, invitation);
     }
   }
@@ -331,9 +330,9 @@ public final class ContactManager {
     } else if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED) {
       remove(channel, true);
     } else {
-      channel.restriction =
+      channel.setRestriction(
           new DeviceRestriction(
-              DeviceRestriction.Kind.RECONNECT_DECLINED, restriction.sourceId(), new byte[0], 0);
+              DeviceRestriction.Kind.RECONNECT_DECLINED, restriction.sourceId(), new byte[0], 0));
     }
     channels.markChanged(channel);
     saveAndSend(channel);
@@ -341,12 +340,12 @@ public final class ContactManager {
 
   /** The device's earlier handshakes belong to the channel that this node has erased. */
   private void reconnect(Channel channel, DeviceRestriction device) {
-    channel.zones.peerSeconds = clock.getNowSeconds();
+    channel.zones.ignorePacketsBefore(clock.getNowSeconds());
     pairs.connect(channel, device.staticKey(), device.zone());
   }
 
   private String inviteDevice(Channel channel) {
-    channel.zones.announced = zones.getOwnZones();
+    channel.zones.startWithZones(zones.getOwnZones());
     Invitation invitation =
         createInvitation(
             identity.getPublicKey(),

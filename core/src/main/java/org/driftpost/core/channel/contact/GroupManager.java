@@ -26,6 +26,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
@@ -103,7 +104,7 @@ public final class GroupManager {
     Group group =
         announceOnly ? new Group(true, 0, random.nextLong() | 1, 0) : rosters.createTeam();
     Set<Channel> members = resolveMembers(group, memberNames);
-    channel.group = group;
+    channel.setGroup(group);
     if (announceOnly) {
       group.signatureKey = random.nextBytes(Ed25519.KEY_BYTES);
       listOwner.requireKey(channel);
@@ -143,7 +144,7 @@ public final class GroupManager {
         KeyChain.createRatcheted(secret, "driftpost list", Epochs.getEpoch(agreedSeconds) - 1);
     byte[] privateKey = Kdf.derive(secret, "driftpost import list signature");
     Channel channel = channels.create(name);
-    channel.group = list;
+    channel.setGroup(list);
     if (owner == null) {
       list.signatureKey = privateKey;
       list.sendChain = new SendChain(keys);
@@ -167,7 +168,7 @@ public final class GroupManager {
       throw ContactManager.createNothingPending(channel);
     }
     store.requireSpace(0);
-    channel.referral = null;
+    channel.setReferral(null);
     channels.save(channel);
     channels.markRekeyed(channel);
     runDueTasks();
@@ -224,9 +225,8 @@ public final class GroupManager {
     if (group != null && group.announceOnly && clock.isTrusted()) {
       try {
         OutboxEntry notice = sender.createMessage(entry.channel, Envelope.MAX_TTL_SECONDS);
-        notice.state = OutboxEntry.NOTICE;
-        notice.stream = entry.stream;
-        notice.sequence = entry.sequence;
+        notice.addInitialFlags(OutboxEntry.NOTICE);
+        notice.copyPosition(entry);
         submit(notice, new byte[0], null);
       } catch (RefusedException noSpaceOrMembers) {
         // The members see a gap, which must not prevent the withdrawal.
@@ -262,7 +262,7 @@ public final class GroupManager {
     scannedKeyVersion = channels.getKeyVersion();
     scanSeconds = nowSeconds;
     scanIntervalSeconds =
-        done && !notices.takeBacklog() ? Epochs.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
+        done && !notices.takeBacklog() ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
   }
 
   private void scanGroup(Channel channel, @Nullable DeviceIndex devices) {
@@ -312,7 +312,7 @@ public final class GroupManager {
   }
 
   private long submit(OutboxEntry entry, byte[] text, @Nullable String idempotencyKey) {
-    entry.idempotencyHash = idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey);
+    entry.setIdempotencyHash(idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey));
     sender.submit(entry, text);
     try {
       sender.advance(entry);
@@ -341,7 +341,7 @@ public final class GroupManager {
     Group group = channel.getGroup();
     boolean wasActive = group.isActive();
     group.membership = Contact.Membership.LEFT;
-    channel.referral = null;
+    channel.setReferral(null);
     channel.session.receiveChains.clear();
     channels.markRekeyed(channel);
     if (channel.isTeam()) {

@@ -130,7 +130,7 @@ public final class GroupNotices {
         findPending(contact, groupId, item) == null && hasSpareEntry() ? encoder.get() : null;
     if (body != null && reserveEntry()) {
       OutboxEntry notice = OutboxEntry.createNotice(contact);
-      notice.getTransmission().groupLink = new Transmission.GroupLink(groupId, false, item);
+      notice.getTransmission().setGroupLink(new Transmission.GroupLink(groupId, false, item));
       transmitter.submit(notice, body, Envelope.MAX_TTL_SECONDS);
     }
   }

@@ -72,14 +72,14 @@ public final class GroupSender {
     Group group = channel.getGroup();
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
-    entry.progress = new GroupProgress();
-    entry.progress.awaitsRoster = !group.isRosterComplete();
+    entry.setProgress(new GroupProgress());
+    entry.getProgress().awaitsRoster = !group.isRosterComplete();
     for (int index = 0; index < group.members.size(); index++) {
       if (isRecipient(group.members.get(index))) {
-        entry.progress.addRecipient(index);
+        entry.getProgress().addRecipient(index);
       }
     }
-    String reason = findBlockReason(channel, entry.progress);
+    String reason = findBlockReason(channel, entry.getProgress());
     if (reason != null) {
       throw MessageComposer.createBlocked(channel, reason);
     }
@@ -109,10 +109,10 @@ public final class GroupSender {
           channel, "each present member that it was for has the message");
     }
     progress.orderKey = previous.orderKey;
-    entry.progress = progress;
+    entry.setProgress(progress);
     entry.repeatMessage(original);
     // A list's shared envelopes would also go to the members that have the message.
-    entry.getTransmission().sessionId = progress.getDeliveredCount() > 0 ? ListSender.SEALED : 0;
+    entry.getTransmission().setSessionId(progress.getDeliveredCount() > 0 ? ListSender.SEALED : 0);
     return entry;
   }
 
@@ -125,16 +125,16 @@ public final class GroupSender {
     if (channel.isTeam()) {
       progress.orderKey = progress.orderKey != 0 ? progress.orderKey : selectOrderKey(channel);
       do {
-        entry.messageId = random.nextLong();
+        entry.setMessageId(random.nextLong());
       } while (!outbox.isIdAvailable(entry.messageId));
     } else {
       store.requireSpace(lists.getStagedBytes(channel));
       if (entry.sequence == 0) {
         channel.sendOrder.assignNext(entry);
       }
-      for (entry.messageId = ListSender.computeMessageId(entry, text);
+      for (entry.setMessageId(ListSender.computeMessageId(entry, text));
           !outbox.isIdAvailable(entry.messageId);
-          entry.messageId = ListSender.computeMessageId(entry, text)) {
+          entry.setMessageId(ListSender.computeMessageId(entry, text))) {
         entry.setLifetime(entry.getCreatedSeconds() - 1, entry.getExpirySeconds() - 1);
       }
     }
@@ -214,7 +214,7 @@ public final class GroupSender {
       // The copy must not claim to be new to a restored member that an earlier one has reached.
       if (entry.getProgress().getState(index, SentMessage.State.SENT) == SentMessage.State.SENT
           || (entry.getTransmission().loaded && entry.hasAnyFlag(OutboxEntry.LEFT))) {
-        copy.state |= OutboxEntry.SENT;
+        copy.addInitialFlags(OutboxEntry.SENT);
       }
       transmitter.enqueue(copy, text);
     }

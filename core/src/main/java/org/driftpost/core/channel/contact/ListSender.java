@@ -106,8 +106,7 @@ public final class ListSender {
     if (!hasLaterMember) {
       sendEnvelopes(entry, text, owner.requireKey(channel));
     }
-    entry.getTransmission().sessionId = SEALED;
-    entry.getTransmission().sealedSeconds = clock.getNowSeconds();
+    entry.getTransmission().markSealed(SEALED, clock.getNowSeconds(), 0);
     outbox.save(entry, text);
     list.save(store, channel);
     channels.markChanged(channel);

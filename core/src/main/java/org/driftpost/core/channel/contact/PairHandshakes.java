@@ -70,8 +70,8 @@ public final class PairHandshakes implements PacketHandler {
     // A message 1 from before this time may belong to the channel that this node has lost.
     long staleSeconds = Math.max(channel.zones.peerSeconds, identity.getRestoreSeconds());
     devices.resetSession(channel);
-    channel.zones.peerSeconds = staleSeconds;
-    channel.zones.announced = zones.getOwnZones();
+    channel.zones.ignorePacketsBefore(staleSeconds);
+    channel.zones.startWithZones(zones.getOwnZones());
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
     channel.session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
     listen(channel);
@@ -124,7 +124,7 @@ public final class PairHandshakes implements PacketHandler {
         && isConnecting(channel)
         && StaticKeys.isLower(identity.getPublicKey(), key)) {
       // Of two crossed handshakes, that of the lower key goes on.
-      channel.zones.peer = packet.senderZones;
+      channel.zones.setPeerZones(packet.senderZones);
       handshaker.queueHandshake(session, own);
     } else if (session.recoveryKeys.acceptsRoot()) {
       return answer(channel, key, packet);
@@ -132,8 +132,8 @@ public final class PairHandshakes implements PacketHandler {
         || (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)
             && channel.restriction.sourceId() != sessionId)) {
       // The static key alone must not do what a backup of that age cannot do by a recovery.
-      channel.restriction =
-          new DeviceRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED, sessionId, key, zone);
+      channel.setRestriction(
+          new DeviceRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED, sessionId, key, zone));
       channels.markChanged(channel);
     }
     return Outcome.APPLIED;
@@ -150,10 +150,9 @@ public final class PairHandshakes implements PacketHandler {
   private Outcome answer(Channel channel, byte[] key, Packet packet) {
     devices.resetSession(channel);
     Session session = channel.session;
-    session.peerStaticKey = key;
-    channel.zones.announced = zones.getOwnZones();
-    channel.zones.peer = packet.senderZones;
-    channel.zones.peerSeconds = packet.sealedSeconds;
+    session.setPeerStaticKey(key);
+    channel.zones.startWithZones(zones.getOwnZones());
+    channel.zones.acceptPeerZones(packet.senderZones, packet.sealedSeconds);
     handshaker.awaitInitiation(session, createInvitation(key, 0, key));
     session.recovery.markOriginal();
     Outcome outcome =
@@ -161,7 +160,7 @@ public final class PairHandshakes implements PacketHandler {
             Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.INVITATION, 0)),
             packet);
     session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.INVITATION);
-    session.usedInvitation = null;
+    session.forgetInvitation();
     listen(channel);
     return outcome;
   }

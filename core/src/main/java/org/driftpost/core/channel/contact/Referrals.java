@@ -74,7 +74,7 @@ public final class Referrals {
       Referral pending = subject.referral;
       // The owner must not confirm an offer other than the one shown.
       if (pending == null || !pending.hasIntroduction() || pending.introducerId() == sender.id) {
-        subject.referral = new Referral(sender.id, invitation == null ? new byte[0] : body);
+        subject.setReferral(new Referral(sender.id, invitation == null ? new byte[0] : body));
         outbox.withdrawEnvelopes(subject);
         channels.markRekeyed(subject);
         channels.save(subject);
@@ -87,7 +87,8 @@ public final class Referrals {
   @Nullable Channel addIntroduced(Channel introducer, Notice introduction) {
     Channel channel = createPending(introducer, introduction.name(), introduction.encode());
     if (channel != null) {
-      channel.session.peerStaticKey = Objects.requireNonNull(introduction.invitation()).staticKey();
+      channel.session.setPeerStaticKey(
+          Objects.requireNonNull(introduction.invitation()).staticKey());
       channels.save(channel);
       channels.markChanged(channel);
     }
@@ -98,7 +99,7 @@ public final class Referrals {
   @Nullable Channel addGroup(Channel introducer, String name, Group group) {
     Channel channel = createPending(introducer, name, new byte[0]);
     if (channel != null) {
-      channel.group = group;
+      channel.setGroup(group);
       group.addMember(introducer.id);
       groups.add(channel);
       channels.save(channel);
@@ -127,9 +128,8 @@ public final class Referrals {
           member.addDueItem(GroupNotices.INVENTORY);
         }
       }
-      channel.introducerId = sender.id;
-      channel.introducerName = sender.name;
-      channel.referral = new Referral(sender.id, new byte[0]);
+      channel.setIntroducer(sender.id, sender.name);
+      channel.setReferral(new Referral(sender.id, new byte[0]));
     }
     group.membership = membership;
     channels.save(channel);
@@ -148,9 +148,8 @@ public final class Referrals {
       return null;
     }
     Channel channel = channels.create(channels.selectUnusedName(name));
-    channel.introducerId = introducer.id;
-    channel.introducerName = introducer.name;
-    channel.referral = new Referral(introducer.id, introduction);
+    channel.setIntroducer(introducer.id, introducer.name);
+    channel.setReferral(new Referral(introducer.id, introduction));
     return channel;
   }
 

@@ -326,7 +326,7 @@ public final class StoredMessenger implements Messenger {
     drafts.saveDraft(channel, new byte[0]);
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     // A block, or a group that was left, outlives its history and needs no name.
-    channel.name = channel.removed ? "" : channel.name;
+    channel.setLabel(channel.removed ? "" : channel.name);
     if (store.reserveSpace(0)) {
       channels.save(channel);
     }
@@ -525,7 +525,7 @@ public final class StoredMessenger implements Messenger {
 
   private void refresh() {
     clock.update();
-    maintenance.catchUp();
+    maintenance.runDeferredTasks();
   }
 
   private void requireReady() {

@@ -119,7 +119,7 @@ public final class TeamContacts {
             : ContactDevices.createRestriction(
                 contact, DeviceRestriction.Kind.UNCONFIRMED, channel.id);
     devices.forgetDevice(contact);
-    contact.restriction = restriction;
+    contact.setRestriction(restriction);
     pairs.connect(contact, entry.staticKey(), entry.zone());
     channels.save(contact);
   }

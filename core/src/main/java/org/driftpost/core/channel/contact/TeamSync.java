@@ -10,12 +10,12 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class TeamSync {
   private static final int FILTER_HASH_COUNT = 6;
 
   /** While the creator's entries are in transit, every member would otherwise send them too. */
-  private static final int INCOMPLETE_PULL_INTERVAL_SECONDS = 6 * Epochs.HOUR_SECONDS;
+  private static final int INCOMPLETE_PULL_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
 
   private final NodeClock clock;
   private final RandomSource random;
@@ -142,7 +142,7 @@ public final class TeamSync {
       team.expectedVersion = version;
     }
     if (invites && fromCreator) {
-      channel.name = channel.name.isEmpty() ? name : channel.name;
+      channel.setLabel(channel.name.isEmpty() ? name : channel.name);
       team.expectedEntryCount = Math.max(team.expectedEntryCount, entryCount);
       team.expectedVersion = Math.max(team.expectedVersion, version);
       team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;

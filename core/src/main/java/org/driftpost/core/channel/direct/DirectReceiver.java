@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.driftpost.core.channel.address.AddressList;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.mailbox.Receipts;
@@ -87,6 +86,13 @@ public final class DirectReceiver {
     }
   }
 
+  /** Returns the channels whose contact is the peer. */
+  List<Channel> listMatchedChannels() {
+    List<Channel> matched = new ArrayList<>();
+    matches.forEach(match -> matched.add(match.window().chain.channel));
+    return matched;
+  }
+
   boolean hasDueRecord() {
     return !receiptsDue.isEmpty();
   }
@@ -128,13 +134,13 @@ public final class DirectReceiver {
   }
 
   /** Applies a record's packets, and queues their receipts. Returns whether it applied any. */
-  boolean handlePackets(int entry, byte[] ciphertext, Consumer<Channel> rekeyListener) {
+  boolean handlePackets(int entry, byte[] ciphertext) {
     Match match = findMatch(entry);
     if (match == null || !match.window().isLive()) {
       return false;
     }
     ByteBuffer plaintext = DirectRecords.open(DirectRecords.PACKETS, deriveKey(match), ciphertext);
-    int keyVersion = channels.getKeyVersion();
+
     if (plaintext == null || applyItems(match.window(), plaintext) == 0) {
       return false;
     }
@@ -142,10 +148,6 @@ public final class DirectReceiver {
     channels.save(chain.channel);
     if (chain.kind.carriesMessages() && !receiptsDue.contains(match)) {
       receiptsDue.add(match);
-    }
-    if (keyVersion != channels.getKeyVersion()) {
-      rekeyListener.accept(chain.channel);
-      findMatches();
     }
     return true;
   }
@@ -201,7 +203,7 @@ public final class DirectReceiver {
     return window;
   }
 
-  private void findMatches() {
+  void findMatches() {
     AddressList expected = addresses.getDirectAddresses();
     long[] entries = DirectRecords.computeEntries(salts.peer(), expected.addresses, expected.size);
     for (int i = 0; i < entries.length; i++) {

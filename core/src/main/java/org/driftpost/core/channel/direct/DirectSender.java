@@ -77,12 +77,23 @@ public final class DirectSender {
     return createOffer(ready ? selectChannels() : Collections.emptyList());
   }
 
-  /** Queues an offer of the chains that a handshake on this link added to {@code channel}. */
+  /** Queues an offer of the chains that {@code channel} has gained since its last one. */
   void requestOffer(Channel channel) {
-    if (offerCount + offersDue.size() < DirectRecords.MAX_OFFER_COUNT
+    Session session = channel.session;
+    boolean isOffered =
+        (session.sendChain == null || isOffered(session.sendChain, null))
+            && session.handshakes.stream()
+                .allMatch(handshake -> isOffered(handshake.chain, handshake));
+    if (!isOffered
+        && offerCount + offersDue.size() < DirectRecords.MAX_OFFER_COUNT
         && !offersDue.contains(channel)) {
       offersDue.add(channel);
     }
+  }
+
+  private boolean isOffered(SendChain chain, @Nullable PendingHandshake handshake) {
+    return offers.stream()
+        .anyMatch(offer -> offer.chain.equals(chain) && Objects.equals(offer.handshake, handshake));
   }
 
   boolean hasDueRecord() {
@@ -213,13 +224,8 @@ public final class DirectSender {
 
   private void addOffer(
       int firstIndex, Session session, SendChain chain, @Nullable PendingHandshake handshake) {
-    for (int i = 0; i < firstIndex; i++) {
-      if (offers.get(i).chain.equals(chain) && Objects.equals(offers.get(i).handshake, handshake)) {
-        return;
-      }
-    }
     int position = offers.size() - firstIndex;
-    if (position < ENTRY_COUNT) {
+    if (position < ENTRY_COUNT && !isOffered(chain, handshake)) {
       offers.add(
           new DirectOffer(
               session,

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.direct;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSlots;
 import org.driftpost.core.channel.wire.Fields;
@@ -20,20 +21,25 @@ import org.jspecify.annotations.Nullable;
 public final class DirectSession implements DirectExchange {
   private final ChannelStore store;
   private final Maintenance maintenance;
+  private final Channels channels;
   private final DirectSlots slots;
   private final DirectSender sender;
   private final DirectReceiver receiver;
+  private int keyVersion;
   private int sentCount;
   private int receivedCount;
 
   public DirectSession(
       ChannelStore store,
       Maintenance maintenance,
+      Channels channels,
       DirectSlots slots,
       DirectSender sender,
       DirectReceiver receiver) {
     this.store = store;
     this.maintenance = maintenance;
+    this.channels = channels;
+    keyVersion = channels.getKeyVersion();
     this.slots = slots;
     this.sender = sender;
     this.receiver = receiver;
@@ -44,7 +50,13 @@ public final class DirectSession implements DirectExchange {
     if (!slots.isDue(sentCount, receivedCount)) {
       return null;
     }
-    maintenance.catchUp();
+    maintenance.runDeferredTasks();
+    if (keyVersion != channels.getKeyVersion()) {
+      // The handshake may also have come in an envelope, beside these slots.
+      keyVersion = channels.getKeyVersion();
+      receiver.findMatches();
+      receiver.listMatchedChannels().forEach(sender::requestOffer);
+    }
     boolean hasContent =
         maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
     if (sentCount > 0 && !hasContent && !slots.isPadded()) {
@@ -68,7 +80,7 @@ public final class DirectSession implements DirectExchange {
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
     receivedCount++;
-    maintenance.catchUp();
+    maintenance.runDeferredTasks();
     ByteBuffer slot = ByteBuffer.wrap(buffer, offset, length);
     boolean changed = false;
     for (ByteBuffer record;
@@ -105,8 +117,7 @@ public final class DirectSession implements DirectExchange {
     byte[] ciphertext = Fields.getBytes(record, record.remaining());
     return type == DirectRecords.RECEIPTS
         ? sender.handleReceipts(entry, ciphertext)
-        : type == DirectRecords.PACKETS
-            && receiver.handlePackets(entry, ciphertext, sender::requestOffer);
+        : type == DirectRecords.PACKETS && receiver.handlePackets(entry, ciphertext);
   }
 
   private static void putRecord(ByteBuffer slot, byte[] record) {

@@ -33,7 +33,7 @@ public final class Drafts {
           if (channel == null) {
             store.records.remove(recordId);
           } else {
-            channel.draftRecordId = recordId;
+            channel.setDraftRecordId(recordId);
           }
         });
   }
@@ -60,10 +60,10 @@ public final class Drafts {
               .putLong(channel.id)
               .put(draft)
               .array();
-      channel.draftRecordId = store.put(channel.draftRecordId, RecordType.DRAFT, body, 0);
+      channel.setDraftRecordId(store.put(channel.draftRecordId, RecordType.DRAFT, body, 0));
     } else if (channel.draftRecordId >= 0) {
       store.records.remove(channel.draftRecordId);
-      channel.draftRecordId = -1;
+      channel.setDraftRecordId(-1);
     } else {
       return;
     }

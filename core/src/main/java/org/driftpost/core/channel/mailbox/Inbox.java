@@ -65,8 +65,7 @@ public final class Inbox {
         RecordType.INBOX,
         (recordId, buffer, offset, length) -> {
           InboxEntry entry = InboxEntry.decode(ByteBuffer.wrap(buffer, offset, length), channels);
-          entry.recordId = recordId;
-          entry.state = store.records.getState(recordId);
+          entry.attachRecord(store, recordId);
           loaded.add(entry);
         });
     loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
@@ -103,21 +102,19 @@ public final class Inbox {
    */
   public @Nullable InboxEntry add(
       Channel channel, @Nullable Channel group, Packet packet, long orderKey, boolean visible) {
-    InboxEntry entry = new InboxEntry(channel, packet, clock.getNowSeconds());
-    entry.orderKey = orderKey;
-    entry.group = group;
+    InboxEntry entry = new InboxEntry(channel, group, packet, orderKey, clock.getNowSeconds());
     byte[] body = entry.encode(visible ? packet.body : null);
     if (!reserveSpace(channel, body.length)) {
       return null;
     }
-    entry.state =
+    entry.addInitialFlags(
         !visible
             ? InboxEntry.HANDED_OUT | InboxEntry.HIDDEN
             : InboxEntry.UNREAD
                 | (orderKey < entry.getConversation().readOrderKey ? InboxEntry.LATE : 0)
-                | (isTooEarly(entry) ? InboxEntry.HELD : 0);
+                | (isTooEarly(entry) ? InboxEntry.HELD : 0));
     entry.setListNumber(identity.takeListNumber());
-    entry.recordId = store.put(-1, RecordType.INBOX, body, entry.state);
+    entry.saveRecord(store, RecordType.INBOX, body);
     index(entry);
     return entry;
   }
@@ -169,8 +166,7 @@ public final class Inbox {
         messages.add(entry.readMessage(store));
         iterator.remove();
         markHandedOut(entry);
-        entry.getConversation().readOrderKey =
-            Math.max(entry.getConversation().readOrderKey, entry.orderKey);
+        entry.getConversation().markReadUpTo(entry.orderKey);
       }
     }
     return messages;
@@ -186,8 +182,7 @@ public final class Inbox {
   public void markRead(InboxEntry entry) {
     if (entry.hasAnyFlag(InboxEntry.UNREAD)) {
       entry.changeFlags(store, 0, InboxEntry.UNREAD);
-      entry.getConversation().readOrderKey =
-          Math.max(entry.getConversation().readOrderKey, entry.orderKey);
+      entry.getConversation().markReadUpTo(entry.orderKey);
     }
   }
 
@@ -264,8 +259,7 @@ public final class Inbox {
     }
     if (entry.isListed()
         && (entry.hasAnyFlag(InboxEntry.HANDED_OUT) || !entry.hasAnyFlag(InboxEntry.UNREAD))) {
-      entry.getConversation().readOrderKey =
-          Math.max(entry.getConversation().readOrderKey, entry.orderKey);
+      entry.getConversation().markReadUpTo(entry.orderKey);
     }
   }
 
@@ -329,24 +323,20 @@ public final class Inbox {
 
   private void remove(InboxEntry entry) {
     countBytes(entry, -1);
-    store.records.remove(entry.recordId);
-    entry.recordId = -1;
+    entry.removeRecord(store);
     entries.handleRemoval();
     delivered.remove(entry.messageId ^ entry.channel.id);
     if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
       entry.channel.pendingReceipts.remove(entry);
     }
     identity.handleEntryRemoval(entry.getListNumber());
-    if (entry.getExpirySeconds() > identity.deduplicationFloorSeconds) {
-      identity.deduplicationFloorSeconds = entry.getExpirySeconds();
-      identity.saveState();
-    }
+    identity.raiseDeduplicationFloor(entry.getExpirySeconds());
   }
 
   private void countBytes(InboxEntry entry, int sign) {
     int bytes = sign * store.getRecordBytes(entry.recordId);
     usedBytes += bytes;
-    entry.channel.pinnedInboxBytes += isPinned(entry) ? bytes : 0;
+    entry.channel.addPinnedBytes(isPinned(entry) ? bytes : 0);
     assert usedBytes >= 0 && entry.channel.pinnedInboxBytes >= 0 : "an inbox size is negative";
   }
 

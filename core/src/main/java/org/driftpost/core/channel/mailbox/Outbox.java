@@ -74,18 +74,17 @@ public final class Outbox {
           OutboxEntry entry =
               OutboxEntry.decode(
                   ByteBuffer.wrap(buffer, offset, length), channels, obsoleteAddresses);
-          entry.recordId = recordId;
-          entry.state = store.records.getState(recordId);
+          entry.attachRecord(store, recordId);
           loaded.add(entry);
         });
     loaded.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
     for (OutboxEntry entry : loaded) {
       Transmission.GroupLink link = entry.getTransmission().groupLink;
-      entry.parent = link != null && link.isCopy() ? byAcknowledgment.get((int) link.id()) : null;
+      entry.setParent(link != null && link.isCopy() ? byAcknowledgment.get((int) link.id()) : null);
       if (entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT)
           || entry.channel.removed
           || (link != null && link.isCopy() && entry.parent == null)) {
-        entry.transmission = null;
+        entry.setTransmission(null);
       }
       index(entry);
       for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
@@ -166,7 +165,7 @@ public final class Outbox {
     if (isNew) {
       entry.setListNumber(identity.takeListNumber());
     }
-    entry.recordId = store.put(entry.recordId, RecordType.OUTBOX, entry.encode(text), entry.state);
+    entry.saveRecord(store, RecordType.OUTBOX, entry.encode(text));
     if (isNew) {
       index(entry);
     } else {
@@ -194,7 +193,7 @@ public final class Outbox {
   public void forgetEnvelopes(OutboxEntry entry) {
     withdrawEnvelopes(entry);
     dropTransmission(entry);
-    entry.transmission = new Transmission();
+    entry.setTransmission(new Transmission());
   }
 
   /** Stages that this node gives away no further copy of the entry's envelopes. */
@@ -209,9 +208,9 @@ public final class Outbox {
     channel.pendingMessages.removeIf(entry -> entry.transmission == null);
     for (OutboxEntry entry : channel.pendingMessages) {
       withdrawEnvelopes(entry);
-      entry.getTransmission().sessionId = 0;
+      entry.getTransmission().setSessionId(0);
     }
-    channel.resendDueSeconds = 0;
+    channel.scheduleResendScan(0);
   }
 
   /**
@@ -225,7 +224,7 @@ public final class Outbox {
       if (!entry.channel.session.sendsOn(transmission.sessionId)) {
         withdrawEnvelopes(entry);
       }
-      transmission.recipientInstance = entry.channel.session.getPeerInstance();
+      transmission.setRecipientInstance(entry.channel.session.getPeerInstance());
     }
   }
 
@@ -264,7 +263,7 @@ public final class Outbox {
   public void handleVaccine(long address) {
     OutboxEntry entry = pendingByAddress.get(address);
     if (entry != null && entry.channel.group == null) {
-      entry.channel.unansweredSinceSeconds = 0;
+      entry.channel.markAnswered();
       markDelivered(entry, address);
     }
   }
@@ -360,8 +359,7 @@ public final class Outbox {
     withdrawEnvelopes(entry);
     dropTransmission(entry);
     usedBytes -= store.getRecordBytes(entry.recordId);
-    store.records.remove(entry.recordId);
-    entry.recordId = -1;
+    entry.removeRecord(store);
     entries.handleRemoval();
     if (hasOwnId(entry)) {
       byAcknowledgment.remove((int) entry.messageId);
@@ -380,7 +378,7 @@ public final class Outbox {
     return (double) pendingBytes / getQuotaBytes();
   }
 
-  /** A wall clock that is ahead must not end a message for good. */
+  /** A wall clock that is ahead must not end a message permanently. */
   public boolean isPending(OutboxEntry entry) {
     return entry.isPending(clock.getConfirmedWallSeconds());
   }
@@ -499,7 +497,7 @@ public final class Outbox {
     for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
       pendingByAddress.remove(entry.getTransmission().computeAddress(envelope));
     }
-    entry.transmission = null;
+    entry.setTransmission(null);
   }
 
   private static int getEnvelopeCount(OutboxEntry entry) {

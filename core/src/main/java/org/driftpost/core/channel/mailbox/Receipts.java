@@ -74,21 +74,21 @@ public final class Receipts {
     }
     schedule(channel);
     if (!org.bouncycastle.util.Arrays.contains(channel.pendingRefusals, (int) messageId)) {
-      channel.pendingRefusals =
-          org.bouncycastle.util.Arrays.append(channel.pendingRefusals, (int) messageId);
+      channel.setPendingRefusals(
+          org.bouncycastle.util.Arrays.append(channel.pendingRefusals, (int) messageId));
     }
     return true;
   }
 
   public void requestReply(Channel channel) {
     schedule(channel);
-    channel.replyPending = true;
+    channel.setReplyPending(true);
   }
 
   /** A new session numbers its pending messages anew, so each must come again to leave no gap. */
   public void dropPending(Channel channel) {
     takePendingIds(channel.pendingReceipts, Integer.MAX_VALUE);
-    channel.recentReceipts = Packet.NO_IDS;
+    channel.setRecentReceipts(Packet.NO_IDS);
   }
 
   /** Returns the packet bytes that all pending acknowledgments and refusals need. */
@@ -106,8 +106,8 @@ public final class Receipts {
     if (refusals.length > 0) {
       packet.refusals =
           truncate(refusals, Packet.getIdCapacity(maxBytes - packet.getEncodedBytes()));
-      channel.pendingRefusals =
-          Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length);
+      channel.setPendingRefusals(
+          Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length));
     }
     int capacity = Packet.getIdCapacity(maxBytes - packet.getEncodedBytes());
     packet.acknowledgments =
@@ -132,15 +132,14 @@ public final class Receipts {
   /** Remembers {@code ids} as sent, and returns them followed by the earlier ones. */
   private static int[] addRecent(Channel channel, int[] ids) {
     int[] combined = org.bouncycastle.util.Arrays.concatenate(ids, channel.recentReceipts);
-    channel.recentReceipts = truncate(combined, MAX_RECENT_COUNT);
+    channel.setRecentReceipts(truncate(combined, MAX_RECENT_COUNT));
     return combined;
   }
 
   /** Starts the delay after which a receipt goes out alone, unless one is running. */
   private void schedule(Channel channel) {
     if (!channel.hasPendingReceipt()) {
-      channel.receiptDueSeconds =
-          timeouts.drawDelayedSeconds(DELAY_FACTOR / 2, DELAY_FACTOR * 3 / 2);
+      channel.scheduleReceipt(timeouts.drawDelayedSeconds(DELAY_FACTOR / 2, DELAY_FACTOR * 3 / 2));
     }
     channels.markActive(channel, channel.receiptDueSeconds);
   }

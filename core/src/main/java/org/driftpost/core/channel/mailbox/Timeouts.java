@@ -4,6 +4,7 @@ import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
@@ -14,8 +15,8 @@ public final class Timeouts {
   public static final int MAX_TIMER_SECONDS = 3 * Epochs.EPOCH_SECONDS;
 
   // The one-way delays assumed before the first envelope of a contact arrives.
-  private static final int LOCAL_DELAY_SECONDS = 6 * Epochs.HOUR_SECONDS;
-  private static final int REMOTE_DELAY_SECONDS = 18 * Epochs.HOUR_SECONDS;
+  private static final int LOCAL_DELAY_SECONDS = 6 * Durations.HOUR_SECONDS;
+  private static final int REMOTE_DELAY_SECONDS = 18 * Durations.HOUR_SECONDS;
 
   // In round trips. A needless re-send of a message costs far more airtime than a control packet.
   private static final double REPLY_TIMEOUT_FACTOR = 1.5;
@@ -62,6 +63,6 @@ public final class Timeouts {
   private long getTimeoutSeconds(Channel channel, double roundTripCount) {
     double receiptDelaySeconds = Receipts.DELAY_FACTOR * policy.getPrivacyDelaySeconds();
     double roundTripSeconds = 2 * getDelaySeconds(channel) + receiptDelaySeconds;
-    return (long) (roundTripSeconds * roundTripCount) + Epochs.HOUR_SECONDS;
+    return (long) (roundTripSeconds * roundTripCount) + Durations.HOUR_SECONDS;
   }
 }

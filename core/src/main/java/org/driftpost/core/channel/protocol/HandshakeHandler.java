@@ -10,14 +10,12 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
 import org.driftpost.core.channel.state.UsedInvitation;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
-import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.NoiseHandshake;
@@ -118,10 +116,7 @@ public final class HandshakeHandler implements PacketHandler {
       handshaker.queueHandshake(session, crossed);
       return true;
     }
-    session.peerStaticKey = noise.getRemoteStaticKey();
-    session.invitationSecret = null;
-    session.usedInvitation =
-        new UsedInvitation(sessionId, new SendChain(Invitation.createRejectionChain(secret)));
+    session.spendInvitation(noise.getRemoteStaticKey(), sessionId, secret);
     chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + REUSE_REPORT_EPOCHS);
     identity.requestErasure();
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
@@ -205,7 +200,7 @@ public final class HandshakeHandler implements PacketHandler {
           noise.splitKeys(),
           Initiation.decode(initiation).firstEpoch());
     }
-    session.invitationSecret = null;
+    session.forgetInvitation();
     identity.requestErasure();
     return true;
   }

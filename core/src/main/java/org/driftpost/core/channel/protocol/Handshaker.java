@@ -17,7 +17,6 @@ import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Reset;
-import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.crypto.X25519;
@@ -49,22 +48,13 @@ public final class Handshaker {
 
   /** Listens for the holder of {@code invitation}. */
   public void awaitInitiation(Session session, Invitation invitation) {
-    session.enter(Session.State.INVITED);
-    session.staticPrivateKey = identity.getPrivateKey();
-    session.invitationSecret = invitation.secret();
-    session.invitationEpoch = invitation.firstEpoch();
-    session.addReceiveChain(ReceiveChain.Kind.INVITATION, 0, invitation.createKeyChain());
+    session.awaitInitiation(identity.getPrivateKey(), invitation);
     channels.markRekeyed(session.channel);
   }
 
   /** Starts the first handshake, with an invitation that {@link Invitation#hasValidKey}. */
   public void acceptInvitation(Session session, Invitation invitation) {
-    session.staticPrivateKey = identity.getPrivateKey();
-    session.peerStaticKey = invitation.staticKey();
-    session.acceptedInvitationHash = Fields.hash64(invitation.secret());
-    session.channel.zones.peer = Zones.pack(invitation.zone(), -1);
-    session.addReceiveChain(
-        ReceiveChain.Kind.REJECTION, 0, Invitation.createRejectionChain(invitation.secret()));
+    session.acceptInvitation(identity.getPrivateKey(), invitation);
     Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch());
     byte[] secrets =
         org.bouncycastle.util.Arrays.concatenate(
@@ -193,8 +183,8 @@ public final class Handshaker {
         ReceiveChain.Kind.FINAL, sessionId, HandshakeKeys.createFinalChain(keys[1], firstEpoch));
 
     // An early update ends the time in which a recovery accepts older keys.
-    session.keyUpdateDueSeconds =
-        session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdater.PERIOD_SECONDS;
+    session.scheduleKeyUpdate(
+        session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdater.PERIOD_SECONDS);
     channels.markRekeyed(session.channel);
     channels.requestResendScan(session.channel);
   }
@@ -204,7 +194,7 @@ public final class Handshaker {
     if (!session.handshakes.contains(handshake)) {
       session.handshakes.add(handshake);
     }
-    handshake.dueSeconds = clock.getNowSeconds();
+    handshake.schedule(clock.getNowSeconds());
     channels.markActive(session.channel, handshake.dueSeconds);
   }
 

@@ -4,7 +4,6 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.KeyUpdate;
 import org.driftpost.core.channel.state.ReceiveChain;
-import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -13,6 +12,7 @@ import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
@@ -29,7 +29,7 @@ public final class KeyUpdater {
   static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
 
   /** A share costs 37 bytes, so a burst of messages carries it once. */
-  private static final int REPEAT_SECONDS = 12 * Epochs.HOUR_SECONDS;
+  private static final int REPEAT_SECONDS = 12 * Durations.HOUR_SECONDS;
 
   private final NodeClock clock;
   private final RandomSource random;
@@ -66,7 +66,7 @@ public final class KeyUpdater {
       return null;
     }
     KeyUpdate update = startUpdate(session);
-    update.repeatDueSeconds = clock.getNowSeconds() + REPEAT_SECONDS;
+    update.scheduleRepeat(clock.getNowSeconds() + REPEAT_SECONDS);
     return update.share;
   }
 
@@ -104,7 +104,7 @@ public final class KeyUpdater {
     if (peerHasShare) {
       finishUpdate(session);
     } else {
-      update.repeatDueSeconds = 0;
+      update.scheduleRepeat(0);
       channels.markActive(session.channel, Epochs.NEVER);
     }
   }
@@ -112,10 +112,10 @@ public final class KeyUpdater {
   private KeyUpdate startUpdate(Session session) {
     if (session.keyUpdate == null) {
       byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
-      session.keyUpdate =
+      return session.startKeyUpdate(
           new KeyUpdate(
               privateKey,
-              new KeyShare(X25519.generatePublicKey(privateKey), handshaker.getFirstEpoch(), 0));
+              new KeyShare(X25519.generatePublicKey(privateKey), handshaker.getFirstEpoch(), 0)));
     }
     return session.keyUpdate;
   }
@@ -133,10 +133,7 @@ public final class KeyUpdater {
             first.publicKey(),
             second.publicKey());
     int firstEpoch = Math.min(ownShare.firstEpoch(), peerShare.firstEpoch());
-    update.privateKey = null;
-    update.share =
-        new KeyShare(ownShare.publicKey(), ownShare.firstEpoch(), peerShare.computeCheck());
-    update.nextSendKeys = createChain(secret, session.firstInitiator, firstEpoch);
+    update.acceptPeerShare(peerShare, createChain(secret, session.firstInitiator, firstEpoch));
     KeyChain receiveKeys = createChain(secret, !session.firstInitiator, firstEpoch);
     // The contact cannot have used the chain yet, so earlier epochs need no address tests.
     receiveKeys.eraseBefore(handshaker.getFirstEpoch());
@@ -147,13 +144,7 @@ public final class KeyUpdater {
   }
 
   private void finishUpdate(Session session) {
-    KeyChain keys = session.keyUpdate == null ? null : session.keyUpdate.nextSendKeys;
-    if (keys != null) {
-      session.sendChain = new SendChain(keys);
-      session.updateCount++;
-      session.keyUpdate = null;
-      session.keyUpdateDueSeconds = clock.getNowSeconds() + PERIOD_SECONDS;
-      session.recoveryKeys.confirmNewest();
+    if (session.finishKeyUpdate(clock.getNowSeconds() + PERIOD_SECONDS)) {
       identity.requestErasure();
     }
   }

@@ -19,9 +19,6 @@ import org.driftpost.core.time.NodeClock;
 
 /** The node-wide tasks: clock corrections, restores, retention, and the daily erasure of keys. */
 public final class Maintenance {
-  /** The weight of one epoch in a channel's moving average of envelopes. */
-  private static final float RATE_WEIGHT = 0.25f;
-
   /**
    * A contact that is silent this long may have lost keys in a rollback, or use those of a clone.
    */
@@ -66,15 +63,14 @@ public final class Maintenance {
   public void handleRestore() {
     inbox.markAllHandedOut();
     outbox.markAllSent();
-    identity.restorePending = true;
-    identity.saveState();
-    catchUp();
+    identity.requestRestore();
+    runDeferredTasks();
   }
 
   /**
    * Applies, and commits, what has waited for the clock or for free space. Cheap if nothing has.
    */
-  public void catchUp() {
+  public void runDeferredTasks() {
     if (!clock.isTrusted()) {
       return;
     }
@@ -115,7 +111,7 @@ public final class Maintenance {
       for (PendingHandshake handshake : session.handshakes) {
         if (handshake.kind == ReceiveChain.Kind.INVITATION) {
           // This epoch's next addresses may have been used before the restore.
-          handshake.dueSeconds = (Epochs.getEpoch(nowSeconds) + 1L) * Epochs.EPOCH_SECONDS;
+          handshake.schedule((Epochs.getEpoch(nowSeconds) + 1L) * Epochs.EPOCH_SECONDS);
         }
       }
       channels.save(channel);
@@ -149,9 +145,7 @@ public final class Maintenance {
     if (identity.erasurePending) {
       store.commitAndErase();
     }
-    identity.erasurePending = false;
-    identity.erasedEpoch = oldestEpoch;
-    identity.saveState();
+    identity.finishErasure(oldestEpoch);
   }
 
   /** Stages the removal of the messages past the retention, and of what only labelled them. */
@@ -208,7 +202,7 @@ public final class Maintenance {
       // Most envelopes of the day before yesterday have arrived.
       envelopeCount += chain.getMaxKnownCount(today - 2);
     }
-    channel.envelopeRate += RATE_WEIGHT * (envelopeCount - channel.envelopeRate);
+    channel.addRateSample(envelopeCount);
     boolean erased = session.eraseKeysBefore(oldestEpoch);
     channels.save(channel);
     return erased;

@@ -8,10 +8,10 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public final class MessageComposer {
           "the TTL is "
               + ttlSeconds
               + " s; it must be between 1 s and "
-              + Envelope.MAX_TTL_SECONDS / Epochs.HOUR_SECONDS
+              + Envelope.MAX_TTL_SECONDS / Durations.HOUR_SECONDS
               + " h");
     }
   }
@@ -70,7 +70,7 @@ public final class MessageComposer {
     }
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setUrgent(urgent);
-    entry.idempotencyHash = idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey);
+    entry.setIdempotencyHash(idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey));
     channel.sendOrder.assignNext(entry);
     return transmitter.submit(entry, text, ttlSeconds);
   }
@@ -101,7 +101,7 @@ public final class MessageComposer {
     byte[] text = original.readText(store);
     outbox.requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
-    entry.idempotencyHash = Outbox.hashKey(getResendKey(original));
+    entry.setIdempotencyHash(Outbox.hashKey(getResendKey(original)));
     entry.setUrgent(original.isUrgent());
     if (state == SentMessage.State.CANCELLED
         || channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
@@ -163,8 +163,7 @@ public final class MessageComposer {
         && clock.isTrusted()
         && store.reserveSpace(2 * Envelope.MAX_BYTES)) {
       OutboxEntry notice = OutboxEntry.createNotice(entry.channel);
-      notice.stream = entry.stream;
-      notice.sequence = entry.sequence;
+      notice.copyPosition(entry);
       transmitter.submit(
           notice,
           new Notice(Notice.Type.CANCELLATION, null, "", Fields.NO_LONGS).encode(),

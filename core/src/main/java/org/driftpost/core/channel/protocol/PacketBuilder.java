@@ -115,7 +115,7 @@ public final class PacketBuilder {
     if (withReceipts) {
       receipts.fillPacket(channel, packet, maxBytes);
     }
-    channel.replyPending &= !packet.hasStatus;
+    channel.setReplyPending(channel.replyPending && !packet.hasStatus);
   }
 
   private static boolean needsStatus(Channel channel, Packet packet) {

@@ -27,9 +27,6 @@ import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 public final class Receiver {
-  /** The weight of one envelope in the moving average of a channel's delay is 1 in this many. */
-  private static final int DELAY_AVERAGE_COUNT = 4;
-
   private final ChannelStore store;
   private final NodeClock clock;
   private final Carrier carrier;
@@ -127,9 +124,7 @@ public final class Receiver {
                 1,
                 Math.min(
                     Envelope.MAX_REMAINING_SECONDS, clock.getNowSeconds() - packet.sealedSeconds));
-    channel.delaySeconds +=
-        (delaySeconds - channel.delaySeconds)
-            / (channel.delaySeconds == 0 ? 1 : DELAY_AVERAGE_COUNT);
+    channel.addDelaySample(delaySeconds);
     channels.save(channel);
     return true;
   }
@@ -165,7 +160,7 @@ public final class Receiver {
 
   /** Applies the acknowledgments, refusals and zones of an authentic packet. */
   public void applyStatus(Channel channel, Packet packet) {
-    channel.unansweredSinceSeconds = 0;
+    channel.markAnswered();
     for (int acknowledgment : packet.acknowledgments) {
       outbox.handleAcknowledgment(channel, acknowledgment);
     }

@@ -62,10 +62,10 @@ public final class Resender {
       boolean overdue = !hasOtherKeys && !moved && getOverdueSeconds(entry, channel) <= nowSeconds;
       if (hasOtherKeys || moved || overdue) {
         boolean sealedBefore = transmission.getEnvelopeCount() > 0;
-        transmission.timeoutCount += overdue ? 1 : 0;
+        transmission.addTimeouts(overdue ? 1 : 0);
         if (!transmitter.sendMessage(
             entry, entry.readText(store), moved ? transmission.zones : Zones.UNKNOWN)) {
-          transmission.timeoutCount -= overdue ? 1 : 0;
+          transmission.addTimeouts(overdue ? -1 : 0);
           nextDueSeconds = nowSeconds;
           break;
         }
@@ -74,10 +74,10 @@ public final class Resender {
       }
       nextDueSeconds = Math.min(nextDueSeconds, getOverdueSeconds(entry, channel));
     }
-    channel.resendDueSeconds =
+    channel.scheduleResendScan(
         channel.pendingMessages.isEmpty()
             ? Epochs.NEVER
-            : Math.max(nowSeconds + Scheduler.RETRY_SECONDS, nextDueSeconds);
+            : Math.max(nowSeconds + Scheduler.RETRY_SECONDS, nextDueSeconds));
     return resent;
   }
 

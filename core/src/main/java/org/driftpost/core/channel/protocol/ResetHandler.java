@@ -15,7 +15,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
-import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -23,7 +23,7 @@ import org.driftpost.core.time.NodeClock;
  * journal/recovery-generations.md the model that checks them. The caller saves the channel.
  */
 public final class ResetHandler {
-  private static final int FIRST_REPEAT_SECONDS = 6 * Epochs.HOUR_SECONDS;
+  private static final int FIRST_REPEAT_SECONDS = 6 * Durations.HOUR_SECONDS;
 
   private final NodeClock clock;
   private final Channels channels;
@@ -83,9 +83,7 @@ public final class ResetHandler {
   public void confirmReset(Session session) {
     Recovery recovery = session.recovery;
     recovery.endDecision();
-    if (Zones.getHome(recovery.getUnverifiedZones()) != Zones.NONE) {
-      session.channel.zones.peer = recovery.getUnverifiedZones();
-    }
+    session.channel.zones.setPeerZones(recovery.getUnverifiedZones());
     applyReset(
         session,
         Objects.requireNonNull(recovery.getUnverifiedReset()),
@@ -153,7 +151,7 @@ public final class ResetHandler {
     }
     // A direct exchange may end the recovery at once, and the replaced device must hear of it too.
     if (pending != null && isRestore && transmitter.sendHandshake(channel, pending)) {
-      pending.dueSeconds = clock.getNowSeconds() + FIRST_REPEAT_SECONDS;
+      pending.schedule(clock.getNowSeconds() + FIRST_REPEAT_SECONDS);
     }
     if (isAnswer) {
       session.confirmAnswer();

@@ -13,13 +13,14 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 
 /** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
 public final class Scheduler {
   /** The longest time between two scans of the channels. */
-  private static final int SCAN_PERIOD_SECONDS = Epochs.HOUR_SECONDS;
+  private static final int SCAN_PERIOD_SECONDS = Durations.HOUR_SECONDS;
 
   /** The pause before a task that lacked space is tried again. */
   public static final int RETRY_SECONDS = 600;
@@ -74,8 +75,7 @@ public final class Scheduler {
       return;
     }
     scannedZones = ownZones;
-    channels.active.forEach(channel -> channel.active = hasWork(channel));
-    channels.active.removeIf(channel -> !channel.active);
+    channels.retainActive(this::hasWork);
     long nextDueSeconds = clock.getNowSeconds() + SCAN_PERIOD_SECONDS;
     for (Channel channel : channels.getAll()) {
       nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel, ownZones));
@@ -92,26 +92,9 @@ public final class Scheduler {
   void handleClockCorrection() {
     long limitSeconds = clock.getNowSeconds() + Timeouts.MAX_TIMER_SECONDS;
     for (Channel channel : channels.getAll()) {
-      Session session = channel.session;
-      channel.resendDueSeconds = 0;
-      channel.receiptDueSeconds = resetBeyond(channel.receiptDueSeconds, limitSeconds);
-      channel.zones.updateDueSeconds = resetBeyond(channel.zones.updateDueSeconds, limitSeconds);
-      channel.zones.peerSeconds =
-          resetBeyond(channel.zones.peerSeconds, clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS);
-      session.keyUpdateDueSeconds =
-          resetBeyond(session.keyUpdateDueSeconds, limitSeconds + KeyUpdater.PERIOD_SECONDS);
-      if (session.keyUpdate != null) {
-        session.keyUpdate.repeatDueSeconds = 0;
-      }
-      for (PendingHandshake handshake : session.handshakes) {
-        handshake.dueSeconds = resetBeyond(handshake.dueSeconds, limitSeconds);
-      }
+      channel.resetTimers(clock.getNowSeconds(), limitSeconds, KeyUpdater.PERIOD_SECONDS);
     }
     channels.setNextDueSeconds(0);
-  }
-
-  private static long resetBeyond(long seconds, long limitSeconds) {
-    return seconds > limitSeconds && seconds != Epochs.NEVER ? 0 : seconds;
   }
 
   /** Runs the channel's due tasks, and returns when its next one is due. */
@@ -173,9 +156,9 @@ public final class Scheduler {
       if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(session.channel, handshake)) {
         long intervalSeconds =
             (timeouts.getReplyTimeoutSeconds(session.channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
-                << Math.min(handshake.sendCount++, MAX_HANDSHAKE_DOUBLINGS);
-        handshake.dueSeconds =
-            clock.getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS);
+                << Math.min(handshake.sendCount, MAX_HANDSHAKE_DOUBLINGS);
+        handshake.countSend(
+            clock.getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS));
         changed = true;
       }
     }

@@ -15,7 +15,6 @@ import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
@@ -23,6 +22,7 @@ import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Counters;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.AddressingPolicy;
@@ -80,7 +80,7 @@ public final class Transmitter {
   public long submit(OutboxEntry entry, byte[] text, int ttlSeconds) {
     Channel channel = entry.channel;
     entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
-    entry.messageId =
+    entry.setMessageId(
         channel.session.rootKey == null || entry.sequence == 0
             ? random.nextLong()
             : HandshakeKeys.deriveMessageId(
@@ -88,9 +88,9 @@ public final class Transmitter {
                 true,
                 entry.stream,
                 channel.sendOrder.getWireSequence(entry.stream, entry.sequence),
-                entry.getCreatedSeconds());
+                entry.getCreatedSeconds()));
     while (!outbox.isIdAvailable(entry.messageId)) {
-      entry.messageId = random.nextLong();
+      entry.setMessageId(random.nextLong());
     }
     enqueue(entry, text);
     return entry.messageId;
@@ -103,8 +103,8 @@ public final class Transmitter {
       outbox.save(entry, text);
       channels.save(channel);
     }
-    channel.resendDueSeconds =
-        Math.min(channel.resendDueSeconds, clock.getNowSeconds() + Epochs.HOUR_SECONDS);
+    channel.scheduleResendScan(
+        Math.min(channel.resendDueSeconds, clock.getNowSeconds() + Durations.HOUR_SECONDS));
     channels.markActive(channel, channel.resendDueSeconds);
     channels.markChanged(channel);
   }
@@ -122,9 +122,7 @@ public final class Transmitter {
     }
     Transmission transmission = entry.getTransmission();
     outbox.startOverIfUnsent(entry);
-    transmission.sessionId = channel.session.id;
-    transmission.sealedSeconds = clock.getNowSeconds();
-    transmission.zones = channel.zones.peer;
+    transmission.markSealed(channel.session.id, clock.getNowSeconds(), channel.zones.peer);
     if (policy.sendsReceipts()) {
       channel.markUnanswered(clock.getConfirmedSeconds());
     }
@@ -132,8 +130,7 @@ public final class Transmitter {
       if (!Zones.covers(coveredZones, zone)) {
         Packet packet = packets.createMessage(entry, text);
         Sealed sealed = seal(channel, chain, packet, zone, true);
-        transmission.chainNumber = channel.session.getSendChainNumber();
-        transmission.index = sealed.index();
+        transmission.setLatestAddress(channel.session.getSendChainNumber(), sealed.index());
         outbox.addEnvelope(entry, sealed.space(), sealed.secret());
         if (packet.kind == Packet.Kind.MESSAGE) {
           listener.onEnvelopeCreated(
@@ -304,6 +301,6 @@ public final class Transmitter {
   /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */
   private long drawHeaderExpiry(Packet packet) {
     return packet.getEndSeconds()
-        + random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Epochs.HOUR_SECONDS);
+        + random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
   }
 }

@@ -61,8 +61,7 @@ public final class ZoneUpdater {
     ZoneState state = channel.zones;
     // A new home that the contact has confirmed as a trip zone needs no update.
     if (state.isUpdatePending() || !Zones.coversAll(state.announced, ownZones)) {
-      state.updateCount = 0;
-      state.updateDueSeconds = timeouts.drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR);
+      state.startUpdate(timeouts.drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR));
       if (hasMoved(channel, ownZones)) {
         // If both sides have moved, each one's updates go to a zone that the other has left.
         transmitter.sendSearch(
@@ -77,7 +76,7 @@ public final class ZoneUpdater {
   boolean sendUpdate(Channel channel, boolean justSent) {
     ZoneState state = channel.zones;
     if (state.updateCount >= MAX_UPDATE_COUNT) {
-      state.updateDueSeconds = Epochs.NEVER;
+      state.scheduleUpdate(Epochs.NEVER);
       return true;
     }
     boolean onTrip = Zones.getTrip(state.announced) != Zones.NONE;
@@ -85,10 +84,9 @@ public final class ZoneUpdater {
         && !(onTrip ? transmitter.sendReceipt(channel) : transmitter.sendNewHome(channel))) {
       return false;
     }
-    state.updateCount++;
-    state.updateDueSeconds =
+    state.countUpdate(
         clock.getNowSeconds()
-            + Math.min(timeouts.getReplyTimeoutSeconds(channel), Timeouts.MAX_TIMER_SECONDS);
+            + Math.min(timeouts.getReplyTimeoutSeconds(channel), Timeouts.MAX_TIMER_SECONDS));
     return true;
   }
 
@@ -98,14 +96,12 @@ public final class ZoneUpdater {
     if (!packet.hasStatus || packet.sealedSeconds < state.peerSeconds) {
       return;
     }
-    state.peerSeconds = packet.sealedSeconds;
-    if (Zones.getHome(packet.senderZones) != Zones.NONE && packet.senderZones != state.peer) {
-      state.peer = packet.senderZones;
+    if (state.acceptPeerZones(packet.senderZones, packet.sealedSeconds)) {
       // The contact has missed whatever went to its old zone, an update of this node's included.
       if (state.isUpdatePending()) {
-        state.updateDueSeconds = clock.getNowSeconds();
+        state.scheduleUpdate(clock.getNowSeconds());
       }
-      channel.session.handshakes.forEach(handshake -> handshake.dueSeconds = clock.getNowSeconds());
+      channel.session.scheduleHandshakes(clock.getNowSeconds());
       channels.requestResendScan(channel);
     }
     if (knowsOwnZones(packet)) {
@@ -123,7 +119,7 @@ public final class ZoneUpdater {
     ZoneState state = channel.zones;
     int trip = Zones.getTrip(state.announced);
     if (destinationZone == (trip != Zones.NONE ? trip : Zones.getHome(state.announced))) {
-      state.updateDueSeconds = Epochs.NEVER;
+      state.scheduleUpdate(Epochs.NEVER);
     }
     if (packet.hasStatus && packet.sealedSeconds == state.peerSeconds && !knowsOwnZones(packet)) {
       // The contact also sends to a zone that this node has left, or misses one.

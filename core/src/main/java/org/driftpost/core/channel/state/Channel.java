@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node keeps about one contact, across the contact's devices. */
 public final class Channel {
+  /** The weights of one sample in the moving averages. */
+  private static final int DELAY_AVERAGE_COUNT = 4;
+
+  private static final float RATE_WEIGHT = 0.25f;
+
   /** Random, local and nonzero; inbox, outbox and draft records refer to it. */
   public final long id;
 
@@ -142,5 +147,97 @@ public final class Channel {
 
   public boolean isUnansweredSince(long confirmedSeconds) {
     return unansweredSinceSeconds != 0 && unansweredSinceSeconds <= confirmedSeconds;
+  }
+
+  public void markAnswered() {
+    unansweredSinceSeconds = 0;
+  }
+
+  public void addDelaySample(int seconds) {
+    delaySeconds += (seconds - delaySeconds) / (delaySeconds == 0 ? 1 : DELAY_AVERAGE_COUNT);
+  }
+
+  public void addRateSample(int envelopeCount) {
+    envelopeRate += RATE_WEIGHT * (envelopeCount - envelopeRate);
+  }
+
+  public void markReadUpTo(long orderKey) {
+    readOrderKey = Math.max(readOrderKey, orderKey);
+  }
+
+  public void addPinnedBytes(int bytes) {
+    pinnedInboxBytes += bytes;
+  }
+
+  public void setIntroducer(long contactId, String contactName) {
+    introducerId = contactId;
+    introducerName = contactName;
+  }
+
+  /**
+   * Makes each timer due that lies beyond {@code limitSeconds}, as a clock that was ahead set it.
+   */
+  public void resetTimers(long nowSeconds, long limitSeconds, int keyPeriodSeconds) {
+    resendDueSeconds = 0;
+    receiptDueSeconds = resetBeyond(receiptDueSeconds, limitSeconds);
+    zones.updateDueSeconds = resetBeyond(zones.updateDueSeconds, limitSeconds);
+    zones.peerSeconds = resetBeyond(zones.peerSeconds, nowSeconds + Epochs.MAX_FUTURE_SECONDS);
+    session.keyUpdateDueSeconds =
+        resetBeyond(session.keyUpdateDueSeconds, limitSeconds + keyPeriodSeconds);
+    if (session.keyUpdate != null) {
+      session.keyUpdate.scheduleRepeat(0);
+    }
+    for (PendingHandshake handshake : session.handshakes) {
+      handshake.schedule(resetBeyond(handshake.dueSeconds, limitSeconds));
+    }
+  }
+
+  private static long resetBeyond(long seconds, long limitSeconds) {
+    return seconds > limitSeconds && seconds != Epochs.NEVER ? 0 : seconds;
+  }
+
+  public void scheduleResendScan(long resendDueSeconds) {
+    this.resendDueSeconds = resendDueSeconds;
+  }
+
+  public void scheduleReceipt(long receiptDueSeconds) {
+    this.receiptDueSeconds = receiptDueSeconds;
+  }
+
+  public void setReplyPending(boolean replyPending) {
+    this.replyPending = replyPending;
+  }
+
+  public void setPendingRefusals(int[] pendingRefusals) {
+    this.pendingRefusals = pendingRefusals;
+  }
+
+  public void setRecentReceipts(int[] recentReceipts) {
+    this.recentReceipts = recentReceipts;
+  }
+
+  public void setDraftRecordId(int draftRecordId) {
+    this.draftRecordId = draftRecordId;
+  }
+
+  public void setReferral(@Nullable Referral referral) {
+    this.referral = referral;
+  }
+
+  public void setRestriction(@Nullable DeviceRestriction restriction) {
+    this.restriction = restriction;
+  }
+
+  public void setReplacedKeyHashes(long[] replacedKeyHashes) {
+    this.replacedKeyHashes = replacedKeyHashes;
+  }
+
+  /** Sets the name of a channel that is not listed by name; see {@link Channels#rename}. */
+  public void setLabel(String label) {
+    name = label;
+  }
+
+  public void setGroup(Group newGroup) {
+    group = newGroup;
   }
 }

@@ -346,4 +346,9 @@ public final class Channels {
   public void setNextDueSeconds(long seconds) {
     nextDueSeconds = seconds;
   }
+
+  public void retainActive(Predicate<Channel> hasWork) {
+    active.forEach(channel -> channel.active = hasWork.test(channel));
+    active.removeIf(channel -> !channel.active);
+  }
 }

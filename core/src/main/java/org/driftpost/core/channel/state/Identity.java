@@ -6,6 +6,7 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
@@ -85,8 +86,26 @@ public final class Identity {
     }
   }
 
+  public void finishErasure(int oldestEpoch) {
+    erasurePending = false;
+    erasedEpoch = oldestEpoch;
+    saveState();
+  }
+
+  public void requestRestore() {
+    restorePending = true;
+    saveState();
+  }
+
+  public void raiseDeduplicationFloor(long expirySeconds) {
+    if (expirySeconds > deduplicationFloorSeconds) {
+      deduplicationFloorSeconds = expirySeconds;
+      saveState();
+    }
+  }
+
   /** Stages the state word: the deduplication floor, the erased epoch and the flags. */
-  public void saveState() {
+  private void saveState() {
     store.records.setState(recordId, encodeState());
   }
 
@@ -160,7 +179,7 @@ public final class Identity {
         "the limit is "
             + urgentSeconds.length
             + " urgent messages in 24 h, and the next is allowed in "
-            + ((waitSeconds - 1) / Epochs.HOUR_SECONDS + 1)
+            + ((waitSeconds - 1) / Durations.HOUR_SECONDS + 1)
             + " h; send this one as an ordinary message");
   }
 

@@ -43,8 +43,11 @@ public final class InboxEntry extends MessageEntry {
     super(channel);
   }
 
-  public InboxEntry(Channel channel, Packet packet, long nowSeconds) {
+  public InboxEntry(
+      Channel channel, @Nullable Channel group, Packet packet, long orderKey, long nowSeconds) {
     super(channel);
+    this.group = group;
+    this.orderKey = orderKey;
     messageId = packet.messageId;
     setLifetime(packet.createdSeconds, packet.expirySeconds);
     deliveredSeconds = (int) nowSeconds;

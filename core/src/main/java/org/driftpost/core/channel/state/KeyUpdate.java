@@ -40,4 +40,14 @@ public final class KeyUpdate {
     }
     return update;
   }
+
+  public void scheduleRepeat(long repeatDueSeconds) {
+    this.repeatDueSeconds = repeatDueSeconds;
+  }
+
+  public void acceptPeerShare(KeyShare peerShare, KeyChain sendKeys) {
+    privateKey = null;
+    share = new KeyShare(share.publicKey(), share.firstEpoch(), peerShare.computeCheck());
+    nextSendKeys = sendKeys;
+  }
 }

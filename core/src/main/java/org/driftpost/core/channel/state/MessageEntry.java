@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.state;
 
+import org.driftpost.core.store.RecordType;
+
 /** The in-memory part of an inbox or outbox record. Texts stay on disk. */
 public abstract class MessageEntry {
   /** Set unless release 0.1.0 stored the message, which numbered each list by itself. */
@@ -66,5 +68,28 @@ public abstract class MessageEntry {
   public final void setLifetime(long newCreatedSeconds, long newExpirySeconds) {
     createdSeconds = (int) newCreatedSeconds;
     expirySeconds = (int) newExpirySeconds;
+  }
+
+  public final void setMessageId(long id) {
+    messageId = id;
+  }
+
+  /** Call it before the entry has a record. */
+  public final void addInitialFlags(int flags) {
+    state |= flags;
+  }
+
+  public final void attachRecord(ChannelStore store, int id) {
+    recordId = id;
+    state = store.records.getState(id);
+  }
+
+  public final void saveRecord(ChannelStore store, RecordType type, byte[] body) {
+    recordId = store.put(recordId, type, body, state);
+  }
+
+  public final void removeRecord(ChannelStore store) {
+    store.records.remove(recordId);
+    recordId = -1;
   }
 }

@@ -83,9 +83,13 @@ public final class OutboxEntry extends MessageEntry {
 
   /** Takes the position of {@code original}, by which the recipient detects a duplicate. */
   public void repeatMessage(OutboxEntry original) {
-    stream = original.stream;
-    sequence = original.sequence;
+    copyPosition(original);
     options |= OPTION_REPEAT;
+  }
+
+  public void copyPosition(OutboxEntry other) {
+    stream = other.stream;
+    sequence = other.sequence;
   }
 
   /** Returns a copy of this message to a group, with the same ID, for the channel of a member. */
@@ -213,5 +217,21 @@ public final class OutboxEntry extends MessageEntry {
     Fields.getBytes(input, FIXED_BYTES - 1 + (input.get() == 1 ? VERSION_1_ENVELOPE_BYTES : 0));
     Fields.skipVariable(input);
     return Fields.getVariable(input);
+  }
+
+  public void setIdempotencyHash(long idempotencyHash) {
+    this.idempotencyHash = idempotencyHash;
+  }
+
+  public void setTransmission(@Nullable Transmission transmission) {
+    this.transmission = transmission;
+  }
+
+  public void setParent(@Nullable OutboxEntry parent) {
+    this.parent = parent;
+  }
+
+  public void setProgress(GroupProgress progress) {
+    this.progress = progress;
   }
 }

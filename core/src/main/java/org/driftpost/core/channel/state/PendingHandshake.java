@@ -56,4 +56,13 @@ public final class PendingHandshake {
     Fields.getBytes(input, version == 2 ? Integer.BYTES : 0);
     return handshake;
   }
+
+  public void schedule(long seconds) {
+    dueSeconds = seconds;
+  }
+
+  public void countSend(long nextDueSeconds) {
+    sendCount++;
+    dueSeconds = nextDueSeconds;
+  }
 }

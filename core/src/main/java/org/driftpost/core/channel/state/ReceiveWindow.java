@@ -121,6 +121,15 @@ public final class ReceiveWindow {
     handledHashes.add(envelopeHash);
   }
 
+  public void setTestedRange(int start, int end) {
+    testedStart = start;
+    testedEnd = end;
+  }
+
+  public void widenTestedRange(int start, int end) {
+    setTestedRange(Math.min(testedStart, start), Math.max(testedEnd, end));
+  }
+
   public void setFinalCount(int count) {
     complete = count >= knownCount;
     knownCount = Math.max(knownCount, count);

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +123,58 @@ public final class Session {
           new SendChain(HandshakeKeys.createRecoveryChain(getRootKey(), firstInitiator));
     }
     return recoverySendChain;
+  }
+
+  public void awaitInitiation(byte[] privateKey, Invitation invitation) {
+    enter(State.INVITED);
+    staticPrivateKey = privateKey;
+    invitationSecret = invitation.secret();
+    invitationEpoch = invitation.firstEpoch();
+    addReceiveChain(ReceiveChain.Kind.INVITATION, 0, invitation.createKeyChain());
+  }
+
+  public void acceptInvitation(byte[] privateKey, Invitation invitation) {
+    staticPrivateKey = privateKey;
+    peerStaticKey = invitation.staticKey();
+    acceptedInvitationHash = Fields.hash64(invitation.secret());
+    channel.zones.setPeerZones(Zones.pack(invitation.zone(), -1));
+    addReceiveChain(
+        ReceiveChain.Kind.REJECTION, 0, Invitation.createRejectionChain(invitation.secret()));
+  }
+
+  /** Replaces this node's invitation by what tells further holders that it is used. */
+  public void spendInvitation(byte[] holderKey, long sessionId, byte[] secret) {
+    peerStaticKey = holderKey;
+    invitationSecret = null;
+    usedInvitation =
+        new UsedInvitation(sessionId, new SendChain(Invitation.createRejectionChain(secret)));
+  }
+
+  public void forgetInvitation() {
+    invitationSecret = null;
+    usedInvitation = null;
+  }
+
+  public void scheduleHandshakes(long dueSeconds) {
+    handshakes.forEach(handshake -> handshake.schedule(dueSeconds));
+  }
+
+  public KeyUpdate startKeyUpdate(KeyUpdate update) {
+    keyUpdate = update;
+    return update;
+  }
+
+  /** Switches to the keys of the running update, and returns false if it has none yet. */
+  public boolean finishKeyUpdate(long nextDueSeconds) {
+    if (keyUpdate == null || keyUpdate.nextSendKeys == null) {
+      return false;
+    }
+    sendChain = new SendChain(keyUpdate.nextSendKeys);
+    updateCount++;
+    keyUpdate = null;
+    keyUpdateDueSeconds = nextDueSeconds;
+    recoveryKeys.confirmNewest();
+    return true;
   }
 
   /** Enters a state without a send chain. */
@@ -345,5 +399,13 @@ public final class Session {
     return chain.kind == ReceiveChain.Kind.REPLY
         ? handshakes.stream().noneMatch(handshake -> handshake.sessionId == chain.sessionId)
         : !chain.kind.isPermanent();
+  }
+
+  public void scheduleKeyUpdate(long keyUpdateDueSeconds) {
+    this.keyUpdateDueSeconds = keyUpdateDueSeconds;
+  }
+
+  public void setPeerStaticKey(byte @Nullable [] peerStaticKey) {
+    this.peerStaticKey = peerStaticKey;
   }
 }

@@ -106,4 +106,31 @@ public final class Transmission {
       addEnvelope(input.getInt(), input.getLong());
     }
   }
+
+  public void markSealed(long id, long nowSeconds, int destinationZones) {
+    sessionId = id;
+    sealedSeconds = nowSeconds;
+    zones = destinationZones;
+  }
+
+  public void setLatestAddress(int sendChainNumber, int addressIndex) {
+    chainNumber = sendChainNumber;
+    index = addressIndex;
+  }
+
+  public void addTimeouts(int count) {
+    timeoutCount += count;
+  }
+
+  public void setSessionId(long sessionId) {
+    this.sessionId = sessionId;
+  }
+
+  public void setGroupLink(GroupLink groupLink) {
+    this.groupLink = groupLink;
+  }
+
+  public void setRecipientInstance(int instance) {
+    recipientInstance = instance;
+  }
 }

@@ -96,4 +96,39 @@ public final class ZoneState {
     updateDueSeconds = Fields.getSeconds(input);
     updateCount = input.get();
   }
+
+  /** Sets the zones that a new device of the contact is told. */
+  public void startWithZones(int ownZones) {
+    announced = ownZones;
+  }
+
+  /** Ignores zones without a home. Returns whether {@link #peer} changed. */
+  public boolean setPeerZones(int zones) {
+    boolean changed = Zones.getHome(zones) != Zones.NONE && zones != peer;
+    peer = changed ? zones : peer;
+    return changed;
+  }
+
+  public boolean acceptPeerZones(int zones, long sealedSeconds) {
+    peerSeconds = sealedSeconds;
+    return setPeerZones(zones);
+  }
+
+  public void startUpdate(long dueSeconds) {
+    updateCount = 0;
+    updateDueSeconds = dueSeconds;
+  }
+
+  public void countUpdate(long nextDueSeconds) {
+    updateCount++;
+    updateDueSeconds = nextDueSeconds;
+  }
+
+  public void scheduleUpdate(long dueSeconds) {
+    updateDueSeconds = dueSeconds;
+  }
+
+  public void ignorePacketsBefore(long sealedSeconds) {
+    peerSeconds = sealedSeconds;
+  }
 }
