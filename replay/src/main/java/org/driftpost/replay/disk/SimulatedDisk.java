@@ -57,7 +57,7 @@ public final class SimulatedDisk implements Storage {
     if (file == null) {
       file =
           new SimulatedFile(
-              pool, name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log"));
+              pool, name);
       files.put(name, file);
     }
     file.append(source, offset, length);

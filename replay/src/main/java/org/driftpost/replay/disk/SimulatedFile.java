@@ -1,4 +1,5 @@
 package org.driftpost.replay.disk;
+import org.driftpost.core.carry.SharedStorage;
 
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 import static org.driftpost.replay.disk.TokenBuffer.NO_ENVELOPE;
@@ -24,6 +25,7 @@ final class SimulatedFile {
   private final SharedEnvelopes envelopes;
   private final ChunkList tokens;
   private final boolean cacheFile;
+  private final boolean opaque;
 
   /** The first token that starts in each interval: its file position above its token offset. */
   private final LongArrayList seekPoints = new LongArrayList();
@@ -31,9 +33,10 @@ final class SimulatedFile {
   private int size;
   private int syncedSize;
 
-  /** A {@code cacheFile} is a sequence of cache items, and any other file one of log entries. */
-  SimulatedFile(ChunkPool pool, boolean cacheFile) {
-    this.cacheFile = cacheFile;
+  /** By its name, a file has cache items, or log entries, or no envelopes at all. */
+  SimulatedFile(ChunkPool pool, String name) {
+    cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
+    opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
     envelopes = pool.getEnvelopes();
     tokens = new ChunkList(pool);
   }
@@ -66,7 +69,7 @@ final class SimulatedFile {
     int literalEnd = Math.min(end, start + MAX_LITERAL_BYTES);
     int sizeClass = NO_ENVELOPE;
     int reference = SharedEnvelopes.NOT_SHARED;
-    for (int body = cacheFile ? start : start + TYPE_TO_BODY_BYTES; body < literalEnd; ) {
+    for (int body = cacheFile ? start : start + TYPE_TO_BODY_BYTES; !opaque && body < literalEnd; ) {
       int length = CacheItem.getLength(source[body]);
       if ((cacheFile || source[body - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE)
           && Envelope.isCurrentVersion(source[body])

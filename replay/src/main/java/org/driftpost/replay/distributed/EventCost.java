@@ -11,18 +11,18 @@ import org.driftpost.replay.scenario.LinkType;
  */
 enum EventCost {
   /** Between neighbours, its turns share packets with those of many other encounters. */
-  PHONE_RADIO(1, 3),
+  PHONE_RADIO(1, 1, 3),
 
-  PHONE_WIFI(7, 8),
+  PHONE_WIFI(5, 5, 8),
 
-  /** A relay's other encounters wait for each turn's round trip, which counts as a cost. */
-  RELAY_RADIO(2, 16),
+  /** Its turns are sent at once, since a relay's next batch of visits waits for them. */
+  RELAY_RADIO(3, 2, 8),
 
   /** The relay streams megabytes, in hundreds of turns. */
-  RELAY_WIFI(12, 80),
+  RELAY_WIFI(34, 12, 36),
 
   /** A send or a fault. */
-  NEGLIGIBLE(0, 0);
+  NEGLIGIBLE(0, 0, 0);
 
   /** The shutdown and the boot of a node at the start of a period. */
   static final int RESTART_COST = 5;
@@ -30,13 +30,17 @@ enum EventCost {
   /** Sending a megabyte of a snapshot takes about 10 ms, and a store is seldom full. */
   private static final int MOVE_COST_PER_MEGABYTE = 6;
 
-  final int sideCost;
+  /** Between two phones, both are the cost of a side. */
+  private final int phoneCost;
+
+  private final int relayCost;
 
   /** What each side pays in addition if the two are on different workers. */
   final int networkCost;
 
-  EventCost(int sideCost, int networkCost) {
-    this.sideCost = sideCost;
+  EventCost(int phoneCost, int relayCost, int networkCost) {
+this.phoneCost = phoneCost;
+this.relayCost = relayCost;
     this.networkCost = networkCost;
   }
 
@@ -56,8 +60,12 @@ enum EventCost {
     return RESTART_COST + 1 + MOVE_COST_PER_MEGABYTE * storageBytes / 1_000_000;
   }
 
-  /** Returns the cost for a worker that has one side if {@code remote}, and otherwise both. */
-  int getWorkerCost(boolean remote) {
-    return sideCost + (remote ? networkCost : sideCost);
+  int getSideCost(boolean relay) {
+    return relay ? relayCost : phoneCost;
+  }
+
+  /** Returns the cost of both sides together. */
+  int getTotalCost(boolean remote) {
+    return phoneCost + relayCost + (remote ? 2 * networkCost : 0);
   }
 }

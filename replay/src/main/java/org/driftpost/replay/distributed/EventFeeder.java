@@ -70,13 +70,11 @@ final class EventFeeder implements AutoCloseable {
     if (event instanceof Event.EncounterSlice slice) {
       otherWorker = workerByNode[slice.peer()];
     }
-    EventCost cost = EventCost.classify(event, scenario::isRelay);
     EventCodec.write(event, otherWorker, getWriter(worker));
-    if (otherWorker == worker) {
-      return cost.getWorkerCost(false);
+    if (otherWorker != worker) {
+      EventCodec.write(event, worker, getWriter(otherWorker));
     }
-    EventCodec.write(event, worker, getWriter(otherWorker));
-    return 2 * cost.getWorkerCost(true);
+    return EventCost.classify(event, scenario::isRelay).getTotalCost(otherWorker != worker);
   }
 
   /** Returns the batch of {@code worker}, with free space for one event. */

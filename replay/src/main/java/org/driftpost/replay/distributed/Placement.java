@@ -82,8 +82,8 @@ final class Placement implements AutoCloseable {
       boolean visit =
           scenario.getNearestRelay(slice.node()) != scenario.getNearestRelay(slice.peer());
       EventCost cost = EventCost.classify(slice, scenario::isRelay);
-      builder.addVertexWeight(first, cost.sideCost);
-      builder.addVertexWeight(second, cost.sideCost);
+      builder.addVertexWeight(first, cost.getSideCost(scenario.isRelay(slice.node())));
+      builder.addVertexWeight(second, cost.getSideCost(scenario.isRelay(slice.peer())));
       builder.addEdge(first, second, cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0));
     }
 

@@ -138,14 +138,17 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   }
 
   @Override
-  public void recordEvent(Event event, boolean remote) {
-    finishedCost.add(EventCost.classify(event, relays::get).getWorkerCost(remote));
-    if (event instanceof Event.EncounterSlice) {
-      (remote ? remoteSideCount : localEncounterCount).increment();
-    }
-    if (remote && event.timeSeconds() > remoteProgressSeconds) {
-      remoteProgressSeconds = event.timeSeconds();
-    }
+  public void recordEncounter(Event.EncounterSlice slice) {
+    finishedCost.add(EventCost.classify(slice, relays::get).getTotalCost(false));
+    localEncounterCount.increment();
+  }
+
+  @Override
+  public void recordRemoteSide(Event.EncounterSlice slice, int node) {
+    EventCost cost = EventCost.classify(slice, relays::get);
+    finishedCost.add(cost.getSideCost(relays.get(node)) + cost.networkCost);
+    remoteSideCount.increment();
+    remoteProgressSeconds = Math.max(remoteProgressSeconds, slice.timeSeconds());
   }
 
   @Override

@@ -68,7 +68,7 @@ final class RemoteEncounters {
           side.end();
           // The task may be in the old generation by now, and would get the side promoted.
           side = null;
-          host.recordEvent(slice, true);
+          host.recordRemoteSide(slice, device.getIndex());
           return true;
         }
         incoming = pollTurn();

@@ -332,11 +332,6 @@ final class ReplayDevice {
     }
   }
 
-  void finish() {
-    shutDown(settings.durationSeconds());
-    eraseDisk();
-  }
-
   void eraseDisk() {
     disk.erase();
   }

@@ -132,7 +132,7 @@ public final class Shard implements AutoCloseable {
   public void finish() throws InterruptedException {
     submitPeriodicTasks(settings.durationSeconds(), Map.of());
     for (ReplayDevice device : devices) {
-      submitLocal(device, device::finish);
+      submitLocal(device, () -> device.shutDown(settings.durationSeconds()));
     }
     scheduler.waitUntilDrained();
     progressSeconds = settings.durationSeconds();
@@ -221,15 +221,6 @@ public final class Shard implements AutoCloseable {
     scheduler.submit(action, device.getIndex());
   }
 
-  private void recordEvent(Event event, boolean remote) {
-    if (event.timeSeconds() > progressSeconds) {
-      progressSeconds = event.timeSeconds();
-    }
-    if (host != null) {
-      host.recordEvent(event, remote);
-    }
-  }
-
   private SnapshotTasks getSnapshotTasks() {
     return Objects.requireNonNull(snapshotTasks, "a shard without a host has no snapshots");
   }
@@ -268,7 +259,12 @@ public final class Shard implements AutoCloseable {
       sides.forEach(EncounterSide::end);
       // The task may be in the old generation by now, and would get the sides promoted.
       sides = List.of();
-      recordEvent(slice, false);
+if (slice.timeSeconds() > progressSeconds) {
+        progressSeconds = slice.timeSeconds();
+      }
+      if (host != null) {
+        host.recordEncounter(slice);
+      }
       return true;
     }
   }

@@ -13,8 +13,11 @@ public interface ShardHost {
   /** Sends the queued turns that are due: all of them if the calling thread is {@code idle}. */
   void flushTurns(boolean idle);
 
-  /** Notes the end of an event, which was {@code remote} if its other side ran elsewhere. */
-  void recordEvent(Event event, boolean remote);
+  /** Notes the end of an encounter whose two sides ran here. */
+  void recordEncounter(Event.EncounterSlice slice);
+
+  /** Notes the end of the side of {@code node}, whose peer ran elsewhere. */
+  void recordRemoteSide(Event.EncounterSlice slice, int node);
 
   SnapshotHost getSnapshotHost();
 }
