@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.platform.Storage;
 
 /**
@@ -55,9 +54,7 @@ public final class SimulatedDisk implements Storage {
   public void append(String name, byte[] source, int offset, int length) {
     SimulatedFile file = files.get(name);
     if (file == null) {
-      file =
-          new SimulatedFile(
-              pool, name);
+      file = new SimulatedFile(pool, name);
       files.put(name, file);
     }
     file.append(source, offset, length);

@@ -1,5 +1,4 @@
 package org.driftpost.replay.disk;
-import org.driftpost.core.carry.SharedStorage;
 
 import static org.driftpost.replay.disk.TokenBuffer.MAX_LITERAL_BYTES;
 import static org.driftpost.replay.disk.TokenBuffer.NO_ENVELOPE;
@@ -7,6 +6,7 @@ import static org.driftpost.replay.disk.TokenBuffer.NO_ENVELOPE;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import org.driftpost.core.carry.CacheItem;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.envelope.Envelope;
 
 /**
@@ -69,7 +69,8 @@ final class SimulatedFile {
     int literalEnd = Math.min(end, start + MAX_LITERAL_BYTES);
     int sizeClass = NO_ENVELOPE;
     int reference = SharedEnvelopes.NOT_SHARED;
-    for (int body = cacheFile ? start : start + TYPE_TO_BODY_BYTES; !opaque && body < literalEnd; ) {
+    for (int body = cacheFile ? start : start + TYPE_TO_BODY_BYTES;
+        !opaque && body < literalEnd; ) {
       int length = CacheItem.getLength(source[body]);
       if ((cacheFile || source[body - TYPE_TO_BODY_BYTES] == ENVELOPE_TYPE_CODE)
           && Envelope.isCurrentVersion(source[body])

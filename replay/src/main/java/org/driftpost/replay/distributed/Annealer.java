@@ -13,12 +13,6 @@ import java.util.SplittableRandom;
 final class Annealer {
   private static final int EXPONENT = 16;
 
-  /**
-   * The share of a part's fair load that its cut edges may have. That work falls into the hours of
-   * travel, and other parts wait for it.
-   */
-  private static final double TRAVEL_SHARE = 0.3;
-
   /** One proposal in this many ignores the edges, so that a part without a cut can gain work. */
   private static final int RANDOM_TARGET_PERIOD = 32;
 
@@ -27,12 +21,7 @@ final class Annealer {
   private final double[] speeds;
   private final SplittableRandom random;
   private final long[] loads;
-
-  /** The part of each load that is not a cut edge. */
-  private final long[] residentLoads;
-
   private final double meanDuration;
-  private final double meanTravelDuration;
 
   /** Changes {@code parts}, the part of each vertex, in place. */
   Annealer(WeightedGraph graph, int[] parts, double[] speeds, SplittableRandom random) {
@@ -41,17 +30,10 @@ final class Annealer {
     this.speeds = speeds;
     this.random = random;
     loads = new long[speeds.length];
-    residentLoads = new long[speeds.length];
     for (int vertex = 0; vertex < parts.length; vertex++) {
       loads[parts[vertex]] += getLoad(vertex, parts[vertex]);
-      residentLoads[parts[vertex]] += graph.vertexWeights[vertex];
     }
-    double totalSpeed = Arrays.stream(speeds).sum();
-    meanDuration = Arrays.stream(loads).sum() / totalSpeed;
-    meanTravelDuration =
-        Math.max(
-            TRAVEL_SHARE * meanDuration,
-            meanDuration - Arrays.stream(residentLoads).sum() / totalSpeed);
+    meanDuration = Arrays.stream(loads).sum() / Arrays.stream(speeds).sum();
   }
 
   /** The temperature falls linearly to 0, and is in units of load on an average part. */
@@ -84,9 +66,9 @@ final class Annealer {
       moveVertex(partner, source);
     }
     if (getPenalty(source) + getPenalty(target) - oldPenalty >= maxLoss) {
-      setPart(vertex, source);
+      parts[vertex] = source;
       if (partner >= 0) {
-        setPart(partner, target);
+        parts[partner] = target;
       }
       loads[source] = sourceLoad;
       loads[target] = targetLoad;
@@ -108,13 +90,7 @@ final class Annealer {
     }
     loads[source] -= graph.vertexWeights[vertex] + cutWeight - 2 * sourceWeight;
     loads[target] += graph.vertexWeights[vertex] + cutWeight - 2 * targetWeight;
-    setPart(vertex, target);
-  }
-
-  private void setPart(int vertex, int part) {
-    residentLoads[parts[vertex]] -= graph.vertexWeights[vertex];
-    residentLoads[part] += graph.vertexWeights[vertex];
-    parts[vertex] = part;
+    parts[vertex] = target;
   }
 
   private long getLoad(int vertex, int part) {
@@ -125,14 +101,10 @@ final class Annealer {
     return load;
   }
 
+  /** Scaled so that its slope is 1 at the part's fair load. */
   private double getPenalty(int part) {
-    return getPenalty(loads[part], speeds[part] * meanDuration)
-        + getPenalty(loads[part] - residentLoads[part], speeds[part] * meanTravelDuration);
-  }
-
-  /** Scaled so that its slope is 1 at {@code fairLoad}. */
-  private static double getPenalty(long load, double fairLoad) {
-    double ratio = load / fairLoad;
+    double fairLoad = speeds[part] * meanDuration;
+    double ratio = loads[part] / fairLoad;
     double power = 1;
     for (int index = 0; index < EXPONENT; index++) {
       power *= ratio;

@@ -39,8 +39,8 @@ enum EventCost {
   final int networkCost;
 
   EventCost(int phoneCost, int relayCost, int networkCost) {
-this.phoneCost = phoneCost;
-this.relayCost = relayCost;
+    this.phoneCost = phoneCost;
+    this.relayCost = relayCost;
     this.networkCost = networkCost;
   }
 

@@ -259,7 +259,7 @@ public final class Shard implements AutoCloseable {
       sides.forEach(EncounterSide::end);
       // The task may be in the old generation by now, and would get the sides promoted.
       sides = List.of();
-if (slice.timeSeconds() > progressSeconds) {
+      if (slice.timeSeconds() > progressSeconds) {
         progressSeconds = slice.timeSeconds();
       }
       if (host != null) {
