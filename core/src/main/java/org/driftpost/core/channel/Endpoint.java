@@ -43,6 +43,7 @@ import org.driftpost.core.channel.protocol.Resender;
 import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Transmitter;
+import org.driftpost.core.channel.protocol.UnsentResets;
 import org.driftpost.core.channel.protocol.ZoneUpdater;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
@@ -81,6 +82,7 @@ public final class Endpoint {
   final AddressTable addresses;
   final Receiver receiver;
   private final HandshakeHandler handshakes;
+  private final UnsentResets unsentResets;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
   private final Groups groupChannels;
@@ -116,10 +118,21 @@ public final class Endpoint {
     KeyUpdater keyUpdater = new KeyUpdater(clock, random, identity, channels, handshaker);
     receipts = new Receipts(store, channels, timeouts);
     packets = new PacketBuilder(clock, zones, receipts, keyUpdater);
+    unsentResets = new UnsentResets(clock, carrier, channels);
     Transmitter transmitter =
         new Transmitter(
-            store, clock, random, listener, counters, carrier, policy, zones, channels, outbox,
-            packets);
+            store,
+            clock,
+            random,
+            listener,
+            counters,
+            carrier,
+            policy,
+            zones,
+            channels,
+            outbox,
+            packets,
+            unsentResets);
     ZoneUpdater zoneUpdater =
         new ZoneUpdater(clock, zones, timeouts, channels, transmitter, receipts);
 
@@ -286,6 +299,7 @@ public final class Endpoint {
   /** Stages that a copy of this node's envelope at {@code address} leaves, or may have left. */
   public void handleEnvelopeSent(long address) {
     outbox.handleEnvelopeSent(address);
+    unsentResets.handleEnvelopeSent(address);
   }
 
   /** Stages a receipt: a valid vaccine matched this node's envelope at {@code address}. */
@@ -309,6 +323,7 @@ public final class Endpoint {
    * selects the number and size of the padded slots.
    */
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, long bytesPerSecond) {
+    unsentResets.handleEncounter();
     DirectSalts salts = new DirectSalts(ownSalt, peerSalt);
     return new DirectSession(
         store,
@@ -340,6 +355,7 @@ public final class Endpoint {
     if (maintenance.isReady()) {
       maintenance.runDailyTasks();
       groups.runDueTasks();
+      unsentResets.runDueTasks();
       scheduler.runDueTasks();
       addresses.checkRanking();
     }

@@ -10,6 +10,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,33 @@ class RecoveryTest extends EndpointPairFixture {
       assertThat(alice.fetch(envelopes)).isZero();
       assertThat(alice.receiveTexts()).containsExactly("restore " + index);
     }
+  }
+
+  @Test
+  void resetMovesUntilACarrierOfEveryLostDisksResetTakesIt() {
+    TestEndpoint carrier = new TestEndpoint(clock, NETWORK, 3);
+    MemoryStorage backup = bob.storage.copy();
+    for (int index = 0; index < SendChain.RECOVERY_INDEX_COUNT; index++) {
+      bob.restore(bob.storage);
+      bob.takeEnvelopes();
+    }
+    List<Long> heldAddresses = List.copyOf(bob.usedAddresses);
+    bob.restore(backup);
+
+    for (int encounter = 0; encounter < SendChain.RECOVERY_INDEX_COUNT; encounter++) {
+      TestEndpoint.exchangeDirectly(bob, carrier);
+      assertThat(bob.envelopes)
+          .singleElement()
+          .matches(envelope -> heldAddresses.contains(Envelope.getAddress(envelope, 0)));
+      clock.advanceSeconds(120);
+    }
+    List<byte[]> envelopes = bob.takeEnvelopes();
+
+    assertThat(envelopes)
+        .singleElement()
+        .matches(envelope -> !heldAddresses.contains(Envelope.getAddress(envelope, 0)));
+    assertThat(alice.fetch(envelopes)).isEqualTo(1);
+    assertRecoversWithin(1);
   }
 
   @Test

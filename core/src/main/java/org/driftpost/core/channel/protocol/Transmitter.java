@@ -11,6 +11,7 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.state.ZoneResolver;
@@ -47,6 +48,7 @@ public final class Transmitter {
   private final Channels channels;
   private final Outbox outbox;
   private final PacketBuilder packets;
+  private final UnsentResets unsentResets;
 
   public Transmitter(
       ChannelStore store,
@@ -59,7 +61,8 @@ public final class Transmitter {
       ZoneResolver zones,
       Channels channels,
       Outbox outbox,
-      PacketBuilder packets) {
+      PacketBuilder packets,
+      UnsentResets unsentResets) {
     this.store = store;
     this.clock = clock;
     this.random = random;
@@ -71,6 +74,7 @@ public final class Transmitter {
     this.channels = channels;
     this.outbox = outbox;
     this.packets = packets;
+    this.unsentResets = unsentResets;
   }
 
   /**
@@ -211,6 +215,10 @@ public final class Transmitter {
       // A recovery address may still hold an earlier reset.
       carrier.removeOwnEnvelope(Envelope.getAddress(envelope, 0));
       carrier.addOwnEnvelope(envelope, Priority.ORDINARY);
+      PendingHandshake reset = channel.session.findHandshake(ReceiveChain.Kind.RECOVERY);
+      if (reset != null && Arrays.equals(reset.message, body)) {
+        unsentResets.addEnvelope(Envelope.getAddress(envelope, 0), channel.session, reset);
+      }
     }
     return true;
   }
@@ -247,7 +255,9 @@ public final class Transmitter {
 
   private Sealed seal(
       Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
-    int space = getSpace(chain, zone);
+    boolean isRecovery = chain.equals(channel.session.recoverySendChain);
+    int space =
+        isRecovery ? chain.selectRecoverySpace(getSpace(chain, zone)) : getSpace(chain, zone);
     int epoch = AddressSpace.getEpoch(space);
     int index;
     if (channel.session.drawsIndexes(chain)) {

@@ -18,6 +18,9 @@ public final class PendingHandshake {
   public long dueSeconds;
   public int sendCount;
 
+  /** Not stored. */
+  private int retractedCount;
+
   public PendingHandshake(
       ReceiveChain.Kind kind,
       long sessionId,
@@ -64,5 +67,15 @@ public final class PendingHandshake {
   public void countSend(long nextDueSeconds) {
     sendCount++;
     dueSeconds = nextDueSeconds;
+  }
+
+  /** Makes a reset whose envelope never left due now, unless it has tried all its addresses. */
+  public boolean retractSend() {
+    if (++retractedCount > 2 * SendChain.RECOVERY_INDEX_COUNT) {
+      return false;
+    }
+    sendCount = Math.max(0, sendCount - 1);
+    dueSeconds = 0;
+    return true;
   }
 }

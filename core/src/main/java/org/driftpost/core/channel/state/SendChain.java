@@ -65,11 +65,27 @@ public final class SendChain {
   }
 
   /**
+   * Returns a recovery chain's {@code space}, or the next epoch's if only that has an unused index.
+   */
+  public int selectRecoverySpace(int space) {
+    int next = AddressSpace.pack(AddressSpace.getEpoch(space) + 1, AddressSpace.getZone(space));
+    return isExhausted(space) && !isExhausted(next) ? next : space;
+  }
+
+  private boolean isExhausted(int recoverySpace) {
+    return Integer.bitCount(getCount(recoverySpace)) == RECOVERY_INDEX_COUNT;
+  }
+
+  /**
    * Returns a random index of a recovery chain, and avoids those that it remembers using while
    * there are others. The count of such a chain's space is the set of used indexes.
    */
   public int drawRecoveryIndex(int space, RandomSource random) {
-    int used = Integer.bitCount(getCount(space)) == RECOVERY_INDEX_COUNT ? 0 : getCount(space);
+    if (isExhausted(space)) {
+      setCount(space, 0);
+      setCount(AddressSpace.pack(AddressSpace.getEpoch(space) + 1, AddressSpace.getZone(space)), 0);
+    }
+    int used = getCount(space);
     int index = random.nextInt(RECOVERY_INDEX_COUNT);
     while ((used & (1 << index)) != 0) {
       index = (index + 1) % RECOVERY_INDEX_COUNT;

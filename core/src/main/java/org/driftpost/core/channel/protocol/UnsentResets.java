@@ -1,0 +1,68 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.driftpost.core.channel.state.Carrier;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.state.PendingHandshake;
+import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.time.NodeClock;
+
+/**
+ * Moves a reset that no peer takes to another address. A carrier holds one envelope for each
+ * address, and may have a lost disk's reset there. Nothing here is stored: after a restart, the
+ * ordinary repeat moves it.
+ */
+public final class UnsentResets {
+  /** Leaves an encounter the time to take the envelope. */
+  private static final int ENCOUNTER_SECONDS = 60;
+
+  private record Entry(Session session, PendingHandshake reset) {}
+
+  private final NodeClock clock;
+  private final Carrier carrier;
+  private final Channels channels;
+
+  /**
+   * By the address of the envelope: those sealed since the last encounter began, and the others.
+   */
+  private final Map<Long, Entry> unoffered = new LinkedHashMap<>();
+
+  private final Map<Long, Entry> offered = new LinkedHashMap<>();
+  private long offeredSeconds;
+
+  public UnsentResets(NodeClock clock, Carrier carrier, Channels channels) {
+    this.clock = clock;
+    this.carrier = carrier;
+    this.channels = channels;
+  }
+
+  void addEnvelope(long address, Session session, PendingHandshake reset) {
+    unoffered.put(address, new Entry(session, reset));
+  }
+
+  public void handleEncounter() {
+    offeredSeconds = offered.isEmpty() ? clock.getNowSeconds() : offeredSeconds;
+    offered.putAll(unoffered);
+    unoffered.clear();
+  }
+
+  public void handleEnvelopeSent(long address) {
+    unoffered.remove(address);
+    offered.remove(address);
+  }
+
+  public void runDueTasks() {
+    if (offered.isEmpty() || clock.getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
+      return;
+    }
+    offered.forEach(
+        (address, entry) -> {
+          if (entry.session().handshakes.contains(entry.reset()) && entry.reset().retractSend()) {
+            carrier.removeOwnEnvelope(address);
+            channels.markActive(entry.session().channel, 0);
+          }
+        });
+    offered.clear();
+  }
+}
