@@ -125,8 +125,9 @@ final class ZonedPolicy implements RoutingPolicy {
     if (getZone() == NO_ZONE) {
       return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
     }
-    Heading heading =
-        nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : movement.predictHeading();
+    // A phone with private travel would erase what its heading attracts.
+    Heading predicted = privateTravel ? Heading.NONE : movement.predictHeading();
+    Heading heading = nowMillis < gatewayEndMillis ? new Heading(getZone(), 1) : predicted;
     return new Claim(
         movement.isInReceivingZone(),
         heading,
