@@ -1,6 +1,5 @@
 package org.driftpost.core.policy;
 
-import java.util.function.IntConsumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Weight;
@@ -8,9 +7,6 @@ import org.driftpost.core.model.RemovalReason;
 
 /** Evicts the cache copies of the lowest value from one index, with a histogram and no sort. */
 final class ValueEviction {
-  /** The value of an entry that must stay. */
-  static final float PROTECTED = Float.POSITIVE_INFINITY;
-
   private static final int BUCKET_SHIFT = 5;
 
   /** The value of the entry at a slot. */
@@ -22,18 +18,12 @@ final class ValueEviction {
 
   /** Frees at least {@code bytes} if it can, and returns the highest value that it evicted. */
   static float evict(CopyStore copies, CopyIndex index, long bytes, ValueFunction values) {
-    return evict(copies, index, bytes, values, slot -> {});
-  }
-
-  /** As above, and passes each victim's slot to {@code listener} before its removal. */
-  static float evict(
-      CopyStore copies, CopyIndex index, long bytes, ValueFunction values, IntConsumer listener) {
     char[] buckets = new char[index.getSize()];
     int[] bytesByBucket = new int[(Weight.CODE_LIMIT >> BUCKET_SHIFT) + 1];
     int protectedBucket = bytesByBucket.length - 1;
     for (int slot = 0; slot < buckets.length; slot++) {
-      float value = index.hasFlag(slot, CopyIndex.COUNTED) ? PROTECTED : values.getValue(slot);
-      int bucket = value == PROTECTED ? protectedBucket : Weight.encode(value) >> BUCKET_SHIFT;
+      boolean counted = index.hasFlag(slot, CopyIndex.COUNTED);
+      int bucket = counted ? protectedBucket : Weight.encode(values.getValue(slot)) >> BUCKET_SHIFT;
       buckets[slot] = (char) bucket;
       bytesByBucket[bucket] += index.getChargedBytes(slot);
     }
@@ -46,7 +36,6 @@ final class ValueEviction {
     for (int slot = buckets.length - 1; slot >= 0; slot--) {
       if (buckets[slot] < lastBucket || (buckets[slot] == lastBucket && lastBucketBytes > 0)) {
         lastBucketBytes -= buckets[slot] == lastBucket ? index.getChargedBytes(slot) : 0;
-        listener.accept(slot);
         copies.remove(index, slot, RemovalReason.EVICTED);
       }
     }

@@ -9,6 +9,7 @@ import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
+import org.driftpost.core.routing.Heading;
 import org.driftpost.core.testing.ScriptedPeer;
 import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestNetwork;
@@ -142,6 +143,19 @@ class DisclosureTest {
     assertThat(createPeer(LinkClass.WORKER).visit(traveller).claims)
         .hasSize(1)
         .isEqualTo(createPeer(LinkClass.WORKER).visit(phone).claims);
+  }
+
+  @Test
+  void phoneWithPrivateTravelClaimsNoHeading() {
+    TestDevice traveller = network.addPhone(1);
+    traveller.setFix(HOME_SITE);
+    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims.get(0).heading())
+        .isNotEqualTo(Heading.NONE);
+
+    traveller.node.setPrivateTravel(true);
+
+    assertThat(createPeer(LinkClass.RESIDENT).visit(traveller).claims.get(0).heading())
+        .isEqualTo(Heading.NONE);
   }
 
   @Test
