@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,21 @@ class BlockTest extends GroupFixture {
     assertThat(ben.getContact("cai").problem()).isNull();
     assertThat(cai.getMessenger().listBlockedContacts()).isEmpty();
     assertRefused("nothing_pending", () -> cai.getMessenger().unblockContact(benId));
+  }
+
+  @Test
+  void contactsConnectWhicheverOfTwoIntroductionsEachSawLast() {
+    alice.getMessenger().introduceContacts("ben", "cai");
+    List<byte[]> first = alice.takeEnvelopes();
+    alice.getMessenger().introduceContacts("ben", "cai");
+    List<byte[]> second = alice.takeEnvelopes();
+    List.of(first, second).forEach(ben::fetch);
+    List.of(second, first).forEach(cai::fetch);
+    ben.confirmContact("cai");
+    cai.confirmContact("ben");
+    ben.send("cai", "hello");
+    exchangeAll(3);
+    assertThat(describeInbox(cai)).containsExactly("ben: hello");
   }
 
   @ParameterizedTest

@@ -124,6 +124,22 @@ class GroupMessageTest extends GroupFixture {
     assertThat(describeConversation(ben, "group")).containsExactly("1", "2", "3", "4");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageFromABackupIsNotNewToAMemberThatRestoredToo(boolean announceOnly) {
+    createGroup(announceOnly, "ben");
+    long id = alice.send("group", "once");
+    MemoryStorage writerBackup = alice.storage.copy();
+    MemoryStorage readerBackup = ben.storage.copy();
+    exchangeAll(1);
+    restore(alice, writerBackup);
+    restore(ben, readerBackup);
+    assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(id));
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(ben.deliveredIds).containsExactly(id);
+    assertThat(listStates(alice, id)).containsExactly("ben REFUSED");
+  }
+
   @Test
   void messageOfAMemberThatMissedOthersComesLastOnEachNode() {
     createGroup(false, "ben", "carol");

@@ -268,7 +268,7 @@ public final class GroupManager {
   private void scanGroup(Channel channel, @Nullable DeviceIndex devices) {
     Group group = channel.getGroup();
     store.commitIfStagingIsFull();
-    group.updateCatchUp(clock.getNowSeconds());
+    group.updateCatchUp(clock.getNowSeconds(), channels);
     channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
     GroupNotices.Encoder encoder;
     if (channel.isTeam()) {

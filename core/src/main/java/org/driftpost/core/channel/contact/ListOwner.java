@@ -90,6 +90,10 @@ public final class ListOwner {
         uncover(channel, member);
         repeatNotices(list, member);
       }
+      if (list.takeQuestion(member)) {
+        // A notice without a key is answered with a status.
+        notices.repeat(list, member, GroupNotices.INVITATION);
+      }
       if (contact != null && member.zones != contact.zones.peer) {
         if (member.zones != Zones.UNKNOWN && !Zones.coversAll(member.zones, contact.zones.peer)) {
           uncover(channel, member);

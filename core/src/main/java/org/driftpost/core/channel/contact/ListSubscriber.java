@@ -96,6 +96,8 @@ public final class ListSubscriber {
             .toArray();
     if (keys != null) {
       addKey(channel, keyVersion, keyId, keys);
+    } else {
+      reportStatus(list);
     }
     channels.save(channel);
   }

@@ -74,7 +74,7 @@ public final class Referrals {
       Referral pending = subject.referral;
       // The owner must not confirm an offer other than the one shown.
       if (pending == null || !pending.hasIntroduction() || pending.introducerId() == sender.id) {
-        subject.setReferral(new Referral(sender.id, invitation == null ? new byte[0] : body));
+        subject.setReferral(new Referral(sender.id, encodeOffer(notice, pending)));
         outbox.withdrawEnvelopes(subject);
         channels.markRekeyed(subject);
         channels.save(subject);
@@ -164,6 +164,22 @@ public final class Referrals {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
       channels.save(channel);
     }
+  }
+
+  /** Of two introductions, the other side may accept either, so neither secret serves. */
+  private byte[] encodeOffer(Notice notice, @Nullable Referral pending) {
+    Invitation invitation = notice.invitation();
+    if (invitation == null) {
+      return new byte[0];
+    }
+    return pending == null || !pending.hasIntroduction()
+        ? notice.encode()
+        : new Notice(
+                notice.type(),
+                pairs.createInvitation(invitation.staticKey(), invitation.zone()),
+                notice.name(),
+                notice.replacedKeyHashes())
+            .encode();
   }
 
   private boolean isValid(Invitation invitation, String name) {

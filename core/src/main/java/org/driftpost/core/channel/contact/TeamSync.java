@@ -69,12 +69,7 @@ public final class TeamSync {
           && team.isActive()) {
         notices.repeat(team, member, GroupNotices.HEADER);
       }
-      if (team.isCatchingUp()
-          && team.isActive()
-          && member.isPeer()
-          && !member.answered
-          && !member.asked) {
-        member.asked = true;
+      if (team.takeQuestion(member)) {
         notices.repeat(team, member, GroupNotices.INVENTORY);
       }
     }

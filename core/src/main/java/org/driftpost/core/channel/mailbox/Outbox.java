@@ -192,8 +192,9 @@ public final class Outbox {
 
   public void forgetEnvelopes(OutboxEntry entry) {
     withdrawEnvelopes(entry);
+    Transmission previous = entry.getTransmission();
     dropTransmission(entry);
-    entry.setTransmission(new Transmission());
+    entry.setTransmission(previous.restart());
   }
 
   /** Stages that this node gives away no further copy of the entry's envelopes. */

@@ -139,7 +139,12 @@ public final class MessageHandler {
   }
 
   private void markWritten(Channel channel, Packet packet) {
-    channel.receiveOrder.markWritten(packet.stream, packet.sequence);
+    if (packet.kind == Packet.Kind.NOTICE) {
+      // A cancellation only takes a number, also if it is late or may be a duplicate.
+      channel.receiveOrder.markArrived(packet.stream, packet.sequence);
+    } else {
+      channel.receiveOrder.markWritten(packet.stream, packet.sequence);
+    }
     channels.markChanged(channel);
   }
 }

@@ -150,7 +150,7 @@ final class ChannelCodec {
     channel.replacedKeyHashes = Fields.getLongList(input);
     channel.pendingRefusals = Fields.getIntList(input);
     channel.unansweredSinceSeconds = Fields.getSeconds(input);
-    channel.restriction = version > 2 ? DeviceRestriction.decode(input) : null;
+    channel.restriction = version == 2 ? null : DeviceRestriction.decode(input);
   }
 
   private static int getMaxEncodedBytes(Channel channel) {

@@ -179,7 +179,16 @@ public final class Group {
     return catchUpSeconds != 0;
   }
 
-  public void updateCatchUp(long nowSeconds) {
+  /** Returns true once for each member that a restored node must ask what it has missed. */
+  public boolean takeQuestion(GroupMember member) {
+    boolean due =
+        isCatchingUp() && isActive() && member.isPeer() && !member.answered && !member.asked;
+    member.asked |= due;
+    return due;
+  }
+
+  /** A member that is blocked, or has yet to use its invitation, cannot answer. */
+  public void updateCatchUp(long nowSeconds, Channels channels) {
     boolean anyAnswered = false;
     boolean allAnswered = true;
     for (GroupMember member : members) {
@@ -188,7 +197,9 @@ public final class Group {
         catchUpSeconds = 0;
       }
       anyAnswered |= member.answered;
-      allAnswered &= member.answered || !member.isPeer();
+      Channel contact = channels.find(member.contactId);
+      allAnswered &=
+          member.answered || !member.isPeer() || contact == null || contact.session.rootKey == null;
     }
     long timeoutSeconds = anyAnswered ? CATCH_UP_SECONDS : MAX_CATCH_UP_SECONDS;
     if (allAnswered || Math.abs(nowSeconds - catchUpSeconds) >= timeoutSeconds) {
@@ -245,6 +256,9 @@ public final class Group {
           } else {
             channel.group = group;
             loaded.add(channel);
+            // A full store may have saved the channel's removal, and not the group's.
+            group.leavePending |= channel.removed && group.isActive();
+            group.membership = channel.removed ? Contact.Membership.LEFT : group.membership;
           }
         });
     return loaded;

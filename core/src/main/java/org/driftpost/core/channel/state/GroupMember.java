@@ -41,8 +41,8 @@ public final class GroupMember {
   /** Whether it has told this node what it knows, since this node's latest restore. */
   public boolean answered;
 
-  /** Whether a team has asked it for that. Not stored. */
-  public boolean asked;
+  /** Whether this node has asked it for that. Not stored. */
+  boolean asked;
 
   private @Nullable RosterEntry entry;
   private long entryHash;

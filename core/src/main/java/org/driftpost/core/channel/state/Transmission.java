@@ -48,6 +48,13 @@ public final class Transmission {
     return envelopes.length / 2;
   }
 
+  /** Returns a transmission without envelopes, which still knows whether it comes from the disk. */
+  public Transmission restart() {
+    Transmission next = new Transmission();
+    next.loaded = loaded;
+    return next;
+  }
+
   public int getSpace(int envelope) {
     return (int) envelopes[2 * envelope];
   }

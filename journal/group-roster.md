@@ -1,0 +1,47 @@
+# Group rosters
+
+## The problem
+
+In 0.2.0 a team's membership travelled as additions and removals that had to arrive in order. Under kills and restores, 668 of 27,000 sends
+appeared as private messages, members kept a removed member in 3 runs of 7, and 17% of team and 36% of list messages to a restored end were
+neither delivered nor reported.
+
+## The merge rule
+
+`models/roster_model.py 7` enumerates every history of up to 7 steps for one member (add, remove, replace, leave, backup, restore, merge), then every
+subset, order and repetition of its entries on two phones, and one exchange between them.
+
+| A phone keeps | Histories that end in a wrong roster |
+|---|---|
+| The entry that arrived last (0.2.0) | 8,956 of 8,990 |
+| The highest version | 2,015 of 6,943: a restored creator that replaces a phone undoes a removal |
+| The highest count of re-additions, then a removal, then the version | 142 of 7,184: a restored creator's removal loses to a re-addition that it forgot |
+| The latest removal or leave, unless an entry names it (chosen) | 0 of 7,184 |
+
+The last rule is close to the model's own definition of a right roster, so its 0 shows only that one register for each member is enough to implement that
+definition in any order. The model has no clock errors, timers or channels. `TeamConvergenceTest` and the fault simulator cover the exchange.
+
+## Other choices
+
+These were decided by argument, without measurements.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Unit of signature | One entry, so one notice each: a team of 30 costs 930 notices, as much as 31 messages to it | A signed batch needs a quarter of that, but must be reassembled, and kept whole to be passed on |
+| Key of the map | The member | The device: a creator that forgot a replacement removes only the old phone |
+| A member's signature | A hash preimage, since phones have only X25519 keys. The creator could forge it, but can remove anyone anyway | A second key pair in every handshake |
+| Comparing rosters | A salted Bloom filter in one notice | Hashes of 16 buckets resend several entries for one difference; a list of hashes needs up to 5 notices |
+| A message for an unknown group | Held, unacknowledged | Refusing it makes ordinary reordering the sender's problem; deferring it blocks the notices behind it in direct delivery |
+| Order | A hybrid logical clock | A Lamport clock files a member who missed 23 messages above them all |
+| A list's exceptions | A copy on the member's channel, which has refusals and re-sends already | Sealing again for the zone lets later members read earlier messages |
+| Connecting two members | A secret from their static keys | A secret from the creator cannot be repeated after a restore, and two teams give one pair two secrets |
+
+The pair handshake has a cost: what is sent before its reply has no forward secrecy against a theft of either static key. Introductions therefore keep their random secret, and
+use it only after a restore or when they are repeated.
+
+## What failed
+
+- The pair chain first counted its addresses. A node that had lost the channel started again at one that its contact had retired, so it now draws them as a recovery does.
+- A restored list owner first waited for members to notice the restore by themselves. One that learned of the list only afterwards never did, and messages waited for a day. It now asks each.
+- Sealing a list's message again after a device was cut off left the old envelopes in the store, where the old device could still fetch them.
+- A notice counted as pending by the confirmed clock, which lags after days without power, so nothing was sent again for three more days.
