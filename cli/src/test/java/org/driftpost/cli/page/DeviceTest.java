@@ -1,5 +1,7 @@
 package org.driftpost.cli.page;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -100,6 +102,21 @@ class DeviceTest extends PageFixture {
     page.open(second);
     page.tapButtons("menu.title", "enrollment.title");
     page.waitForText("#screen .notice", "already used this code");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"carry.yes, false", "carry.no, true"})
+  void carryQuestionStaysUntilItIsAnswered(String answerKey, boolean expectedPrivate)
+      throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    page.open(nurse);
+    page.waitForTexts(".summary .notice button.secondary", "Carry", "Do not carry");
+
+    page.tapButtons(answerKey);
+
+    page.waitForAbsence(".summary .notice");
+    assertThat(nurse.execute(Route.GET_STATUS).at("/settings/private_travel").asBoolean())
+        .isEqualTo(expectedPrivate);
   }
 
   @Test

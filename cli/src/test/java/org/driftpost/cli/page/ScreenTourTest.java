@@ -47,6 +47,9 @@ class ScreenTourTest extends PageFixture {
     page.tapButtons("language.submit");
     page.waitForScript("!window.isBeforeReload");
     page.waitForTexts("#home > .primary", addLabel);
+    checkScreen("carry-question");
+    page.tapButtons("carry.yes");
+    page.waitForAbsence(".summary .notice");
     checkScreen("welcome");
 
     visitDeviceScreens();
