@@ -3,6 +3,8 @@
 **Problem.** Phones must meet with the screen off, in 10-60 s, without an identifier that a relay can follow. No phone was available, so every figure here comes from
 the simulated radio (`BleMeasurement`) or from virtual controllers.
 
+The dial budget, the advertisement's duration and discovery have changed since: see [ble-dialing.md](ble-dialing.md).
+
 ## Choices
 
 | Question | Chosen | Rejected, and why |
