@@ -11,7 +11,7 @@ All figures are from `BleMeasurement`; no phone was available.
 ## History
 
 Expiring entries after 6 minutes leaves the dial budget, which took 16 minutes to refill and which a peer can drain and read. So the table and the budget are erased with
-the phone's own token. `DialPrivacyTest` compares the dials of phones with different histories, and fails when any one of the three resets is removed.
+the phone's own token. `DialPrivacyTest` compares the dials of phones with different histories, and failed when the reset of the table, of the budget or of the resting dial was removed.
 
 ## Idle neighbours
 

@@ -15,7 +15,8 @@
   <string name="join_text">Pida a un colega que abra Menú, Inscripción, Inscribir a un colega. Escanee su código y quédense juntos hasta que su teléfono diga que está inscrito.</string>
   <string name="scan_code">Escanear el código de un colega</string>
   <string name="open_code_file">Abrir el archivo de código de su organización</string>
-  <string name="code_invalid">Ese no es un código de inscripción válido para este teléfono. Pida uno nuevo.</string>
+  <string name="code_invalid">Ese no es un código de inscripción completo para un teléfono. Escanéelo de nuevo o pida otro.</string>
+  <string name="code_expired">Este código tiene más de una hora. Revise la fecha y la hora del teléfono, y pida otro.</string>
   <string name="setup_failed">El teléfono no pudo leer o guardar los datos. Libere espacio y vuelva a intentarlo.</string>
   <string name="enrolled">Este teléfono está inscrito. Ahora borre el archivo de código.</string>
   <string name="restore_title">Restaurar una copia de seguridad</string>

@@ -15,7 +15,8 @@
   <string name="join_text">Ask a colleague to open Menu, Enrollment, Enroll a colleague. Scan their code, and stay together until your phone says that it is enrolled.</string>
   <string name="scan_code">Scan a colleague\'s code</string>
   <string name="open_code_file">Open your organization\'s code file</string>
-  <string name="code_invalid">That is not a valid enrollment code for this phone. Ask for a new one.</string>
+  <string name="code_invalid">That is not a whole enrollment code for a phone. Scan it again, or ask for a new one.</string>
+  <string name="code_expired">This code is more than an hour old. Check the phone\'s date and time, and ask for a new one.</string>
   <string name="setup_failed">The phone could not read or save the data. Free some storage space, and try again.</string>
   <string name="enrolled">This phone is enrolled. Now delete the code file.</string>
   <string name="restore_title">Restore a backup</string>

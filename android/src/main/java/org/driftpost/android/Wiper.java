@@ -21,7 +21,9 @@ public final class Wiper {
       } finally {
         app.getController().detachStore();
       }
-      RelayWifi.trySetSavedNetwork(context, false);
+      if (RelayWifi.isSupported()) {
+        RelayWifi.trySetSavedNetwork(context, false);
+      }
     } catch (IOException e) {
       app.getController().getLog().logWarning("a step of the wipe failed: " + e.getMessage());
     } finally {

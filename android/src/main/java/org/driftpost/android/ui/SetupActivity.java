@@ -57,11 +57,18 @@ public final class SetupActivity extends BaseActivity {
                     requestCode == SCAN_REQUEST
                         ? ScanActivity.getText(data)
                         : PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()))),
-        failure ->
-            showWelcome(
-                failure instanceof MalformedDataException || failure instanceof RefusedException
-                    ? R.string.code_invalid
-                    : R.string.setup_failed));
+        failure -> showWelcome(describeCodeFailure(failure)));
+  }
+
+  private static int describeCodeFailure(Throwable failure) {
+    if (failure instanceof RefusedException refusal) {
+      return refusal.getCode().equals("enrollment_expired")
+          ? R.string.code_expired
+          : R.string.code_invalid;
+    }
+    return failure instanceof MalformedDataException
+        ? R.string.code_invalid
+        : R.string.setup_failed;
   }
 
   private void showWelcome(int errorId) {

@@ -1,5 +1,6 @@
 package org.driftpost.android.ui;
 
+import org.driftpost.host.ble.SimulatedAir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -169,6 +170,25 @@ public class SettingsTest {
     power.setLocationPowerSaveMode(PowerManager.LOCATION_MODE_ALL_DISABLED_WHEN_SCREEN_OFF);
 
     assertThat(listWarningCodes()).contains("battery_saver");
+  }
+
+  @Test
+  public void expiredCodeIsRefusedWithItsCause() throws IOException {
+    File file = phones.newFile();
+    Files.writeString(
+        file.toPath(), phone.getPage().call("POST", "/v1/enrollment-codes").get("uri").asText());
+    phone.killProcess();
+    for (int step = 0; step < 2 * 3_600_000 / SimulatedAir.STEP_MILLIS; step++) {
+      phones.air.advanceStep();
+    }
+    InstalledApp newPhone = phones.addPhone("new");
+    Activity setup = newPhone.openScreen(SetupActivity.class).get();
+
+    Screens.tapButton(setup, R.string.open_code_file);
+    Screens.pickFile(setup, file);
+    newPhone.awaitIdle();
+
+    assertThat(Screens.isTextShown(setup, R.string.code_expired)).isTrue();
   }
 
   @Test

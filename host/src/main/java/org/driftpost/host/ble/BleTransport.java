@@ -39,22 +39,6 @@ public final class BleTransport implements Transport {
   /** A relay's visitor has uploaded by then, and a passing team shares what it has downloaded. */
   private static final long RELAY_TIME_SLICE_MILLIS = 5000;
 
-  /** An active phone dials this often after a burst, which bounds its battery use in a crowd. */
-  static final long DIAL_INTERVAL_MILLIS = 60_000;
-
-  static final int DIAL_BURST_COUNT = 4;
-
-  /** The share of a resting phone's tokens under which it dials one resting peer. */
-  private static final int RESTING_DIAL_PERCENT = 70;
-
-  /** A relay dials one in this many resting tokens: each resting phone about every 15 minutes. */
-  private static final int RELAY_SAMPLE_COUNT = 3;
-
-  /** Below this duty cycle, the node shortens a relay's round in proportion. */
-  private static final double FULL_VISIT_DUTY_CYCLE = 0.02;
-
-  private static final int MAX_VISIT_DIVISOR = 15;
-
   /** Bounds the calls into Android's Bluetooth process, which scan reports would otherwise pace. */
   private static final long RESUME_INTERVAL_MILLIS = 5000;
 
@@ -64,15 +48,11 @@ public final class BleTransport implements Transport {
   private final List<BleSession> sessions = new ArrayList<>();
   private boolean relay;
   private boolean active;
-  private long token;
+  private DialPolicy policy;
   private long tokenEndMillis = Long.MIN_VALUE;
   private long retryMillis = Long.MIN_VALUE;
   private long retryIntervalMillis = RESTART_RETRY_MILLIS;
 
-  /** The time at which the token bucket of dials is full again. */
-  private long bucketFullMillis;
-
-  private boolean restingDialAllowed;
   private long nextResumeMillis;
   private long lastPollMillis;
   private long connectFailureCount;
@@ -83,6 +63,7 @@ public final class BleTransport implements Transport {
     this.radio = radio;
     this.random = random;
     peers = new PeerTable(random);
+    policy = new DialPolicy(radio, 0, random);
   }
 
   /** Returns whether a channel is open or opening, so that the host must stay awake. */
@@ -142,7 +123,7 @@ public final class BleTransport implements Transport {
     if (!radio.isRunning()) {
       return retryMillis;
     }
-    return active && !Advertisement.isActive(token) ? Long.MIN_VALUE : tokenEndMillis;
+    return active && !policy.isActive() ? Long.MIN_VALUE : tokenEndMillis;
   }
 
   private void restartRadio(Node node, long nowMillis) {
@@ -150,13 +131,12 @@ public final class BleTransport implements Transport {
     relay = node.getStatus().role() == Role.RELAY;
     // A daemon has no motion sensor, and only a relay is certain to rest.
     boolean mobileDaemon = continuous && !relay;
-    token = Advertisement.createToken(random.nextLong(), continuous, active || mobileDaemon);
+    long token = Advertisement.createToken(random.nextLong(), continuous, active || mobileDaemon);
     // A daemon's address is permanent, so its table discloses nothing more.
     if (!continuous) {
       peers.clear();
     }
-    bucketFullMillis = nowMillis;
-    restingDialAllowed = random.nextInt(100) < RESTING_DIAL_PERCENT;
+    policy = new DialPolicy(radio, token, random);
     nextResumeMillis = nowMillis + RESUME_INTERVAL_MILLIS;
     // A fixed period would keep a phase that identifies the device.
     int lifetimeMillis =
@@ -236,11 +216,7 @@ public final class BleTransport implements Transport {
     if (sessions.size() >= MAX_CHANNEL_COUNT - 1 && !tryEndOldestSession(nowMillis)) {
       return Long.MAX_VALUE;
     }
-    restingDialAllowed &= isActivePair(peer);
-    bucketFullMillis =
-        Math.min(
-            Math.max(bucketFullMillis, nowMillis) + DIAL_INTERVAL_MILLIS,
-            nowMillis + DIAL_BURST_COUNT * DIAL_INTERVAL_MILLIS);
+    policy.chargeDial(peer, nowMillis);
     try {
       BleChannel channel = radio.connect(peer.startAttempt(nowMillis));
       sessions.add(new BleSession(channel, peer, () -> selectLink(peer), nowMillis));
@@ -251,23 +227,10 @@ public final class BleTransport implements Transport {
     return nowMillis;
   }
 
-  /**
-   * A relay's full stream takes over 30 s. It divides that among the active phones in range, and
-   * sends only the newest blocks to one that rests or has just had them.
-   */
   private LinkProperties selectLink(PeerTable.Entry peer) {
-    if (!relay) {
-      return BleProfile.LINK;
-    }
-    int divisor =
-        peer.isVisited() || !isActivePair(peer)
-            ? MAX_VISIT_DIVISOR
-            : Math.min(MAX_VISIT_DIVISOR, peers.countActivePeers(lastPollMillis));
-    LinkProperties link = BleProfile.LINK;
-    return divisor <= 1
-        ? link
-        : new LinkProperties(
-            link.kind(), link.mtuBytes(), link.bytesPerSecond(), FULL_VISIT_DUTY_CYCLE / divisor);
+    return relay
+        ? policy.selectRelayLink(peer, peers.countActivePeers(lastPollMillis))
+        : BleProfile.LINK;
   }
 
   private PeerTable.@Nullable Entry selectPeer(Node node, long nowMillis) {
@@ -278,25 +241,7 @@ public final class BleTransport implements Transport {
             && node.getStatus().enrollment().state() == EnrollmentStatus.State.PENDING)) {
       return nearest;
     }
-    return peers.selectPeer(peer -> canDial(peer, nowMillis), nowMillis);
-  }
-
-  private boolean canDial(PeerTable.Entry peer, long nowMillis) {
-    if (radio.isAdvertising() && !Advertisement.isInitiator(token, peer.getToken())) {
-      return false;
-    }
-    boolean continuous = radio.isScanningContinuously();
-    if (!isActivePair(peer)) {
-      return !peer.isVisited()
-          && (continuous ? peer.isSampled(RELAY_SAMPLE_COUNT) : restingDialAllowed);
-    }
-    // Repeated visits leave half of the bucket to peers that may be passing by.
-    int burstCount = peer.isVisited() ? DIAL_BURST_COUNT / 2 : DIAL_BURST_COUNT;
-    return continuous || bucketFullMillis - nowMillis <= (burstCount - 1) * DIAL_INTERVAL_MILLIS;
-  }
-
-  private boolean isActivePair(PeerTable.Entry peer) {
-    return Advertisement.isActive(token) || Advertisement.isActive(peer.getToken());
+    return peers.selectPeer(peer -> policy.canDial(peer, nowMillis), nowMillis);
   }
 
   private boolean tryEndOldestSession(long nowMillis) {

@@ -1,5 +1,6 @@
 package org.driftpost.host.ble;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -7,9 +8,7 @@ import java.util.function.Consumer;
 final class FrameDecoder {
   static final int MAX_FRAME_BYTES = BleChannel.MAX_WRITE_BYTES - Short.BYTES;
 
-  private int lengthByteCount;
-  private int frameLength;
-  private ByteBuffer frame = ByteBuffer.allocate(0);
+  private final ByteBuffer buffer = ByteBuffer.allocate(BleChannel.MAX_WRITE_BYTES);
 
   static byte[] encodeFrame(byte[] frame, int length) {
     return ByteBuffer.allocate(Short.BYTES + length)
@@ -20,25 +19,15 @@ final class FrameDecoder {
 
   /** Passes each completed frame to {@code consumer}. Returns false at an invalid length. */
   boolean decodeBytes(byte[] bytes, Consumer<byte[]> consumer) {
-    int offset = 0;
-    while (offset < bytes.length) {
-      if (lengthByteCount < Short.BYTES) {
-        frameLength = frameLength << Byte.SIZE | Byte.toUnsignedInt(bytes[offset++]);
-        if (++lengthByteCount == Short.BYTES) {
-          if (frameLength == 0 || frameLength > MAX_FRAME_BYTES) {
-            return false;
-          }
-          frame = ByteBuffer.allocate(frameLength);
-        }
-      } else {
-        int byteCount = Math.min(frame.remaining(), bytes.length - offset);
-        frame.put(bytes, offset, byteCount);
-        offset += byteCount;
-        if (!frame.hasRemaining()) {
-          lengthByteCount = 0;
-          frameLength = 0;
-          consumer.accept(frame.array());
-        }
+    for (byte value : bytes) {
+      int length = buffer.put(value).position() - Short.BYTES;
+      int expectedLength = Short.toUnsignedInt(buffer.getShort(0));
+      if (length == 0 && (expectedLength == 0 || expectedLength > MAX_FRAME_BYTES)) {
+        return false;
+      }
+      if (length == expectedLength) {
+        buffer.clear();
+        consumer.accept(Arrays.copyOfRange(buffer.array(), Short.BYTES, Short.BYTES + length));
       }
     }
     return true;

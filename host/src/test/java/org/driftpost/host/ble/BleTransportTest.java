@@ -214,8 +214,8 @@ class BleTransportTest {
     for (Device device : bed.devices) {
       assertThat((long) device.radio.dialCount)
           .isLessThanOrEqualTo(
-              (long) device.radio.restartCount * BleTransport.DIAL_BURST_COUNT
-                  + elapsedMillis / BleTransport.DIAL_INTERVAL_MILLIS);
+              (long) device.radio.restartCount * DialPolicy.DIAL_BURST_COUNT
+                  + elapsedMillis / DialPolicy.DIAL_INTERVAL_MILLIS);
     }
   }
 

@@ -32,7 +32,7 @@ class DialPrivacyTest {
   @ValueSource(booleans = {true, false})
   void dialsDoNotDependOnHistory(boolean active) throws IOException {
     List<Dial> expected = recordDialsAfterHistory(0, active);
-    assertThat(expected).hasSizeGreaterThan(active ? BleTransport.DIAL_BURST_COUNT : 1);
+    assertThat(expected).hasSizeGreaterThan(active ? DialPolicy.DIAL_BURST_COUNT : 1);
 
     for (int seed = 1; seed <= HISTORY_COUNT; seed++) {
       assertThat(recordDialsAfterHistory(seed, active)).as("seed %d", seed).isEqualTo(expected);
