@@ -1,6 +1,5 @@
 package org.driftpost.android.ui;
 
-import org.driftpost.host.ble.SimulatedAir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.driftpost.android.PhoneRule.getApplication;
 import static org.robolectric.Shadows.shadowOf;
@@ -37,6 +36,7 @@ import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
 import org.driftpost.android.Screens;
 import org.driftpost.android.TestValley;
+import org.driftpost.host.ble.SimulatedAir;
 import org.junit.Before;
 import org.junit.Rule;
 import org.junit.Test;

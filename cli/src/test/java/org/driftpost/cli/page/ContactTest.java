@@ -2,6 +2,9 @@ package org.driftpost.cli.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.host.api.Route;
@@ -236,6 +239,8 @@ class ContactTest extends PageFixture {
     page.tapButtons("blocked.erase_name");
     page.tap("#screen .name", "A former contact");
     assertThat(nurse.getCommands().hasTextOnDisk("Clinic")).isFalse();
+    // A request counts only if it is from a later second than the channel's last packet.
+    nurse.execute(Route.SET_CLOCK, "time", Instant.now().plusSeconds(60).toString());
     page.tapButtons("unblock.submit");
     page.sendText("Hello again");
     nurse.meet(clinic);
@@ -260,5 +265,34 @@ class ContactTest extends PageFixture {
     page.tap("#screen .name", "Sita");
     page.tapButtons("report.submit");
     page.waitForText("#toast", "Sita");
+  }
+
+  @Test
+  void reconnectionFromAnOldBackupNeedsConfirmation() throws Exception {
+    TestPhone nurse = startPhone("Nurse");
+    TestPhone clinic = startContact(nurse, "Clinic");
+    String backup =
+        nurse.execute(Route.SAVE_BACKUP, "passphrase", "cool box").path("file").asText();
+    for (int day = 1; day <= 25; day++) {
+      String time = Instant.now().plus(Duration.ofDays(day)).toString();
+      nurse.execute(Route.SET_CLOCK, "time", time);
+      clinic.execute(Route.SET_CLOCK, "time", time);
+      nurse.send("Clinic", "daily");
+      clinic.deliver(nurse, "daily");
+    }
+    TestPhone restored = restorePhone("Nurse", Path.of(backup), "cool box");
+    restored.execute(
+        Route.SET_CLOCK, "time", Instant.now().plus(Duration.ofDays(25).plusMinutes(1)).toString());
+    restored.execute(Route.REMOVE_CONTACT, "name", "Clinic");
+    restored.execute(Route.UNBLOCK_CONTACT, "name", "Clinic");
+    restored.deliver(clinic, "Hello again");
+
+    page.openChat(clinic, "Nurse");
+    page.waitForText(".notice", "asks for a new one");
+    page.tapButtons("reconnect.submit", "reconnect.submit");
+    page.waitForText(".composer", "");
+    restored.meet(clinic);
+
+    assertThat(clinic.listField(Route.LIST_INBOX, "text")).contains("Hello again");
   }
 }

@@ -1,12 +1,15 @@
 package org.driftpost.cli.page;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.driftpost.core.network.NetworkBuilder;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
 import org.driftpost.host.api.Route;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Travel, enrollment, the clock, settings and the wipe. */
 class DeviceTest extends PageFixture {
@@ -117,6 +120,19 @@ class DeviceTest extends PageFixture {
     page.waitForAbsence(".summary .notice");
     assertThat(nurse.execute(Route.GET_STATUS).at("/settings/private_travel").asBoolean())
         .isEqualTo(expectedPrivate);
+  }
+
+  @Test
+  void newerProtocolVersionAsksForAnUpdate() throws Exception {
+    TestPhone nurse = startEnrolledPhone("Nurse");
+    NetworkFile update =
+        NetworkBuilder.startUpdate(SIGNING_KEY, NETWORK).set(Setting.PROTOCOL_VERSION, 4).build();
+    nurse.run(node -> node.updateNetwork(update));
+
+    page.open(nurse);
+    page.tap(".summary button", "Driftpost needs an update");
+
+    page.waitForText("[data-code=software_outdated]", "Get it from a colleague");
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The page, and the phones of one browser test. Any script error fails the test. */
 abstract class PageFixture {
   private static final long STORAGE_BYTES = 8_000_000;
-  private static final byte[] SIGNING_KEY = new byte[32];
+  static final byte[] SIGNING_KEY = new byte[32];
   private static final Projection PROJECTION = Projection.centerOn(28, 84);
 
   /** Three villages, each in its own zone. */

@@ -83,10 +83,18 @@ class ScreenTourTest extends PageFixture {
   }
 
   private void visitFaultScreens(TestPhone nurse, TestPhone clinic) throws Exception {
-    page.openChat("Juma");
+    nurse.connectTo(startEnrolledPhone("Driver"));
+    nurse.execute(Route.REPLACE_CONTACT, "name", "Driver");
+    page.openChat("Driver");
     page.tap(".chat-title", "");
     visitScreens("report.title");
     leaveScreens(2);
+    nurse.connectTo(startEnrolledPhone("Porter"));
+    nurse.execute(Route.REMOVE_CONTACT, "name", "Porter");
+    page.tapButtons("menu.title", "blocked.title");
+    page.tap("#screen .name", "Porter");
+    checkScreen("unblock");
+    leaveScreens(3);
     clinic.execute(Route.REPLACE_CONTACT, "name", SITA);
     clinic.execute(Route.REPORT_REPLACEMENT, "replaced", SITA, "recipient", "Nurse");
     clinic.meet(nurse);

@@ -1,7 +1,7 @@
 package org.driftpost.host.ble;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Splits a channel's stream into frames, each of which follows its big-endian 16-bit length. */
