@@ -1,5 +1,6 @@
 package org.driftpost.host.ble;
 
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ final class FrameDecoder {
         return false;
       }
       if (length == expectedLength) {
-        buffer.clear();
+        ((Buffer) buffer).clear();
         consumer.accept(Arrays.copyOfRange(buffer.array(), Short.BYTES, Short.BYTES + length));
       }
     }
