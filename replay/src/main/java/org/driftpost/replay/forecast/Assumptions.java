@@ -105,7 +105,7 @@ public record Assumptions(
               row.name(),
               layout.getPositions().get(villages.size()),
               phoneCount,
-              districts[villages.size()]));
+              districts[villages.size()], row.workers()));
     }
     List<MapSpec.MapRoute> routes = new ArrayList<>();
     for (SiteRoute route : layout.connectSites()) {

@@ -78,7 +78,7 @@ class DeliveryRegressionTest {
             .mapToObj(
                 index ->
                     new MapSpec.MapVillage(
-                        "", new Position(4_000 * index + 8_000 * (index / 2), 0), 7, index / 2))
+                        "", new Position(4_000 * index + 8_000 * (index / 2), 0), 7, index / 2, 7))
             .toList();
     List<MapSpec.MapRoute> routes =
         IntStream.range(0, 5)

@@ -28,6 +28,9 @@ public final class MapGenerator {
   /** A hamlet's median distance from its relay, as a share of the distance to the next relay. */
   private static final double HAMLET_SPREAD = 0.3;
 
+  /** Bounds the hamlets of a very large village. */
+  private static final double MIN_SAMPLE_SHARE = 0.02;
+
   private static final int WARM_UP_DAYS = 2;
   private static final int TTL_DAYS = 3;
   private static final int DURATION_DAYS = WARM_UP_DAYS + 1 + TTL_DAYS;
@@ -101,11 +104,10 @@ public final class MapGenerator {
       while (region.districts.size() <= village.area()) {
         region.districts.add(new District(region.districts.size(), null));
       }
-      region.relayVillages.add(
-          region.addVillage(
-              region.districts.get(village.area()),
-              new Point(village.position().xMetres(), village.position().yMetres()),
-              village.phoneCount()));
+      Settlement settlement = region.addVillage(region.districts.get(village.area()),
+              new Point(village.position().xMetres(), village.position().yMetres()), village.phoneCount());
+      settlement.sampleShare = Math.max(MIN_SAMPLE_SHARE, Math.min(1, (double) village.phoneCount() / village.workerCount()));
+      region.relayVillages.add(settlement);
     }
     for (Settlement village : region.villages) {
       double spacingMetres =

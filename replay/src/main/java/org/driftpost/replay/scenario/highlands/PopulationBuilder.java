@@ -63,7 +63,7 @@ final class PopulationBuilder {
   /** The first hamlet is in range of the relay. */
   private void populateVillage(Settlement village, int population) {
     Point center = village.center.point();
-    while (village.hamlets.size() < 2 + population / 35) {
+    while (village.hamlets.size() < 2 + (int) (population / village.sampleShare) / 35) {
       double metres =
           village.hamlets.isEmpty()
               ? 150
@@ -78,8 +78,9 @@ final class PopulationBuilder {
               Venue.VenueType.WORK_SITE, village, Point.sample(random, center, 400, 3_500)));
     }
     while (village.residents.size() < population) {
-      Venue hamlet =
-          random.nextBoolean(0.2) ? village.hamlets.get(0) : random.pickFrom(village.hamlets);
+      int index = random.nextBoolean(0.2) ? 0 : random.nextInt(village.hamlets.size());
+      // A sample fills fewer of the outer hamlets, so that a worker keeps most neighbors.
+      Venue hamlet = village.hamlets.get((int) Math.ceil(index * village.sampleShare));
       addHousehold(hamlet, min(random.nextInt(1, 5), population - village.residents.size()));
     }
     village.market =

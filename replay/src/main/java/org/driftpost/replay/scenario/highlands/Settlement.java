@@ -34,6 +34,9 @@ final class Settlement {
   /** The median distance of a hamlet from the center. */
   double hamletMetres = 1_000;
 
+  /** The share of the village's workers that are simulated. */
+  double sampleShare = 1;
+
   /** -1 without a relay. */
   int relayNode = -1;
 
