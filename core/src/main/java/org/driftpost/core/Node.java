@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
               : "the relay credential is revoked, damaged or from another network");
     }
     node.putRecord(RecordType.RELAY_CREDENTIAL, credential.encode(), "a relay credential");
-    node.setPosition(credential.getPosition());
+    node.setPosition(credential.position());
     node.commit();
   }
 

@@ -12,13 +12,12 @@ import org.driftpost.operator.directory.Provisioner;
 import org.driftpost.operator.directory.RelayEntry;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code driftpost network enroll}. */
 @Command(name = "enroll", description = "Write the enrollment code of a village or a courier.")
-final class NetworkEnrollCommand extends OperatorCommand {
+final class NetworkEnrollCommand extends DirectoryCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "ZONE_OR_RELAY",
@@ -58,10 +57,8 @@ final class NetworkEnrollCommand extends OperatorCommand {
       description = "The courier stays at its home, and has a link to the other gateways.")
   private boolean gateway;
 
-  @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
-
   @Override
-  void execute() throws IOException {
+  void checkUsage() {
     if (Stream.of(villageName != null, all, courierName != null).filter(given -> given).count()
         != 1) {
       throw createUsageError("give one of ZONE_OR_RELAY, --all and --courier");
@@ -75,11 +72,10 @@ final class NetworkEnrollCommand extends OperatorCommand {
     if (output == null && !all) {
       throw createUsageError("--out FILE is required");
     }
-    directoryOptions.runLocked(this::writeCodes);
-    printLine("A code is secret: take it to one device, and then delete every copy.");
   }
 
-  private void writeCodes(NetworkDirectory directory) throws IOException {
+  @Override
+  void execute(NetworkDirectory directory) throws IOException {
     upgradeNetwork(directory);
     Path file = output == null ? directory.getPath().resolve("codes") : output;
     if (courierName != null) {
@@ -91,6 +87,7 @@ final class NetworkEnrollCommand extends OperatorCommand {
           .writeAllCodes(file)
           .forEach((name, path) -> printLine(name + ": " + path));
     }
+    printLine("A code is secret: take it to one device, and then delete every copy.");
   }
 
   private void writeVillageCode(NetworkDirectory directory, RelayEntry village, Path file)

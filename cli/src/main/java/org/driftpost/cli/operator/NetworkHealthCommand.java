@@ -10,11 +10,9 @@ import java.util.List;
 import org.driftpost.cli.node.Converters;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.operator.directory.NetworkDirectory;
-import org.driftpost.operator.health.HealthCollector;
 import org.driftpost.operator.health.HealthTable;
 import org.driftpost.operator.health.RelayHealth;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code driftpost network health}. */
@@ -23,10 +21,8 @@ import picocli.CommandLine.Option;
     description =
         "Print each relay's latest report and write a map. Exit with 1 if a relay needs attention.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class NetworkHealthCommand extends OperatorCommand {
+final class NetworkHealthCommand extends DirectoryCommand {
   private static final String MAP_NAME = "health.html";
-
-  @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
 
   @Option(
       names = "--silent-after",
@@ -40,12 +36,8 @@ final class NetworkHealthCommand extends OperatorCommand {
   private boolean json;
 
   @Override
-  void execute() throws IOException {
-    directoryOptions.runLocked(this::reportHealth);
-  }
-
-  private void reportHealth(NetworkDirectory directory) throws IOException {
-    List<RelayHealth> relays = HealthCollector.assessRelays(directory, silenceThreshold);
+  void execute(NetworkDirectory directory) throws IOException {
+    List<RelayHealth> relays = RelayHealth.assessRelays(directory, silenceThreshold);
     HealthTable table = new HealthTable(relays, directory.getState().network());
     Path mapFile = directory.getPath().resolve(MAP_NAME);
     if (json) {

@@ -1,10 +1,8 @@
 package org.driftpost.cli.operator;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.NetworkUpdate;
 import org.driftpost.operator.plan.NameList;
 import org.driftpost.operator.plan.RelaySpreadsheet;
@@ -18,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "update",
     description = "Sign the next network file. It spreads from your node through encounters.")
-final class NetworkUpdateCommand extends OperatorCommand {
+final class NetworkUpdateCommand extends SigningCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "RELAYS.csv",
@@ -26,11 +24,7 @@ final class NetworkUpdateCommand extends OperatorCommand {
           "The whole spreadsheet, with its changes. Default: the relays stay as they are.")
   private @Nullable Path spreadsheet;
 
-  @Mixin private final DirectoryOptions directoryOptions = new DirectoryOptions();
-
   @Mixin private final SettingOptions settings = new SettingOptions();
-
-  @Mixin private final PublishOptions publishOptions = new PublishOptions();
 
   @Option(
       names = "--remove-missing",
@@ -44,21 +38,24 @@ final class NetworkUpdateCommand extends OperatorCommand {
   private boolean rotateKeys;
 
   @Override
-  void execute() throws IOException {
-    publishOptions.checkUsage(this, rotateKeys);
+  void checkUsage() {
+    super.checkUsage();
     if (spreadsheet == null && settings.isEmpty() && !rotateKeys) {
       throw createUsageError("nothing to change: give RELAYS.csv, --set, --design or --rotate-key");
     }
-    directoryOptions.runLocked(this::updateNetwork);
   }
 
-  private void updateNetwork(NetworkDirectory directory) throws IOException {
-    NetworkUpdate update = directory.startUpdate();
+  @Override
+  boolean rotatesKeys() {
+    return rotateKeys;
+  }
+
+  @Override
+  void applyChanges(NetworkUpdate update) {
     settings.applyTo(update.getBuilder());
     if (spreadsheet != null) {
       checkMissingRelays(update.replaceRows(RelaySpreadsheet.readRows(spreadsheet)));
     }
-    publishOptions.publishUpdate(this, directory, update, rotateKeys);
   }
 
   /** A spreadsheet with only the new rows is a likely mistake, and would revoke every relay. */

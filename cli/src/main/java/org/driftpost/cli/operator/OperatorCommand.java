@@ -10,7 +10,6 @@ import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorState;
 import org.driftpost.operator.plan.LayoutChecker;
 import org.driftpost.operator.plan.RelayLayout;
-import org.driftpost.operator.plan.RelayRow;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -48,18 +47,11 @@ abstract class OperatorCommand implements Callable<Integer> {
     exitStatus = ExitCode.SOFTWARE;
   }
 
-  final void upgradeNetwork(NetworkDirectory directory) throws IOException {
-    if (directory.upgradeIfNeeded()) {
-      int serialNumber = directory.getState().network().getSerialNumber();
-      printLine("Signed network file " + serialNumber + ", which adds the zones' keys.");
-    }
-  }
-
   /** Prints what a new file holds, and what in it looks wrong. */
   final void printSummary(OperatorState state) {
     NetworkFile network = state.network();
     RelayLayout layout = state.createLayout();
-    int workerCount = layout.getRows().stream().mapToInt(RelayRow::workers).sum();
+    int workerCount = layout.countWorkers();
     printLine(
         String.format(
             "Network file %s: %s relays, %s zones, %s workers, %s bytes.",

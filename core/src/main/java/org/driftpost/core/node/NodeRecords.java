@@ -41,11 +41,8 @@ public final class NodeRecords {
   static @Nullable Position readRelayPosition(RecordStore records) {
     return SingleRecords.findId(records, RecordType.RELAY_CREDENTIAL) < 0
         ? null
-        : decodeRecord(
-                records,
-                RecordType.RELAY_CREDENTIAL,
-                body -> RelayCredential.decode(body, 0, body.length))
-            .getPosition();
+        : decodeRecord(records, RecordType.RELAY_CREDENTIAL, body -> RelayCredential.decode(body))
+            .position();
   }
 
   private static Role decodeRole(byte[] body) {

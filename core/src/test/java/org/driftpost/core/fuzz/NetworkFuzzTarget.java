@@ -58,7 +58,7 @@ final class NetworkFuzzTarget implements FuzzTarget {
     List<Runnable> decoders =
         List.of(
             () -> queryNetwork(NetworkFile.decode(appendSignature(input))),
-            () -> RelayCredential.decode(input, 0, input.length).isValidIn(network),
+            () -> RelayCredential.decode(input).isValidIn(network),
             () -> EnrollmentCode.parse(encodeCode(input)).toText());
     for (Runnable decoder : decoders) {
       try {

@@ -61,14 +61,9 @@ public final class NetworkDirectory implements Closeable {
             .set(Setting.NIGHT_HOUR_UTC, RelayLayout.getNightHourUtc(projection));
     configurer.accept(builder);
     new RelayLayout(rows, projection).planZones(builder);
-    List<RelayEntry> relays =
-        rows.stream()
-            .map(row -> new RelayEntry(row, -1, RelayEntry.NO_ZONE, Provision.NONE))
-            .toList();
+    List<RelayEntry> relays = rows.stream().map(RelayEntry::create).toList();
     OperatorState state = new OperatorState(signingKey, builder.build(), "", relays, List.of());
-    return new HolderNumbers(state)
-        .assignMissingNumbers()
-        .withOffice(state.getRelay(officeName).name());
+    return state.assignMissingNumbers().withOffice(state.getRelay(officeName).name());
   }
 
   static byte[] generateKey() {

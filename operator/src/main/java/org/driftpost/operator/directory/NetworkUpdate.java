@@ -4,27 +4,28 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.network.KeyHolder;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.operator.directory.RelayEntry.Provision;
-import org.driftpost.operator.plan.RelayLayout;
-import org.driftpost.operator.plan.RelayMatcher;
 import org.driftpost.operator.plan.RelayRow;
+import org.driftpost.operator.plan.ZoneHistory;
 
 /** Collects the changes of the next network file. Nothing is written until it is published. */
 public final class NetworkUpdate {
   private final OperatorState previous;
   private final boolean fromOldBackup;
   private final NetworkBuilder builder;
-  private final HolderNumbers holderNumbers;
+
+  private final Iterator<Integer> holderNumbers;
   private final Instant now = Instant.now();
   private OperatorState state;
 
@@ -40,8 +41,8 @@ public final class NetworkUpdate {
     this.previous = previous;
     this.fromOldBackup = fromOldBackup;
     mapChanged = upgrade;
-    state = new HolderNumbers(previous).assignMissingNumbers();
-    holderNumbers = new HolderNumbers(state);
+    state = previous.assignMissingNumbers();
+    holderNumbers = state.drawHolderNumbers();
     state.relays().forEach(relay -> previousEntries.put(relay.name(), relay));
     builder = NetworkBuilder.startUpdate(previous.signingKey(), previous.network());
   }
@@ -53,30 +54,39 @@ public final class NetworkUpdate {
 
   /** Replaces the spreadsheet. Returns the names of the relays that it lacks, which are removed. */
   public List<String> replaceRows(List<RelayRow> rows) {
-    RelayMatcher matcher = new RelayMatcher(state.listRows(), rows);
-    Map<String, RelayEntry> entriesByOldName = new HashMap<>(previousEntries);
-    Map<String, String> newNames = new HashMap<>();
-    List<RelayEntry> relays = new ArrayList<>();
+    Set<RelayEntry> unmatched = new LinkedHashSet<>(state.relays());
     previousEntries.clear();
-    for (RelayRow row : rows) {
-      RelayRow oldRow = matcher.getPreviousRows().get(row.name());
-      RelayEntry old = oldRow == null ? null : entriesByOldName.get(oldRow.name());
-      if (old == null) {
-        relays.add(
-            new RelayEntry(row, holderNumbers.drawNumber(), RelayEntry.NO_ZONE, Provision.NONE));
-      } else {
-        relays.add(new RelayEntry(row, old.villageHolder(), old.retiredZone(), old.provision()));
-        previousEntries.put(row.name(), old);
-        newNames.put(old.name(), row.name());
-      }
-    }
+    matchRows(rows, unmatched, row -> RelayRow.toNameKey(row.name()));
+    matchRows(rows, unmatched, row -> List.of(row.latitude(), row.longitude()));
+    Map<String, String> newNames = new HashMap<>();
+    previousEntries.forEach((name, old) -> newNames.put(old.name(), name));
     state =
         state
-            .withRelays(relays)
+            .withRelays(rows.stream().map(this::createEntry).toList())
             .withOffice(newNames.getOrDefault(state.office(), rows.get(0).name()))
             .withCouriers(renameStops(newNames));
     rowsReplaced = true;
-    return matcher.getMissingNames();
+    return unmatched.stream().map(RelayEntry::name).toList();
+  }
+
+  /** Gives each row that has no previous entry the one of {@code unmatched} with an equal key. */
+  private void matchRows(
+      List<RelayRow> rows, Set<RelayEntry> unmatched, Function<RelayRow, Object> toKey) {
+    Map<Object, RelayEntry> entriesByKey = new HashMap<>();
+    unmatched.forEach(old -> entriesByKey.put(toKey.apply(old.row()), old));
+    for (RelayRow row : rows) {
+      RelayEntry old = entriesByKey.get(toKey.apply(row));
+      if (!previousEntries.containsKey(row.name()) && unmatched.remove(old)) {
+        previousEntries.put(row.name(), old);
+      }
+    }
+  }
+
+  private RelayEntry createEntry(RelayRow row) {
+    RelayEntry old = previousEntries.get(row.name());
+    return old == null
+        ? RelayEntry.create(row).withVillageHolder(holderNumbers.next())
+        : new RelayEntry(row, old.villageHolder(), old.retiredZone(), old.provision());
   }
 
   /** Omits the stops that {@code newNames} lacks, and a courier that has no other. */
@@ -105,7 +115,7 @@ public final class NetworkUpdate {
   public void revokeCode(String name) {
     Courier courier = previous.findCourier(name).orElse(null);
     if (courier == null) {
-      state = state.withRelay(state.getVillage(name).withVillageHolder(holderNumbers.drawNumber()));
+      state = state.withRelay(state.getVillage(name).withVillageHolder(holderNumbers.next()));
     } else {
       state =
           state.withCouriers(state.couriers().stream().filter(c -> !c.equals(courier)).toList());
@@ -115,9 +125,7 @@ public final class NetworkUpdate {
 
   /** Adds a courier, or changes its route. Each of {@code stops} is a relay name or a zone ID. */
   public void putCourier(String name, List<String> stops, boolean gateway) {
-    String key = RelayRow.toNameKey(name);
-    if (key.isEmpty()
-        || state.relays().stream().anyMatch(r -> RelayRow.toNameKey(r.name()).equals(key))) {
+    if (RelayRow.toNameKey(name).isEmpty() || state.findRelay(name).isPresent()) {
       throw new RefusedException(
           "a courier needs a name that no relay has, but has '" + name + "'");
     }
@@ -128,7 +136,7 @@ public final class NetworkUpdate {
         new Courier(
             name,
             old == null || state.network().isRevoked(old.holderNumber())
-                ? holderNumbers.drawNumber()
+                ? holderNumbers.next()
                 : old.holderNumber(),
             stops.stream().map(stop -> state.getVillage(stop).name()).distinct().toList(),
             gateway));
@@ -144,18 +152,16 @@ public final class NetworkUpdate {
   /** Signs the file. Call it once. */
   public NetworkChange buildChange() {
     addRelays();
-    List<KeyHolder> holders = state.listKeyHolders();
-    Set<Integer> numbers = holders.stream().map(KeyHolder::number).collect(Collectors.toSet());
+    Set<Integer> numbers = state.collectHolderNumbers();
     // The file lists revoked numbers, so that an old backup of this state gives them no keys.
-    previous.listKeyHolders().stream()
-        .map(KeyHolder::number)
+    previous.collectHolderNumbers().stream()
         .filter(number -> number >= 0 && !numbers.contains(number))
         .forEach(builder::revokeCertificate);
-    holders.stream()
+    state.listKeyHolders().stream()
         .filter(holder -> !previous.network().isRevoked(holder.number()))
         .forEach(builder::addKeyHolder);
     state = state.withNetwork(builder.removeExpiredKeyGenerations(now.getEpochSecond()).build());
-    state = state.withRelays(state.relays().stream().map(this::recordRetiredZone).toList());
+    state = state.mapRelays(this::recordRetiredZone);
     return new NetworkChange(previous, state, previousEntries, fromOldBackup);
   }
 
@@ -165,20 +171,11 @@ public final class NetworkUpdate {
     if (!replan && !mapChanged) {
       return;
     }
-    Map<String, Integer> previousZones = new HashMap<>();
-    Map<String, Integer> retiredZones = new HashMap<>();
-    previousEntries.forEach(
-        (name, old) -> {
-          previousZones.put(name, previous.findZone(old));
-          if (isRetired(previous, old.retiredZone())) {
-            retiredZones.put(name, old.retiredZone());
-          }
-        });
-    RelayLayout layout = state.createLayout();
+
     if (replan) {
-      layout.planZones(builder, previousZones, retiredZones);
+      state.createLayout().planZones(builder, this::getHistory);
     } else {
-      layout.keepZones(builder, previous.network().getZoneMap());
+      state.createLayout().keepZones(builder, previous.network().getZoneMap());
     }
     for (Courier courier : state.couriers()) {
       if (courier.gateway()) {
@@ -187,13 +184,22 @@ public final class NetworkUpdate {
     }
   }
 
+  private ZoneHistory getHistory(String name) {
+    RelayEntry old = previousEntries.get(name);
+    if (old == null) {
+      return ZoneHistory.NEW_RELAY;
+    }
+    boolean retired = isRetired(previous, old.retiredZone());
+    return new ZoneHistory(previous.findZone(old), retired ? old.retiredZone() : ZoneHistory.NONE);
+  }
+
   private RelayEntry recordRetiredZone(RelayEntry relay) {
     RelayEntry old = previousEntries.get(relay.name());
     if (old == null || isRetired(state, old.retiredZone())) {
       return relay;
     }
     int oldZone = previous.findZone(old);
-    return relay.withRetiredZone(isRetired(state, oldZone) ? oldZone : RelayEntry.NO_ZONE);
+    return relay.withRetiredZone(isRetired(state, oldZone) ? oldZone : ZoneHistory.NONE);
   }
 
   private static boolean isRetired(OperatorState of, int zone) {

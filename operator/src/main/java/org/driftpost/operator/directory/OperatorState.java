@@ -3,10 +3,17 @@ package org.driftpost.operator.directory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
@@ -60,9 +67,9 @@ public record OperatorState(
         .orElseThrow(() -> new RefusedException("the network has no relay called '" + name + "'"));
   }
 
-  private Optional<RelayEntry> findRelay(String name) {
-    String key = RelayRow.toNameKey(name);
-    return relays.stream().filter(r -> RelayRow.toNameKey(r.name()).equals(key)).findFirst();
+  Optional<RelayEntry> findRelay(String name) {
+
+    return relays.stream().filter(r -> RelayRow.isSameName(r.name(), name)).findFirst();
   }
 
   /** Returns the relay called {@code nameOrZone}, or else the largest village of that zone ID. */
@@ -82,8 +89,8 @@ public record OperatorState(
   }
 
   public Optional<Courier> findCourier(String name) {
-    String key = RelayRow.toNameKey(name);
-    return couriers.stream().filter(c -> RelayRow.toNameKey(c.name()).equals(key)).findFirst();
+
+    return couriers.stream().filter(c -> RelayRow.isSameName(c.name(), name)).findFirst();
   }
 
   public Position getPosition(RelayEntry relay) {
@@ -121,6 +128,27 @@ public record OperatorState(
     return holders;
   }
 
+  Set<Integer> collectHolderNumbers() {
+    return listKeyHolders().stream().map(KeyHolder::number).collect(Collectors.toSet());
+  }
+
+  /** Returns unused random numbers. A counter would repeat after a restore from an old backup. */
+  Iterator<Integer> drawHolderNumbers() {
+    Set<Integer> used = new HashSet<>(collectHolderNumbers());
+    IntStream numbers = new SecureRandom().ints(0, Integer.MAX_VALUE);
+    return numbers.filter(number -> !network.isRevoked(number) && used.add(number)).iterator();
+  }
+
+  /** Returns the state in which each village without a valid holder number has a new one. */
+  OperatorState assignMissingNumbers() {
+    Iterator<Integer> numbers = drawHolderNumbers();
+    return mapRelays(
+        relay ->
+            relay.villageHolder() < 0 || network.isRevoked(relay.villageHolder())
+                ? relay.withVillageHolder(numbers.next())
+                : relay);
+  }
+
   private KeyHolder toVillageHolder(RelayEntry village) {
     return new KeyHolder(
         village.villageHolder(), KeyHolder.Kind.VILLAGE, List.of(getPosition(village)));
@@ -150,8 +178,11 @@ public record OperatorState(
 
   /** Replaces the relay that has the name of {@code changed}. */
   OperatorState withRelay(RelayEntry changed) {
-    return withRelays(
-        relays.stream().map(old -> old.name().equals(changed.name()) ? changed : old).toList());
+    return mapRelays(old -> old.name().equals(changed.name()) ? changed : old);
+  }
+
+  OperatorState mapRelays(UnaryOperator<RelayEntry> mapper) {
+    return withRelays(relays.stream().map(mapper).toList());
   }
 
   OperatorState withCouriers(List<Courier> newCouriers) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,13 +63,14 @@ public final class Provisioner {
       }
     }
     PrivateFiles.createDirectory(outputDirectory);
-    HolderNumbers numbers = new HolderNumbers(directory.getState());
+    OperatorState state = directory.getState();
+    Iterator<Integer> numbers = state.drawHolderNumbers();
     Map<String, RelayEntry> provisioned = new HashMap<>();
     Map<String, Path> files = new LinkedHashMap<>();
     try {
       for (RelayEntry old : relays) {
         RelayEntry relay =
-            old.withProvision(new Provision(numbers.drawNumber(), Instant.now().getEpochSecond()));
+            old.withProvision(new Provision(numbers.next(), Instant.now().getEpochSecond()));
         Path file = outputDirectory.resolve(fileStems.get(relay.name()) + ".bundle");
         writeBundle(relay, file);
         provisioned.put(relay.name(), relay);
@@ -76,12 +78,7 @@ public final class Provisioner {
       }
     } finally {
       // After a failure too: every bundle that exists must be revocable.
-      OperatorState state = directory.getState();
-      directory.saveState(
-          state.withRelays(
-              state.relays().stream()
-                  .map(relay -> provisioned.getOrDefault(relay.name(), relay))
-                  .toList()));
+      directory.saveState(state.mapRelays(relay -> provisioned.getOrDefault(relay.name(), relay)));
     }
     return files;
   }

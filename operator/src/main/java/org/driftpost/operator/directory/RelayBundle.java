@@ -36,7 +36,7 @@ public record RelayBundle(
       Version1Content old = JsonFiles.toRecord(tree, Version1Content.class, source);
       NetworkFile network = NetworkFile.decode(old.networkFile());
       return new RelayBundle(
-          old.name(), network, null, decodeCredential(old.credential()), old.invitation());
+          old.name(), network, null, RelayCredential.decode(old.credential()), old.invitation());
     }
     Content content = JsonFiles.toRecord(tree, Content.class, source);
     EnrollmentCode code = EnrollmentCode.parse(content.enrollmentCode());
@@ -44,7 +44,7 @@ public record RelayBundle(
         content.name(),
         code.getNetwork(),
         code,
-        decodeCredential(content.credential()),
+        RelayCredential.decode(content.credential()),
         content.invitation());
   }
 
@@ -53,9 +53,5 @@ public record RelayBundle(
       throws IOException {
     Content content = new Content(VERSION, name, code.toText(), credential.encode(), invitation);
     PrivateFiles.replaceFile(file, JsonFiles.encodeRecord(content));
-  }
-
-  private static RelayCredential decodeCredential(byte[] bytes) {
-    return RelayCredential.decode(bytes, 0, bytes.length);
   }
 }

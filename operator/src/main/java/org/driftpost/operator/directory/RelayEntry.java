@@ -1,6 +1,7 @@
 package org.driftpost.operator.directory;
 
 import org.driftpost.operator.plan.RelayRow;
+import org.driftpost.operator.plan.ZoneHistory;
 
 /**
  * A row of the spreadsheet, and what the operator has issued for its village and its relay.
@@ -9,7 +10,6 @@ import org.driftpost.operator.plan.RelayRow;
  * @param retiredZone the relay's zone before a merge, whose ID a split revives; or -1
  */
 public record RelayEntry(RelayRow row, int villageHolder, int retiredZone, Provision provision) {
-  static final int NO_ZONE = -1;
 
   /** The valid certificate of a relay. Its number is also the relay's holder number. */
   public record Provision(int certificateNumber, long issuedSeconds) {
@@ -21,6 +21,11 @@ public record RelayEntry(RelayRow row, int villageHolder, int retiredZone, Provi
     public String toContactName() {
       return "box " + certificateNumber;
     }
+  }
+
+  /** Returns the entry of a new row, whose village has no holder number yet. */
+  static RelayEntry create(RelayRow row) {
+    return new RelayEntry(row, -1, ZoneHistory.NONE, Provision.NONE);
   }
 
   public String name() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.crypto.Ed25519;
@@ -93,16 +94,11 @@ final class StateFile {
 
   /** The office and the villages' holder numbers are left for the first update to assign. */
   private static Content migrateContent(Version1Content old) {
-    List<RelayEntry> relays =
-        old.boxes().stream()
-            .map(
-                row ->
-                    new RelayEntry(
-                        row,
-                        -1,
-                        RelayEntry.NO_ZONE,
-                        old.provisions().getOrDefault(row.name(), Provision.NONE)))
-            .toList();
+    List<RelayEntry> relays = new ArrayList<>();
+    for (RelayRow row : old.boxes()) {
+      Provision provision = old.provisions().getOrDefault(row.name(), Provision.NONE);
+      relays.add(RelayEntry.create(row).withProvision(provision));
+    }
     return new Content(VERSION, old.signingKey(), old.networkFile(), "", relays, List.of());
   }
 

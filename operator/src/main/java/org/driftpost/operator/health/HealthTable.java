@@ -55,14 +55,10 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
 
   /** Returns how many relays are in each state, and how many run each release. */
   public String formatTotals() {
-    String states = formatCounts(relays.stream().map(relay -> relay.state().getLabel()), " ");
+    String states = formatCounts(relays.stream().map(relay -> relay.state().getLabel()));
+    Stream<DatedReport> reports = relays.stream().map(RelayHealth::latest).filter(Objects::nonNull);
     String versions =
-        formatCounts(
-            relays.stream()
-                .map(RelayHealth::latest)
-                .filter(Objects::nonNull)
-                .map(latest -> latest.report().getFigure(HealthReport.VERSION)),
-            " on ");
+        formatCounts(reports.map(last -> "on " + last.report().getFigure(HealthReport.VERSION)));
     return states
         + ". The current network file is "
         + network.getSerialNumber()
@@ -104,12 +100,12 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
     return rows;
   }
 
-  private static String formatCounts(Stream<String> values, String separator) {
+  private static String formatCounts(Stream<String> values) {
     return values
         .collect(Collectors.groupingBy(value -> value, TreeMap::new, Collectors.counting()))
         .entrySet()
         .stream()
-        .map(total -> total.getValue() + separator + total.getKey())
+        .map(total -> total.getValue() + " " + total.getKey())
         .collect(Collectors.joining(", "));
   }
 }

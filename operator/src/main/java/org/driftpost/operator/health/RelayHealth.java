@@ -1,12 +1,23 @@
 package org.driftpost.operator.health;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Route;
 import org.driftpost.host.health.HealthReport;
+import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.RelayEntry;
+import org.driftpost.operator.health.RelayHealth.DatedReport;
 import org.jspecify.annotations.Nullable;
 
 /** What the operator knows about one relay. */
@@ -32,6 +43,33 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
 
   /** A report, and the time at which the relay wrote it. */
   public record DatedReport(Instant created, HealthReport report) {}
+
+  /** Assesses the reports in the inbox of the operator's node. The worst states come first. */
+  public static List<RelayHealth> assessRelays(
+      NetworkDirectory directory, Duration silenceThreshold) throws IOException {
+    Map<String, DatedReport> latestByContact = new HashMap<>();
+    for (JsonNode message : directory.getNode().execute(Route.LIST_INBOX)) {
+      HealthReport report = HealthReport.parse(message.path("text").asText());
+      if (report != null) {
+        // Reports overtake each other on the way.
+        latestByContact.merge(
+            message.path("from").asText(),
+            new DatedReport(Instant.parse(message.path("created").asText()), report),
+            BinaryOperator.maxBy(Comparator.comparing(DatedReport::created)));
+      }
+    }
+    Instant now =
+        Instant.parse(directory.getNode().execute(Route.GET_STATUS).path("time").asText());
+    return directory.getState().relays().stream()
+        .map(
+            relay ->
+                assess(
+                    relay,
+                    latestByContact.get(relay.provision().toContactName()),
+                    now.minus(silenceThreshold)))
+        .sorted(Comparator.comparing(RelayHealth::state))
+        .toList();
+  }
 
   /** A relay is silent if neither its last report nor its provisioning follows {@code cutoff}. */
   static RelayHealth assess(RelayEntry relay, @Nullable DatedReport latest, Instant cutoff) {
@@ -62,17 +100,14 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
     object.put("reported", latest == null ? null : latest.created().toString());
     ObjectNode figures = object.putObject("figures");
     if (latest != null) {
-      latest
-          .report()
-          .figures()
-          .forEach(
-              (figure, value) -> {
-                if (value.matches("\\d{1,18}") && !figure.equals(HealthReport.VERSION)) {
-                  figures.put(figure, Long.parseLong(value));
-                } else {
-                  figures.put(figure, value);
-                }
-              });
+      for (Map.Entry<String, String> figure : latest.report().figures().entrySet()) {
+        if (figure.getValue().matches("\\d{1,18}")
+            && !figure.getKey().equals(HealthReport.VERSION)) {
+          figures.put(figure.getKey(), Long.parseLong(figure.getValue()));
+        } else {
+          figures.put(figure.getKey(), figure.getValue());
+        }
+      }
     }
     return object;
   }

@@ -45,8 +45,8 @@ public final class ZonePage {
     List<List<String>> rows = new ArrayList<>(List.of(List.of("Village", "Trips a day")));
     for (int relay : checker.findWeakRelays()) {
       String dailyTrips = Long.toString(checker.getDailyTrips(relay));
-      rows.add(List.of(getName(relay), dailyTrips));
-      villages.markVillage(getName(relay), "weak", dailyTrips + " trips a day");
+      rows.add(List.of(layout.getName(relay), dailyTrips));
+      villages.markVillage(layout.getName(relay), "weak", dailyTrips + " trips a day");
     }
     page.addWideSection(
         "Map",
@@ -70,8 +70,8 @@ public final class ZonePage {
             route ->
                 rows.add(
                     List.of(
-                        getName(route.first()),
-                        getName(route.second()),
+                        layout.getName(route.first()),
+                        layout.getName(route.second()),
                         route.dailyTrips() == 0 ? "unknown (added)" : "" + route.dailyTrips(),
                         String.format(Locale.ROOT, "%.0f", layout.getLengthMetres(route) / 1000))));
     if (rows.size() > 1) {
@@ -82,7 +82,9 @@ public final class ZonePage {
   private void addZones() {
     Map<Integer, List<String>> namesByZone = new TreeMap<>();
     for (int relay = 0; relay < layout.getRows().size(); relay++) {
-      namesByZone.computeIfAbsent(findZone(relay), zone -> new ArrayList<>()).add(getName(relay));
+      namesByZone
+          .computeIfAbsent(findZone(relay), zone -> new ArrayList<>())
+          .add(layout.getName(relay));
     }
     List<List<String>> rows =
         new ArrayList<>(
@@ -109,9 +111,5 @@ public final class ZonePage {
 
   private int findZone(int relay) {
     return map.findZone(layout.getPositions().get(relay));
-  }
-
-  private String getName(int relay) {
-    return layout.getRows().get(relay).name();
   }
 }

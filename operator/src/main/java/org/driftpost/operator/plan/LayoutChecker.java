@@ -60,7 +60,7 @@ public final class LayoutChecker {
     List<String> gaps =
         layout.connectSites().stream()
             .filter(route -> route.dailyTrips() == 0 && layout.hasListedRoutes())
-            .map(route -> getName(route.first()) + " - " + getName(route.second()))
+            .map(route -> layout.getName(route.first()) + " - " + layout.getName(route.second()))
             .toList();
     if (!gaps.isEmpty()) {
       warnings.add(
@@ -69,7 +69,7 @@ public final class LayoutChecker {
               + ". List a route, or plan a courier or gateways");
     }
     List<String> weakNames =
-        findWeakRelays().stream().map(i -> getName(i) + " (" + dailyTrips[i] + ")").toList();
+        findWeakRelays().stream().map(i -> layout.getName(i) + " (" + dailyTrips[i] + ")").toList();
     if (!weakNames.isEmpty()) {
       warnings.add(
           "few routes reach these villages (trips a day), so their messages may expire: "
@@ -106,7 +106,7 @@ public final class LayoutChecker {
     for (int index = 0; index < dailyTrips.length; index++) {
       namesByCluster
           .computeIfAbsent(clusters.findRoot(index), root -> new ArrayList<>())
-          .add(getName(index));
+          .add(layout.getName(index));
     }
     List<String> warnings = new ArrayList<>();
     for (SiteRoute route : longRoutes) {
@@ -134,9 +134,5 @@ public final class LayoutChecker {
       }
     }
     return warnings;
-  }
-
-  private String getName(int index) {
-    return layout.getRows().get(index).name();
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.Projection;
@@ -71,6 +72,14 @@ public final class RelayLayout {
     return rows;
   }
 
+  public String getName(int index) {
+    return rows.get(index).name();
+  }
+
+  public int countWorkers() {
+    return rows.stream().mapToInt(RelayRow::workers).sum();
+  }
+
   /** Returns the exact positions, which the network file does not show. */
   public List<Position> getPositions() {
     return positions;
@@ -99,7 +108,7 @@ public final class RelayLayout {
 
   /** Plans the zones of a new network, and adds them to {@code builder}. */
   public void planZones(NetworkBuilder builder) {
-    planZones(builder, Map.of(), Map.of());
+    planZones(builder, name -> ZoneHistory.NEW_RELAY);
   }
 
   /** Adds the relays to {@code builder} in the zones that {@code map} has at their positions. */
@@ -111,27 +120,14 @@ public final class RelayLayout {
   }
 
   private RelaySite toSite(int index) {
-    return new RelaySite(rows.get(index).name(), positions.get(index), rows.get(index).workers());
+    return new RelaySite(getName(index), positions.get(index), rows.get(index).workers());
   }
 
-  /**
-   * Plans the zones of an update. Both maps are keyed by relay name.
-   *
-   * @param previousZones the zone of each relay that is not new
-   * @param retiredZones the retired zone to which a relay belonged before a merge
-   */
-  public void planZones(
-      NetworkBuilder builder,
-      Map<String, Integer> previousZones,
-      Map<String, Integer> retiredZones) {
+  /** Plans the zones of an update. */
+  public void planZones(NetworkBuilder builder, Function<String, ZoneHistory> historyByName) {
     ZonePlanner planner = new ZonePlanner(builder);
     for (int index = 0; index < rows.size(); index++) {
-      RelayRow row = rows.get(index);
-      planner.addRelay(
-          toSite(index),
-          new ZoneHistory(
-              previousZones.getOrDefault(row.name(), ZoneHistory.NONE),
-              retiredZones.getOrDefault(row.name(), ZoneHistory.NONE)));
+      planner.addRelay(toSite(index), historyByName.apply(getName(index)));
     }
     connectSites().forEach(r -> planner.addRoute(r.first(), r.second(), r.dailyTrips()));
     planner.planZones();

@@ -18,6 +18,10 @@ public record RelayRow(
         .toLowerCase(Locale.ROOT);
   }
 
+  public static boolean isSameName(String first, String second) {
+    return toNameKey(first).equals(toNameKey(second));
+  }
+
   public Position project(Projection projection) {
     return projection.toPosition(latitude, longitude);
   }

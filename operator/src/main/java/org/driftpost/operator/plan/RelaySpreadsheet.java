@@ -94,8 +94,8 @@ public final class RelaySpreadsheet {
         name,
         new RelayRow(
             name,
-            readDegrees(table, LATITUDE, Coordinate.LATITUDE),
-            readDegrees(table, LONGITUDE, Coordinate.LONGITUDE),
+            readDegrees(table, LATITUDE, Axis.LATITUDE),
+            readDegrees(table, LONGITUDE, Axis.LONGITUDE),
             table.getInt(WORKERS, 0, NetworkBuilder.MAX_POPULATION),
             new TreeMap<>()));
     table
@@ -119,10 +119,9 @@ public final class RelaySpreadsheet {
     return name;
   }
 
-  private static double readDegrees(TableReader table, int column, Coordinate coordinate) {
-    return coordinate
-        .parseDegrees(table.getText(column))
-        .orElseThrow(() -> table.createError(column, coordinate.describeFormat()));
+  private static double readDegrees(TableReader table, int column, Axis axis) {
+    return axis.parseDegrees(table.getText(column))
+        .orElseThrow(() -> table.createError(column, axis.describeFormat()));
   }
 
   private void addRoutes(Cell cell) {

@@ -2,9 +2,16 @@ package org.driftpost.operator.plan;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.triangulate.DelaunayTriangulationBuilder;
 
 /** Decides which relay sites adjoin. */
 final class SiteGraph {
@@ -42,66 +49,41 @@ final class SiteGraph {
     return getDotProduct(sites.get(route.first()), second, second);
   }
 
-  /** Two sites adjoin unless a third lies in the disc that has them as its diameter. */
+  /**
+   * Two sites adjoin unless a third lies in the disc that has them as its diameter. Only an edge of
+   * the Delaunay triangulation can qualify.
+   */
   private static List<SiteRoute> findGabrielEdges(List<Position> sites) {
-    Position[] positions = sites.toArray(new Position[0]);
     List<SiteRoute> edges = new ArrayList<>();
-    int[] candidates = new int[positions.length];
-    for (int site = 0; site < positions.length; site++) {
-      int candidateCount = 0;
-      for (int other = 0; other < positions.length; other++) {
-        if (positions[other].xMetres() != positions[site].xMetres()
-            || positions[other].yMetres() != positions[site].yMetres()) {
-          candidates[candidateCount++] = other;
-        } else if (other < site) {
-          // The first site at a position stands for all the others there.
-          edges.add(new SiteRoute(other, site, 0));
-          candidateCount = 0;
-          break;
+    Map<Coordinate, Integer> indexes = new HashMap<>();
+    for (int site = 0; site < sites.size(); site++) {
+      Coordinate point = new Coordinate(sites.get(site).xMetres(), sites.get(site).yMetres());
+      Integer first = indexes.putIfAbsent(point, site);
+      if (first != null) {
+        // The first site at a position stands for all the others there.
+        edges.add(new SiteRoute(first, site, 0));
+      }
+    }
+    if (indexes.size() > 1) {
+      DelaunayTriangulationBuilder triangulation = new DelaunayTriangulationBuilder();
+      triangulation.setSites(indexes.keySet());
+      Geometry lines = triangulation.getEdges(new GeometryFactory());
+      for (int line = 0; line < lines.getNumGeometries(); line++) {
+        Coordinate[] points = lines.getGeometryN(line).getCoordinates();
+        int[] ends = Stream.of(points).mapToInt(indexes::get).sorted().toArray();
+        if (isDiscEmpty(sites, sites.get(ends[0]), sites.get(ends[1]))) {
+          edges.add(new SiteRoute(ends[0], ends[1], 0));
         }
       }
-      addEdgesOfSite(positions, site, candidates, candidateCount, edges);
     }
+    edges.sort(Comparator.comparingInt(SiteRoute::first).thenComparingInt(SiteRoute::second));
     return edges;
   }
 
-  /** Each round drops the half-plane behind the nearest candidate, so few rounds are needed. */
-  private static void addEdgesOfSite(
-      Position[] positions, int site, int[] candidates, int candidateCount, List<SiteRoute> edges) {
-    Position origin = positions[site];
-    int remainingCount = candidateCount;
-    while (remainingCount > 0) {
-      int nearest = -1;
-      long nearestDistance = Long.MAX_VALUE;
-      for (int i = 0; i < remainingCount; i++) {
-        long distance = getDotProduct(origin, positions[candidates[i]], positions[candidates[i]]);
-        if (distance < nearestDistance) {
-          nearest = candidates[i];
-          nearestDistance = distance;
-        }
-      }
-      if (site < nearest && isDiscEmpty(positions, origin, positions[nearest])) {
-        edges.add(new SiteRoute(site, nearest, 0));
-      }
-      int keptCount = 0;
-      for (int i = 0; i < remainingCount; i++) {
-        if (getDotProduct(positions[nearest], origin, positions[candidates[i]]) > 0) {
-          candidates[keptCount++] = candidates[i];
-        }
-      }
-      remainingCount = keptCount;
-    }
-  }
-
-  private static boolean isDiscEmpty(Position[] positions, Position first, Position second) {
-    for (Position third : positions) {
-      if (getDotProduct(third, first, second) <= 0
-          && !third.equals(first)
-          && !third.equals(second)) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean isDiscEmpty(List<Position> sites, Position first, Position second) {
+    return sites.stream()
+        .filter(third -> getDotProduct(third, first, second) <= 0)
+        .allMatch(third -> third.equals(first) || third.equals(second));
   }
 
   private static long getDotProduct(Position origin, Position first, Position second) {

@@ -6,7 +6,7 @@ package org.driftpost.operator.plan;
  * @param previousZone its zone in the previous network file
  * @param retiredZone its zone before a merge, whose ID a split revives
  */
-record ZoneHistory(int previousZone, int retiredZone) {
-  static final int NONE = -1;
-  static final ZoneHistory NEW_RELAY = new ZoneHistory(NONE, NONE);
+public record ZoneHistory(int previousZone, int retiredZone) {
+  public static final int NONE = -1;
+  public static final ZoneHistory NEW_RELAY = new ZoneHistory(NONE, NONE);
 }

@@ -1,5 +1,6 @@
 package org.driftpost.operator.plan;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -33,7 +34,9 @@ final class ZoneIds {
     int[] zones = new int[relays.size()];
     Arrays.fill(zones, ZoneHistory.NONE);
     BitSet usedZones = new BitSet();
-    for (Candidate candidate : sortByVotes(votes)) {
+    List<Candidate> candidates = new ArrayList<>(votes.keySet());
+    candidates.sort(Comparator.comparing(votes::get, Comparator.reverseOrder()));
+    for (Candidate candidate : candidates) {
       if (zones[candidate.group()] == ZoneHistory.NONE && !usedZones.get(candidate.zone())) {
         zones[candidate.group()] = candidate.zone();
         usedZones.set(candidate.zone());
@@ -48,13 +51,6 @@ final class ZoneIds {
       zones[relay] = zones[group];
     }
     return zones;
-  }
-
-  private static List<Candidate> sortByVotes(Map<Candidate, Long> votes) {
-    return votes.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   private static BitSet findSplitZones(List<ZoneHistory> histories, SiteGroups groups) {

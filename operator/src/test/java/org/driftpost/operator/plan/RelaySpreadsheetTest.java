@@ -62,13 +62,13 @@ class RelaySpreadsheetTest {
         "-३.३७"
       })
   void coordinateSpellingsAgree(String text) {
-    assertThat(Coordinate.LATITUDE.parseDegrees(text).orElseThrow()).isCloseTo(-3.37, within(1e-9));
+    assertThat(Axis.LATITUDE.parseDegrees(text).orElseThrow()).isCloseTo(-3.37, within(1e-9));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "NaN", "90.1", "3.37 E", "-3.37 S", "3°61'", "3.5 30", "1.234.567"})
   void ambiguousOrInvalidLatitudeIsRefused(String text) {
-    assertThat(Coordinate.LATITUDE.parseDegrees(text)).isEmpty();
+    assertThat(Axis.LATITUDE.parseDegrees(text)).isEmpty();
   }
 
   @ParameterizedTest

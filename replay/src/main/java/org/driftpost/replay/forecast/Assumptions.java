@@ -53,7 +53,7 @@ public record Assumptions(
 
   /** Returns the share of the workers and messages that are simulated. */
   private double computeSampleShare(Deployment deployment) {
-    return Math.min(1, (quick ? 500.0 : 3_000.0) / Math.max(1, deployment.countWorkers()));
+    return Math.min(1, (quick ? 500.0 : 3_000.0) / Math.max(1, deployment.layout().countWorkers()));
   }
 
   /** Most encounters repeat a recent one, and have little to pass under a sampled load. */
@@ -105,7 +105,8 @@ public record Assumptions(
               row.name(),
               layout.getPositions().get(villages.size()),
               phoneCount,
-              districts[villages.size()], row.workers()));
+              districts[villages.size()],
+              row.workers()));
     }
     List<MapSpec.MapRoute> routes = new ArrayList<>();
     for (SiteRoute route : layout.connectSites()) {
@@ -126,7 +127,7 @@ public record Assumptions(
         (int)
             Math.ceil(
                 dailyMessages
-                    * Math.max(1, deployment.countWorkers())
+                    * Math.max(1, deployment.layout().countWorkers())
                     * computeSampleShare(deployment));
     return new MapSpec(
         villages,

@@ -24,8 +24,6 @@ import org.driftpost.replay.scenario.highlands.MapGenerator;
  */
 public record Deployment(
     RelayLayout layout, NetworkFile network, List<Courier> couriers, double courierShare) {
-  /** A scenario's clock is local time, for which this setting's default is right. */
-  private static final String NIGHT_HOUR_SETTING = "night_hour_utc";
 
   public Deployment {
     int villageCount = layout.getRows().size();
@@ -46,10 +44,6 @@ public record Deployment(
         findVillage(layout, stop);
       }
     }
-  }
-
-  int countWorkers() {
-    return layout.getRows().stream().mapToInt(RelayRow::workers).sum();
   }
 
   List<List<Integer>> listCourierStops() {
@@ -73,8 +67,9 @@ public record Deployment(
         ScenarioNetwork.createBuilder()
             .setDesign(network.getDesign())
             .setProjection(network.getProjection());
+    // A scenario's clock is local time, for which the default night hour is right.
     Arrays.stream(Setting.values())
-        .filter(setting -> !setting.getName().equals(NIGHT_HOUR_SETTING))
+        .filter(setting -> setting != Setting.NIGHT_HOUR_UTC)
         .forEach(setting -> builder.set(setting, network.get(setting)));
     layout.planZones(builder);
     listGatewayVillages().forEach(builder::addGateway);
@@ -82,10 +77,8 @@ public record Deployment(
   }
 
   private static int findVillage(RelayLayout layout, String name) {
-    List<RelayRow> rows = layout.getRows();
-    return IntStream.range(0, rows.size())
-        .filter(
-            index -> RelayRow.toNameKey(rows.get(index).name()).equals(RelayRow.toNameKey(name)))
+    return IntStream.range(0, layout.getRows().size())
+        .filter(index -> RelayRow.isSameName(layout.getName(index), name))
         .findFirst()
         .orElseThrow(
             () ->

@@ -104,9 +104,14 @@ public final class MapGenerator {
       while (region.districts.size() <= village.area()) {
         region.districts.add(new District(region.districts.size(), null));
       }
-      Settlement settlement = region.addVillage(region.districts.get(village.area()),
-              new Point(village.position().xMetres(), village.position().yMetres()), village.phoneCount());
-      settlement.sampleShare = Math.max(MIN_SAMPLE_SHARE, Math.min(1, (double) village.phoneCount() / village.workerCount()));
+      Settlement settlement =
+          region.addVillage(
+              region.districts.get(village.area()),
+              new Point(village.position().xMetres(), village.position().yMetres()),
+              village.phoneCount());
+      settlement.sampleShare =
+          Math.max(
+              MIN_SAMPLE_SHARE, Math.min(1, (double) village.phoneCount() / village.workerCount()));
       region.relayVillages.add(settlement);
     }
     for (Settlement village : region.villages) {

@@ -19,9 +19,11 @@ public record MapSpec(
     long relayStorageBytes,
     int minGapSeconds) {
   /**
-   * A village with a relay. {@code phoneCount} is at least {@link MapGenerator#MIN_PHONE_COUNT}, and is a sample of {@code workerCount} if that is larger.
+   * A village with a relay. {@code phoneCount} is at least {@link MapGenerator#MIN_PHONE_COUNT},
+   * and is a sample of {@code workerCount} if that is larger.
    */
-  public record MapVillage(String name, Position position, int phoneCount, int area, int workerCount) {}
+  public record MapVillage(
+      String name, Position position, int phoneCount, int area, int workerCount) {}
 
   /** {@code dailyTrips} counts the phones that pass, in both directions together. */
   public record MapRoute(int first, int second, double dailyTrips) {}

@@ -88,11 +88,13 @@ final class RouteTravelPlanner {
   }
 
   /**
-   * Takes one of the village's workers, or adds a resident without messages: one whom the sample omits, or any once half of the workers travel.
+   * Takes one of the village's workers, or adds a resident without messages: one whom the sample
+   * omits, or any once half of the workers travel.
    */
   private Resident addTraveller(Settlement village, Resident.Occupation occupation) {
-    if ((village.sampleShare < 1 && !random.nextBoolean(village.sampleShare)) || 2 * Resident.filter(village.residents, Resident.Occupation.WORKER).size()
-        <= village.residents.size() * village.sampleShare) {
+    if ((village.sampleShare < 1 && !random.nextBoolean(village.sampleShare))
+        || 2 * Resident.filter(village.residents, Resident.Occupation.WORKER).size()
+            <= village.residents.size() * village.sampleShare) {
       Resident added =
           new PopulationBuilder(region).addHousehold(random.pickFrom(village.hamlets), 1).get(0);
       added.occupation = occupation;

@@ -41,7 +41,8 @@ class MapGeneratorTest {
         IntStream.range(0, 3)
             .mapToObj(
                 index ->
-                    new MapSpec.MapVillage("v\"," + index, new Position(12_000 * index, 0), 30, 0, 30))
+                    new MapSpec.MapVillage(
+                        "v\"," + index, new Position(12_000 * index, 0), 30, 0, 30))
             .toList();
     MapGenerator.generate(
         new MapSpec(

@@ -13,8 +13,8 @@ import org.driftpost.operator.directory.NetworkUpdate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of the commands that sign an update: preview, confirmation and key overlap. */
-final class PublishOptions {
+/** A command that signs an update, with a preview, a confirmation and a key overlap. */
+abstract class SigningCommand extends DirectoryCommand {
   private static final Duration DEFAULT_OVERLAP = Duration.ofDays(14);
 
   @Option(names = "--dry-run", description = "Show the change, and write nothing.")
@@ -30,41 +30,49 @@ final class PublishOptions {
       description = "The longest time until nodes switch to the new keys. Default: 14d.")
   private @Nullable Duration overlap;
 
-  void checkUsage(OperatorCommand command, boolean rotateKeys) {
-    if (overlap != null && !rotateKeys) {
-      throw command.createUsageError("--overlap needs --rotate-key");
+  abstract boolean rotatesKeys();
+
+  abstract void applyChanges(NetworkUpdate update);
+
+  /** Runs once the update is published. */
+  void printOutcome() {}
+
+  @Override
+  void checkUsage() {
+    if (overlap != null && !rotatesKeys()) {
+      throw createUsageError("--overlap needs --rotate-key");
     }
   }
 
-  /** Shows the change, and publishes it once it is confirmed. Returns false for a dry run. */
-  boolean publishUpdate(
-      OperatorCommand command, NetworkDirectory directory, NetworkUpdate update, boolean rotateKeys)
-      throws IOException {
-    if (rotateKeys) {
+  @Override
+  final void execute(NetworkDirectory directory) throws IOException {
+    NetworkUpdate update = directory.startUpdate();
+    applyChanges(update);
+    if (rotatesKeys()) {
       update.rotateKeys(overlap == null ? DEFAULT_OVERLAP : overlap);
     }
     NetworkChange change = update.buildChange();
-    change.listChanges().forEach(command::printLine);
-    command.printSummary(change.next());
-    if (rotateKeys) {
-      command.printLine("Nodes switch keys at " + change.getKeySwitchTime());
+    change.listChanges().forEach(this::printLine);
+    printSummary(change.next());
+    if (rotatesKeys()) {
+      printLine("Nodes switch keys at " + change.getKeySwitchTime());
       if (change.next().network().areKeysDerived()) {
-        command.printWarning(
+        printWarning(
             "this network derives its keys from the network file, so a rotation excludes no device");
       }
     }
     List<String> risks = change.listRisks();
-    risks.forEach(command::printWarning);
+    risks.forEach(this::printWarning);
     if (dryRun) {
-      command.printLine("This was a dry run: nothing was written.");
-      return false;
+      printLine("This was a dry run: nothing was written.");
+      return;
     }
     if (!risks.isEmpty() && !confirmed && !askForConfirmation()) {
       throw new RefusedException("nothing was changed; to confirm this update, give --yes");
     }
     directory.publishChange(change);
-    command.printFiles(directory.getPath());
-    return true;
+    printFiles(directory.getPath());
+    printOutcome();
   }
 
   @SuppressWarnings("SystemConsoleNull") // Java 17 has no Console.isTerminal.

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses decimal degrees, or degrees, minutes and seconds, with a sign or a hemisphere letter. */
-enum Coordinate {
+enum Axis {
   LATITUDE(90, "N", "S"),
   LONGITUDE(180, "E", "W");
 
@@ -30,7 +30,7 @@ enum Coordinate {
   private final String positiveLetter;
   private final String negativeLetter;
 
-  Coordinate(int maxDegrees, String positiveLetter, String negativeLetter) {
+  Axis(int maxDegrees, String positiveLetter, String negativeLetter) {
     this.maxDegrees = maxDegrees;
     this.positiveLetter = positiveLetter;
     this.negativeLetter = negativeLetter;
