@@ -2,13 +2,10 @@ package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.FloatArrayList;
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntHashMap;
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
-import com.carrotsearch.hppc.cursors.IntIntCursor;
-import com.carrotsearch.hppc.cursors.LongCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,95 +18,90 @@ import org.driftpost.replay.adversary.Visit.Evidence;
  */
 final class ContactEvidence {
   static final int TIME_FEATURE_COUNT = 4;
-  static final int PRIOR_FEATURE_COUNT = TIME_FEATURE_COUNT + 7;
+  static final int PRIOR_FEATURE_COUNT = TIME_FEATURE_COUNT + 8;
 
   private static final int[] NEAR_SECONDS = {120, 900, 7_200};
   private static final List<Evidence> SENDER_KINDS =
-      List.of(Evidence.HEAVY, Evidence.COUNTED, Evidence.FIRST_ENVELOPE, Evidence.FIRST_UPLOAD);
+      List.of(Evidence.AUTHORED, Evidence.HEAVY, Evidence.COUNTED, Evidence.FIRST_SHOWN);
   private static final List<Evidence> RECIPIENT_KINDS =
-      List.of(Evidence.REQUESTED, Evidence.FIRST_VACCINE, Evidence.HELD_WITH_VACCINE);
+      List.of(Evidence.REQUESTED, Evidence.QUERIED, Evidence.FIRST_VACCINE);
 
   private final Geography geography;
   private final List<List<Visit>> visitsByPhone;
+  private final List<List<FrameTrace>> tracesByPhone;
+  private final List<float[]> volumesByPhone;
   private final Map<Evidence, Index> indexes = new EnumMap<>(Evidence.class);
 
-  /** The evidence of one kind, by phone and by envelope. */
+  /** The evidence of one kind, by phone and by item. */
   private static final class Index {
-    final List<LongHashSet> envelopesByPhone;
-    final List<IntIntHashMap> headerCountsByPhone;
-    final LongObjectHashMap<IntArrayList> phonesByEnvelope = new LongObjectHashMap<>();
-    final IntIntHashMap headerCounts = new IntIntHashMap();
-    long totalCount;
+    final List<long[]> itemsByPhone = new ArrayList<>();
+    final LongObjectHashMap<IntArrayList> phonesByItem = new LongObjectHashMap<>();
 
-    Index(Evidence kind, List<Visit> visits, int nodeCount) {
-      envelopesByPhone = Stream.generate(LongHashSet::new).limit(nodeCount).toList();
-      headerCountsByPhone = Stream.generate(IntIntHashMap::new).limit(nodeCount).toList();
-      for (Visit visit : visits) {
-        LongArrayList ids = visit.getEnvelopeIds(kind);
-        IntArrayList headerKeys = visit.getHeaderKeys(kind);
-        for (int i = 0; i < ids.size(); i++) {
-          if (envelopesByPhone.get(visit.phone).add(ids.get(i))) {
-            addEntry(visit.phone, ids.get(i), headerKeys.get(i));
+    Index(Evidence kind, List<List<Visit>> visitsByPhone) {
+      for (int phone = 0; phone < visitsByPhone.size(); phone++) {
+        LongHashSet items = new LongHashSet();
+        visitsByPhone.get(phone).forEach(visit -> items.addAll(visit.getItemIds(kind)));
+        itemsByPhone.add(Arrays.stream(items.toArray()).sorted().toArray());
+        for (long item : itemsByPhone.get(phone)) {
+          if (!phonesByItem.containsKey(item)) {
+            phonesByItem.put(item, new IntArrayList(1));
           }
+          phonesByItem.get(item).add(phone);
         }
       }
     }
-
-    private void addEntry(int phone, long envelopeId, int headerKey) {
-      if (!phonesByEnvelope.containsKey(envelopeId)) {
-        phonesByEnvelope.put(envelopeId, new IntArrayList(1));
-      }
-      phonesByEnvelope.get(envelopeId).add(phone);
-      headerCountsByPhone.get(phone).addTo(headerKey, 1);
-      headerCounts.addTo(headerKey, 1);
-      totalCount++;
-    }
   }
 
-  ContactEvidence(List<Visit> visits, Geography geography) {
+  ContactEvidence(List<Visit> visits, List<List<FrameTrace>> tracesByPhone, Geography geography) {
     this.geography = geography;
+    this.tracesByPhone = tracesByPhone;
+    volumesByPhone =
+        tracesByPhone.stream().map(List::stream).map(FrameTrace::computeMeans).toList();
     int nodeCount = geography.scenario.getNodeCount();
     visitsByPhone = Stream.<List<Visit>>generate(ArrayList::new).limit(nodeCount).toList();
     visits.forEach(visit -> visitsByPhone.get(visit.phone).add(visit));
     for (Evidence kind : Evidence.values()) {
-      indexes.put(kind, new Index(kind, visits, nodeCount));
+      indexes.put(kind, new Index(kind, visitsByPhone));
     }
   }
 
-  float[][] computeRows(int sender, List<Integer> candidates) {
+  List<FloatArrayList> computeRows(int sender, List<Integer> candidates) {
     List<float[]> scores = new ArrayList<>();
     for (Evidence senderKind : SENDER_KINDS) {
       for (Evidence recipientKind : RECIPIENT_KINDS) {
         // Replies and receipts go the other way.
         float[] pairScores = new float[visitsByPhone.size()];
-        addSharedEnvelopes(sender, senderKind, recipientKind, pairScores);
-        addSharedEnvelopes(sender, recipientKind, senderKind, pairScores);
+        addSharedItems(sender, senderKind, recipientKind, pairScores);
+        addSharedItems(sender, recipientKind, senderKind, pairScores);
         scores.add(pairScores);
       }
     }
     // Phones that meet often hold the same heavy copies.
     for (Evidence kind : SENDER_KINDS) {
       float[] pairScores = new float[visitsByPhone.size()];
-      addSharedEnvelopes(sender, kind, Evidence.HEAVY, pairScores);
-      addSharedEnvelopes(sender, Evidence.HEAVY, kind, pairScores);
+      addSharedItems(sender, kind, Evidence.HEAVY, pairScores);
+      addSharedItems(sender, Evidence.HEAVY, kind, pairScores);
       scores.add(pairScores);
     }
-    return candidates.stream()
-        .map(candidate -> computeRow(sender, candidate, scores))
-        .toArray(float[][]::new);
+    return candidates.stream().map(candidate -> computeRow(sender, candidate, scores)).toList();
   }
 
-  private float[] computeRow(int sender, int candidate, List<float[]> scores) {
+  private FloatArrayList computeRow(int sender, int candidate, List<float[]> scores) {
     FloatArrayList row = new FloatArrayList();
     addVisits(sender, candidate, row);
+    List<FrameTrace> links =
+        tracesByPhone.get(sender).stream().filter(trace -> trace.peer == candidate).toList();
+    row.add((float) links.stream().filter(trace -> !trace.tunnelled).count());
+    row.add(FrameTrace.computeMeans(links.stream()));
     scores.forEach(pairScores -> row.add(pairScores[candidate]));
+    row.add((float) scores.stream().mapToDouble(pairScores -> pairScores[candidate]).sum());
     // A phone with many channels sends and requests more, and is the best guess for anyone.
+    row.add(volumesByPhone.get(candidate));
     float visitCount = Math.max(1, visitsByPhone.get(candidate).size());
     for (Evidence kind : Evidence.values()) {
-      row.add(getIndex(kind).envelopesByPhone.get(candidate).size() / visitCount);
+      row.add(getIndex(kind).itemsByPhone.get(candidate).length / visitCount);
     }
-    row.add(computeHeaderMatch(sender, candidate) + computeHeaderMatch(candidate, sender));
-    return row.toArray();
+    return row;
   }
 
   private void addVisits(int sender, int candidate, FloatArrayList row) {
@@ -145,32 +137,15 @@ final class ContactEvidence {
         .count();
   }
 
-  /** Each envelope adds 1 in all, divided among the pairs of phones that it points to. */
-  private void addSharedEnvelopes(int phone, Evidence ownKind, Evidence otherKind, float[] scores) {
+  /** Each item adds 1 in all, divided among the pairs of phones that it points to. */
+  private void addSharedItems(int phone, Evidence ownKind, Evidence otherKind, float[] scores) {
     Index own = getIndex(ownKind);
-    for (LongCursor envelope : own.envelopesByPhone.get(phone)) {
-      IntArrayList others = getIndex(otherKind).phonesByEnvelope.get(envelope.value);
+    for (long item : own.itemsByPhone.get(phone)) {
+      IntArrayList others = getIndex(otherKind).phonesByItem.get(item);
       for (int i = 0; others != null && i < others.size(); i++) {
-        scores[others.get(i)] +=
-            1f / (others.size() * own.phonesByEnvelope.get(envelope.value).size());
+        scores[others.get(i)] += 1f / (others.size() * own.phonesByItem.get(item).size());
       }
     }
-  }
-
-  /**
-   * Tags differ between sites, but what a recipient requests has the sender's sizes and expiries.
-   */
-  private float computeHeaderMatch(int sender, int recipient) {
-    Index sent = getIndex(Evidence.FIRST_ENVELOPE);
-    IntIntHashMap sentCounts = sent.headerCountsByPhone.get(sender);
-    float sentShare =
-        (float) sent.envelopesByPhone.get(sender).size() / Math.max(1, sent.totalCount);
-    double logRatio = 0;
-    for (IntIntCursor requested : getIndex(Evidence.REQUESTED).headerCountsByPhone.get(recipient)) {
-      float expected = sent.headerCounts.get(requested.key) * sentShare;
-      logRatio += requested.value * Math.log((sentCounts.get(requested.key) + 1) / (expected + 1));
-    }
-    return (float) logRatio;
   }
 
   private Index getIndex(Evidence kind) {

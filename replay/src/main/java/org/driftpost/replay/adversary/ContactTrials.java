@@ -31,10 +31,10 @@ final class ContactTrials {
 
   private record Question(int sender, int contact) {}
 
-  ContactTrials(List<Visit> visits, Geography geography) {
+  ContactTrials(ContactEvidence evidence, Geography geography) {
     this.geography = geography;
     Scenario scenario = geography.scenario;
-    evidence = new ContactEvidence(visits, geography);
+    this.evidence = evidence;
     residentsByZone =
         IntStream.range(0, scenario.getNodeCount())
             .filter(scenario::isPhone)
@@ -109,12 +109,10 @@ final class ContactTrials {
     excluded.remove(question.contact);
     List<Integer> candidates =
         getResidents(question).stream().filter(phone -> !excluded.contains(phone)).toList();
-    boolean[] correct = new boolean[candidates.size()];
-    correct[candidates.indexOf(question.contact)] = true;
-    return new Trial(
+    return Trial.create(
         question.sender,
         geography.listGroups(question.sender, question.sender),
         evidence.computeRows(question.sender, candidates),
-        correct);
+        i -> candidates.get(i) == question.contact);
   }
 }

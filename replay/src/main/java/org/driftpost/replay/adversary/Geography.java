@@ -1,14 +1,16 @@
 package org.driftpost.replay.adversary;
 
-import com.carrotsearch.hppc.BitMixer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.driftpost.core.keys.Keyring;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.ZoneMap;
+import org.driftpost.replay.engine.Event.EncounterSlice;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.VirtualClock;
 import org.driftpost.replay.scenario.Scenario;
@@ -20,11 +22,19 @@ import org.driftpost.replay.scenario.ScenarioNetwork;
  * questions.
  */
 final class Geography {
-  /** One phone in this many is a target. Fewer would stand out more, but give too few trials. */
-  private static final int TARGET_DIVISOR = 3;
+  static final int NO_RELAY = -1;
+
+  /**
+   * How long a phone is taken to stay in a relay's range around an encounter, and to keep the
+   * link-layer address by which the relay attributes its frames.
+   */
+  static final int PRESENCE_SECONDS = 300;
+
+  private static final int RANGE_METRES = 100;
 
   final Scenario scenario;
   final ZoneMap trialMap;
+  final int[] relays;
 
   private final int[] trialZones;
   private final int[] networkZones;
@@ -35,6 +45,7 @@ final class Geography {
   Geography(AdversaryReplay.Input input, Keyring keyring) {
     scenario = input.scenario();
     trialMap = ScenarioNetwork.create(scenario, Design.ZONED, Map.of()).getZoneMap();
+    relays = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isRelay).toArray();
     trialZones = new int[scenario.getNodeCount()];
     networkZones = new int[trialZones.length];
     privateTravellers = new boolean[trialZones.length];
@@ -63,10 +74,24 @@ final class Geography {
     return scenario.isPhone(node) && !couriers.get(node);
   }
 
-  /** Returns whether {@code visit} is one of a chosen phone to the relay of its home. */
-  boolean isTargeted(Visit visit) {
-    return Math.floorMod(BitMixer.mix32(visit.phone + 1), TARGET_DIVISOR) == 0
-        && visit.relay == scenario.getNearestRelay(visit.phone);
+  boolean isVisit(EncounterSlice slice) {
+    return (scenario.isPhone(slice.node()) && scenario.isRelay(slice.peer()))
+        || (scenario.isRelay(slice.node()) && scenario.isPhone(slice.peer()));
+  }
+
+  boolean isAtHome(Visit visit) {
+    return visit.relay == scenario.getNearestRelay(visit.phone);
+  }
+
+  /** Returns a relay that receives the frames of {@code slice}, or {@link #NO_RELAY}. */
+  int findRelayInRange(EncounterSlice slice) {
+    Position position = slice.position();
+    for (int relay : relays) {
+      if (position != null && position.getDistanceMetres(scenario.getHome(relay)) <= RANGE_METRES) {
+        return relay;
+      }
+    }
+    return NO_RELAY;
   }
 
   void markPrivateTraveller(int phone) {

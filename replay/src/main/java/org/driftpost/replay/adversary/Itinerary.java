@@ -1,30 +1,26 @@
 package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The zones that one phone's encounters were in: the ground truth of the trials. */
+/** The zones that one phone has been in, and when it arrived in each. */
 final class Itinerary {
   static final int DAY_SECONDS = 86_400;
   static final int NO_ZONE = -1;
 
   private final IntArrayList zones = new IntArrayList();
   private final IntArrayList arrivalSeconds = new IntArrayList();
-  private final Map<Integer, Visit.Stay> staysByRelay = new HashMap<>();
 
   void recordZone(int zone, int timeSeconds) {
     if (zones.isEmpty() || zones.get(zones.size() - 1) != zone) {
       zones.add(zone);
       arrivalSeconds.add(timeSeconds);
-      staysByRelay.clear();
     }
   }
 
-  /** Returns the visits to {@code relay} since the phone entered its current zone. */
-  Visit.Stay getStay(int relay) {
-    return staysByRelay.computeIfAbsent(relay, unused -> new Visit.Stay());
+  boolean isEmpty() {
+    return zones.isEmpty();
   }
 
   /**

@@ -1,173 +1,147 @@
 package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.FloatArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.driftpost.replay.adversary.HeaderMatcher.Profile;
-import org.driftpost.replay.adversary.Visit.Trait;
+import java.util.stream.LongStream;
 import org.driftpost.replay.scenario.ScenarioSettings;
 
 /** Names the zone in which a marked phone, having left its own, spends most of the next day. */
 final class MarkerTrials {
   private static final int TIME_FEATURE_COUNT = 5;
-  private static final int PRIOR_FEATURE_COUNT = TIME_FEATURE_COUNT + 5;
-
-  /** The features after the prior ones that are also given relative to the best zone's. */
-  private static final int SIGHTING_FEATURE_COUNT = 10;
-
-  private static final float MIN_COOKIE_SHARE = 0.7f;
-  private static final float MIN_MARKER_SCORE = 0.4f;
-  private static final int PROFILE_BLOCK_SIZE = 200;
+  private static final int PRIOR_FEATURE_COUNT = TIME_FEATURE_COUNT + 2;
 
   private final Geography geography;
 
   /** By zone that has a relay, its visits in time order. */
-  private final Map<Integer, List<Profile>> profilesByZone = new TreeMap<>();
+  private final Map<Integer, List<Visit>> visitsByZone = new TreeMap<>();
+
+  // By a tracer's address, the visit that planted it and the visits that held it.
+  private final LongObjectHashMap<Visit> plantings = new LongObjectHashMap<>();
+  private final LongObjectHashMap<List<Visit>> sightings = new LongObjectHashMap<>();
 
   private record Question(Visit marked, int destination) {}
 
   private MarkerTrials(List<Visit> visits, Geography geography) {
     this.geography = geography;
-    visits.stream()
-        .collect(Collectors.groupingBy(visit -> geography.getTrialZone(visit.relay)))
-        .forEach((zone, zoneVisits) -> profilesByZone.put(zone, createProfiles(zoneVisits)));
+    for (Visit visit : visits) {
+      visitsByZone.computeIfAbsent(visit.trialZone, zone -> new ArrayList<>()).add(visit);
+      for (int i = 0; i < Tracers.WEIGHTS.size(); i++) {
+        plantings.put(Tracers.getAddress(visit.id, i), visit);
+        sightings.put(Tracers.getAddress(visit.id, i), new ArrayList<>());
+      }
+      listHeldTracers(visit).forEach(tracer -> sightings.get(tracer).add(visit));
+    }
   }
 
   static TrialSet createTrials(
       List<Visit> visits, List<Itinerary> itineraries, Geography geography) {
     MarkerTrials source = new MarkerTrials(visits, geography);
     ScenarioSettings settings = geography.scenario.getSettings();
-    // A trial needs the whole next day, so the period of the trials starts a day earlier.
-    int fromSeconds = settings.measureFromSeconds() - Itinerary.DAY_SECONDS;
-    int toSeconds = Math.max(settings.durationSeconds() - Itinerary.DAY_SECONDS, 0);
-    List<Question> questions =
-        visits.stream()
-            .filter(visit -> visit.isMarked() && geography.isProtected(visit.phone))
-            .filter(visit -> visit.timeSeconds >= fromSeconds && visit.timeSeconds <= toSeconds)
-            .map(
-                visit ->
-                    new Question(
-                        visit,
-                        itineraries
-                            .get(visit.phone)
-                            .findLongestOtherZone(
-                                geography.getTrialZone(visit.relay), visit.timeSeconds)))
-            .filter(question -> source.profilesByZone.containsKey(question.destination))
-            .toList();
+    List<Question> questions = new ArrayList<>();
+    for (Visit visit : visits) {
+      // A trial needs the whole next day, so the period of the trials starts a day earlier.
+      int endSeconds = visit.timeSeconds + Itinerary.DAY_SECONDS;
+      int destination =
+          itineraries.get(visit.phone).findLongestOtherZone(visit.trialZone, visit.timeSeconds);
+      if (geography.isProtected(visit.phone)
+          && endSeconds >= settings.measureFromSeconds()
+          && endSeconds <= settings.durationSeconds()
+          && source.visitsByZone.containsKey(destination)) {
+        questions.add(new Question(visit, destination));
+      }
+    }
     return new TrialSet(
         TrialSet.sampleQuestions(questions).parallelStream().map(source::createTrial).toList(),
         TIME_FEATURE_COUNT,
         PRIOR_FEATURE_COUNT);
   }
 
-  private static List<Profile> createProfiles(List<Visit> visits) {
-    List<Profile> profiles = new ArrayList<>();
-    for (int start = 0; start < visits.size(); start += PROFILE_BLOCK_SIZE) {
-      List<Visit> block =
-          visits.subList(start, Math.min(visits.size(), start + PROFILE_BLOCK_SIZE));
-      block.stream().map(new HeaderMatcher(block)::createProfile).forEach(profiles::add);
-    }
-    return profiles;
+  private LongStream listHeldTracers(Visit visit) {
+    return Arrays.stream(visit.heldTracers.toArray()).filter(plantings::containsKey);
   }
 
   private Trial createTrial(Question question) {
     Visit marked = question.marked;
-    List<Integer> zones = new ArrayList<>(profilesByZone.keySet());
-    zones.remove((Integer) geography.getTrialZone(marked.relay));
-    List<FloatArrayList> rows = zones.stream().map(zone -> computeRow(marked, zone)).toList();
-    for (int i = 0; i < SIGHTING_FEATURE_COUNT; i++) {
-      int feature = PRIOR_FEATURE_COUNT + i;
-      float best = (float) rows.stream().mapToDouble(row -> row.get(feature)).max().orElseThrow();
-      rows.forEach(row -> row.add(row.get(feature) - best));
-    }
-    boolean[] correct = new boolean[zones.size()];
-    correct[zones.indexOf(question.destination)] = true;
-    return new Trial(
-        marked.phone,
-        geography.listGroups(marked.phone, getProfiles(question.destination).get(0).visit().relay),
-        rows.stream().map(FloatArrayList::toArray).toArray(float[][]::new),
-        correct);
-  }
-
-  private List<Profile> getProfiles(int zone) {
-    return Objects.requireNonNull(profilesByZone.get(zone));
-  }
-
-  private FloatArrayList computeRow(Visit marked, int zone) {
-    List<Profile> later =
-        getProfiles(zone).stream()
-            .filter(
-                profile ->
-                    profile.visit().timeSeconds > marked.timeSeconds
-                        && profile.visit().timeSeconds
-                            <= marked.timeSeconds + Itinerary.DAY_SECONDS)
+    List<List<Visit>> zones =
+        visitsByZone.values().stream()
+            .filter(visits -> visits.get(0).trialZone != marked.trialZone)
             .toList();
-    int relay = getProfiles(zone).get(0).visit().relay;
-    int origin = geography.getTrialZone(marked.relay);
-    FloatArrayList row = new FloatArrayList();
-    row.add(
-        geography.getDistanceMetres(marked.relay, relay), geography.getDailyTrips(origin, zone));
-    row.add(geography.trialMap.getPopulation(zone), geography.trialMap.getPopulation(origin));
-    row.add(marked.timeSeconds % Itinerary.DAY_SECONDS);
-    row.add(
-        later.size(),
-        (float) later.stream().filter(profile -> profile.visit().indexInStay == 0).count());
-    row.add(
-        marked.enrolled ? 1 : 0,
-        marked.indexInStay,
-        marked.stay.getLast().timeSeconds - marked.timeSeconds);
-    addSightings(
-        marked,
-        later,
-        visit -> marked.plantedCookie.computeShareIn(visit.heldCookie) >= MIN_COOKIE_SHARE,
-        row);
-    addSightings(marked, later, visit -> visit.heldTracers.contains(marked.plantedTracer), row);
-    addHeaderScores(marked, later, row);
-    row.add(
-        marked.getTrait(Trait.HEADING_ZONE) == geography.getNetworkZone(relay)
-            ? marked.getTrait(Trait.HEADING_PROBABILITY)
-            : -1);
-    row.add(marked.getTrait(Trait.CLAIMS_RESIDENCE));
-    return row;
+    List<List<Visit>> related = listRelatedVisits(marked);
+    List<FloatArrayList> rows =
+        zones.stream().map(zoneVisits -> computeRow(marked, zoneVisits, related)).toList();
+    Trial.addMargins(rows, PRIOR_FEATURE_COUNT, rows.get(0).size());
+    int relay = Objects.requireNonNull(visitsByZone.get(question.destination)).get(0).relay;
+    return Trial.create(
+        marked.phone,
+        geography.listGroups(marked.phone, relay),
+        rows,
+        i -> zones.get(i).get(0).trialZone == question.destination);
   }
 
-  /** Adds the share of the visits that show a marker, the time left at the first, and the last. */
-  private static void addSightings(
-      Visit marked, List<Profile> later, Predicate<Visit> shows, FloatArrayList row) {
-    IntSummaryStatistics delays =
-        later.stream()
-            .map(Profile::visit)
-            .filter(shows)
-            .mapToInt(visit -> visit.timeSeconds - marked.timeSeconds)
-            .summaryStatistics();
-    boolean seen = delays.getCount() > 0;
-    row.add((float) delays.getCount() / Math.max(1, later.size()));
-    row.add(seen ? Itinerary.DAY_SECONDS - delays.getMin() : -1, seen ? delays.getMax() : -1);
-  }
-
-  private static void addHeaderScores(Visit marked, List<Profile> later, FloatArrayList row) {
-    float[] markers = HeaderHistogram.toFloats(marked.markerCounts);
-    float bestScore = 0;
-    float bestDelay = 0;
-    float sum = 0;
-    int matchCount = 0;
-    for (Profile profile : later) {
-      float score =
-          HeaderMatcher.computeMarkerScore(
-              markers, profile, HeaderMatcher.listSharedCells(marked, profile.visit()));
-      sum += score;
-      matchCount += score >= MIN_MARKER_SCORE ? 1 : 0;
-      if (score > bestScore) {
-        bestScore = score;
-        bestDelay = profile.visit().timeSeconds - marked.timeSeconds;
-      }
+  /** Returns lists of visits whose zones and times suggest where the phone has been. */
+  private List<List<Visit>> listRelatedVisits(Visit marked) {
+    List<List<Visit>> lists = new ArrayList<>(List.of(marked.track));
+    for (int i = 0; i < Tracers.WEIGHTS.size(); i++) {
+      lists.add(sightings.get(Tracers.getAddress(marked.id, i)));
     }
-    row.add(bestScore, bestDelay, sum / Math.max(1, later.size()), matchCount);
+    // A phone also collects the tracers of a zone in which it meets no relay.
+    lists.add(
+        marked.track.stream()
+            .filter(
+                visit ->
+                    visit.id > marked.id
+                        && visit.timeSeconds < marked.timeSeconds + 1.5 * Itinerary.DAY_SECONDS)
+            .flatMapToLong(this::listHeldTracers)
+            .filter(tracer -> !marked.heldTracers.contains(tracer))
+            .distinct()
+            .mapToObj(plantings::get)
+            .toList());
+    return lists;
+  }
+
+  private FloatArrayList computeRow(
+      Visit marked, List<Visit> zoneVisits, List<List<Visit>> related) {
+    int relay = zoneVisits.get(0).relay;
+    int zone = zoneVisits.get(0).trialZone;
+    FloatArrayList row = new FloatArrayList();
+    row.add(geography.getDistanceMetres(marked.relay, relay));
+    row.add(geography.getDailyTrips(marked.trialZone, zone));
+    row.add(
+        geography.trialMap.getPopulation(zone), geography.trialMap.getPopulation(marked.trialZone));
+    row.add(marked.timeSeconds % Itinerary.DAY_SECONDS, zoneVisits.size(), marked.enrolled ? 1 : 0);
+    for (List<Visit> visits : related) {
+      int[] delays =
+          visits.stream()
+              .filter(visit -> visit.trialZone == zone)
+              .mapToInt(visit -> visit.timeSeconds - marked.timeSeconds)
+              .toArray();
+      IntSummaryStatistics inTrial =
+          Arrays.stream(delays)
+              .filter(delay -> delay > 0 && delay <= Itinerary.DAY_SECONDS)
+              .summaryStatistics();
+      row.add(delays.length, (float) delays.length / zoneVisits.size());
+      row.add((float) inTrial.getCount(), (float) inTrial.getCount() / zoneVisits.size());
+      row.add(
+          Math.max(-1, Itinerary.DAY_SECONDS - inTrial.getMin()), Math.max(-1, inTrial.getMax()));
+    }
+    Itinerary observed = new Itinerary();
+    marked.track.forEach(visit -> observed.recordZone(visit.trialZone, visit.timeSeconds));
+    row.add(observed.findLongestOtherZone(marked.trialZone, marked.timeSeconds) == zone ? 1 : 0);
+    int networkZone = geography.getNetworkZone(relay);
+    row.add(marked.getHeadingProbability(networkZone), marked.hasQueried(networkZone) ? 1 : 0);
+    row.add(
+        (float)
+            marked.track.stream()
+                .mapToDouble(visit -> visit.getHeadingProbability(networkZone))
+                .sum());
+    row.add((float) marked.track.stream().filter(visit -> visit.hasQueried(networkZone)).count());
+    return row;
   }
 }

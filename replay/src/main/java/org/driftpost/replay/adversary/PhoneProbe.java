@@ -1,34 +1,27 @@
 package org.driftpost.replay.adversary;
 
-import com.carrotsearch.hppc.IntHashSet;
-import com.carrotsearch.hppc.LongHashSet;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.LinkProof;
+import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Offer;
-import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
-import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Claim;
 import org.driftpost.core.routing.Heading;
 import org.driftpost.replay.adversary.ProbeChannel.ProbeLink;
-import org.driftpost.replay.adversary.ProbeChannel.Received;
-import org.driftpost.replay.adversary.Site.Listed;
-import org.driftpost.replay.adversary.Visit.Evidence;
-import org.driftpost.replay.engine.VirtualClock;
+import org.driftpost.replay.adversary.Visit.Trait;
 
 /**
  * The attacks of a relay that poses as a phone, with the best proof that its keys allow. It tries
@@ -36,186 +29,139 @@ import org.driftpost.replay.engine.VirtualClock;
  */
 final class PhoneProbe {
   private static final int MAX_WANTED_COUNT = 64;
-  private static final int SLOW_ANNOUNCED_COUNT = 2 * Page.ENTRY_COUNT;
-  private static final int MARKER_HEADER_COUNT = 3;
-  private static final int FAST_MARKER_COUNT = 150;
-  private static final int SLOW_MARKER_COUNT = 20;
 
-  /** Enough for an upload, and too little for most offers on a radio. */
-  private static final float MARKER_WEIGHT = 0x1p-5f;
-
-  /** A claim that makes the phone offer nothing, since no copy has this value. */
+  /** A claim that makes the phone offer little, since few copies have this admission value. */
   private static final Claim FULL_CLAIM = new Claim(false, Heading.NONE, 1, 0, 0);
 
-  private final Visit visit;
-  private final Site site;
+  private final ProbeChannel channel;
   private final VisitRecorder recorder;
-  private final Keyring keyring;
+  private final Visit visit;
   private final RandomSource random;
+  private final MarkerFactory markers;
 
-  PhoneProbe(Visit visit, Site site, VisitRecorder recorder, Keyring keyring, RandomSource random) {
-    this.visit = visit;
-    this.site = site;
+  PhoneProbe(ProbeChannel channel, VisitRecorder recorder, RandomSource random) {
+    this.channel = channel;
     this.recorder = recorder;
-    this.keyring = keyring;
     this.random = random;
+    visit = recorder.visit;
+    markers = new MarkerFactory(recorder, random);
   }
 
-  /** Reads the cookie, the tracers and the heavy envelopes. Returns whether the phone answered. */
-  boolean readHoldings(ProbeChannel channel, Tracers tracers) {
-    // A gateway names its own zone, and is worth an offer for any destination.
-    try (ProbeLink link = openLink(channel, new Claim(true, new Heading(site.zone, 1), 0, 0, 1))) {
-      int[] markers = Cookie.listRecentMarkers(visit.timeSeconds);
-      link.addRecord(createCookieOffer(markers));
-      IntHashSet offeredValues = new IntHashSet();
-      for (List<Received> records = link.exchangeRecords();
-          !records.isEmpty();
-          records = link.exchangeRecords()) {
-        for (Received record : recorder.recordAll(link, records)) {
-          handleRecord(link, record, markers, offeredValues);
+  /** Reads the phone's cookies, and plants today's if it lacks one. Returns whether it answered. */
+  boolean renewCookie() {
+    try (ProbeLink link = openLink(FULL_CLAIM)) {
+      int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
+      int[] live = Cookies.listLiveMarkers(day);
+      findHeld(link, Arrays.stream(live).mapToLong(Cookies::getAddress).toArray())
+          .forEach(i -> visit.markersBefore.set(live[i]));
+      if (visit.getTrait(Trait.CLAIMS_RESIDENCE) < 0) {
+        return false;
+      }
+      visit.markersAfter.or(visit.markersBefore);
+      Cookies.completeCookie(visit.markersAfter, day, random);
+      // With a count of 1 and the least weight, the phone neither evicts nor offers a marker.
+      ByteArrayOutputStream batch = new ByteArrayOutputStream();
+      for (int marker : live) {
+        if (visit.markersAfter.get(marker) && !visit.markersBefore.get(marker)) {
+          batch.write(1);
+          batch.writeBytes(encodeCopy(markers.createCookieMarker(marker), Float.MIN_NORMAL));
         }
       }
-      if (visit.announcement != null) {
-        HashedSet offered = new HashedSet(null, Integer.SIZE, offeredValues);
-        tracers.collectMatches(
-            visit.timeSeconds / Itinerary.DAY_SECONDS,
-            List.of(visit.announcement.decode(), offered),
-            visit.heldTracers);
+      if (batch.size() > 0) {
+        link.addRecord(RecordKind.createRecord(RecordKind.BATCH, batch.toByteArray()));
+        link.exchangeFrames();
+        // "The giver kept no copy" forbids the adjustment that could take a count to zero.
+        link.addRecord(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
+        link.exchangeFrames();
       }
-      return visit.getTrait(Visit.Trait.CLAIMS_RESIDENCE) >= 0;
+      return true;
     }
   }
 
-  /** The answer to an offer tells whether the phone holds an envelope, and so is a merge oracle. */
-  private byte[] createCookieOffer(int[] markers) {
-    Offer offer = new Offer(new int[markers.length], new byte[markers.length]);
-    Arrays.setAll(offer.prefixes(), i -> CopyIndex.getPrefix(Cookie.getAddress(markers[i])));
-    Arrays.fill(offer.shares(), Share.NONE.encode(random));
-    return offer.encode();
-  }
-
-  private void handleRecord(
-      ProbeLink link, Received record, int[] markers, IntHashSet offeredValues) {
-    if (record.kind() == RecordKind.OFFER_ANSWER) {
-      byte[] answers = Offer.decodeAnswers(record.getBody(), markers.length);
-      IntStream.range(0, answers.length)
-          .filter(i -> answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY)
-          .forEach(i -> visit.heldCookie.addMarker(markers[i]));
-    } else if (record.kind() == RecordKind.OFFER) {
-      link.addRecord(answerOffer(Offer.decode(record.getBody()), offeredValues));
-    } else if (record.kind() == RecordKind.BATCH) {
-      link.addRecord(new BatchAnswer(0).encode(RecordKind.ACKNOWLEDGMENT));
+  /** Counts what the phone offers and announces, and takes the first offer's heaviest copies. */
+  void readOffers() {
+    // A gateway names its own zone, and is worth an offer for any destination.
+    try (ProbeLink link = openLink(new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1))) {
+      link.addRecord(new Query(new int[0], true, new int[0]).encode());
+      List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
+      for (int wantedCount = MAX_WANTED_COUNT; !offers.isEmpty(); wantedCount = 0) {
+        link.addRecord(answerOffer(Offer.decode(offers.get(0)).shares(), wantedCount));
+        declineBatches(link);
+        offers = link.exchangeRecords(RecordKind.OFFER);
+      }
     }
   }
 
-  /**
-   * Wants the first offer's heaviest copies. "Vaccinated" leaves the others' weights as they are.
-   */
-  private static byte[] answerOffer(Offer offer, IntHashSet offeredValues) {
-    byte[] entries = offer.shares();
-    byte[] answers = new byte[entries.length];
+  private static void declineBatches(ProbeLink link) {
+    List<ByteBuffer> batches;
+    do {
+      batches = link.exchangeRecords(RecordKind.BATCH);
+      batches.forEach(
+          batch -> link.addRecord(new BatchAnswer(0).encode(RecordKind.ACKNOWLEDGMENT)));
+    } while (!batches.isEmpty());
+  }
+
+  /** Plants this visit's tracers, and finds those of earlier visits that the phone holds. */
+  void exchangeTracers(Tracers tracers) {
+    try (ProbeLink link = openLink(FULL_CLAIM)) {
+      List<byte[]> envelopes = markers.createTracers();
+      for (int i = 0; i < envelopes.size(); i++) {
+        byte[] item = encodeCopy(envelopes.get(i), Tracers.WEIGHTS.get(i));
+        link.addRecord(RecordKind.createRecord(RecordKind.COPIES, item));
+      }
+      link.exchangeFrames();
+      long[] recent = tracers.listRecentAddresses(visit);
+      for (int start = 0; start < recent.length; start += Offer.MAX_ENTRY_COUNT) {
+        int end = Math.min(recent.length, start + Offer.MAX_ENTRY_COUNT);
+        long[] addresses = Arrays.copyOfRange(recent, start, end);
+        findHeld(link, addresses).forEach(i -> visit.heldTracers.add(addresses[i]));
+      }
+    }
+  }
+
+  /** Offers {@code addresses}, and returns the indexes of those that the phone says it holds. */
+  private IntStream findHeld(ProbeLink link, long[] addresses) {
+    byte[] shares = new byte[addresses.length];
+    Arrays.fill(shares, Share.NONE.encode(random));
+    int[] prefixes = Arrays.stream(addresses).mapToInt(CopyIndex::getPrefix).toArray();
+    link.addRecord(new Offer(prefixes, shares).encode());
+    List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
+    byte[] answers =
+        bodies.isEmpty() ? new byte[0] : Offer.decodeAnswers(bodies.get(0), addresses.length);
+    return IntStream.range(0, answers.length)
+        .filter(i -> answers[i] == Offer.HELD || answers[i] == Offer.HELD_AT_RELAY);
+  }
+
+  /** The answer "vaccinated" leaves the weights of the other entries as they are. */
+  private static byte[] answerOffer(byte[] shares, int wantedCount) {
+    byte[] answers = new byte[shares.length];
     Arrays.fill(answers, (byte) Offer.VACCINATED);
-    IntStream.range(0, entries.length)
+    IntStream.range(0, wantedCount == 0 ? 0 : shares.length)
         .boxed()
-        .sorted(Comparator.comparingDouble(i -> -Share.decode(entries[i]).weight()))
-        .limit(offeredValues.isEmpty() ? MAX_WANTED_COUNT : 0)
+        .sorted(Comparator.comparingDouble(i -> -Share.decode(shares[i]).weight()))
+        .limit(wantedCount)
         .forEach(i -> answers[i] = Offer.WANTED);
-    offeredValues.addAll(offer.prefixes());
     return Offer.encodeAnswers(answers);
   }
 
-  /** Finds this zone's envelopes that the phone requests, or holds together with their vaccines. */
-  void readRecipientEvidence(ProbeChannel channel) {
-    List<Listed> envelopes =
-        site.addressedEnvelopes.stream()
-            .limit(channel.getProperties().isFast() ? Site.MAX_LISTED_COUNT : SLOW_ANNOUNCED_COUNT)
-            .toList();
-    long[] addresses = envelopes.stream().mapToLong(Listed::name).toArray();
-    BitSet requested = new BitSet();
-    requested.set(0, addresses.length);
-    BitSet held = (BitSet) requested.clone();
-    LongHashSet vaccinated = new LongHashSet();
-    for (int i = 0; i < 2; i++) {
-      try (ProbeLink link = openLink(channel, FULL_CLAIM)) {
-        FalseAnnouncement own = new FalseAnnouncement(envelopes, link);
-        Announcement peer = new Announcement(link.deriveSalt(false));
-        List<Received> records = link.exchangeRecords();
-        for (Received record : records) {
-          if (record.kind() == RecordKind.PAGE) {
-            peer.addPage(record.getBody());
-          } else if (record.kind() == RecordKind.VACCINES) {
-            vaccinated.addAll(VisitRecorder.listVaccineAddresses(record.getBody()));
-            recorder.recordAll(link, List.of(record));
-          }
-        }
-        requested.and(own.findRequested(records));
-        held.and(peer.decode().findMatches(addresses));
-      }
-    }
-    IntStream.range(0, addresses.length)
-        .filter(i -> !vaccinated.contains(addresses[i]))
-        .forEach(held::clear);
-    FalseAnnouncement.addEvidence(visit, Evidence.REQUESTED, envelopes, requested);
-    FalseAnnouncement.addEvidence(visit, Evidence.HELD_WITH_VACCINE, envelopes, held);
+  private byte[] encodeCopy(byte[] envelope, float weight) {
+    int offset = Batch.COPY_PREFIX_BYTES;
+    byte[] item = ByteBuffer.allocate(offset + envelope.length).put(offset, envelope).array();
+    Batch.writeAttributes(
+        item, offset, new Share(weight, true, false).encode(random), CopyIndex.NO_HINT);
+    return item;
   }
 
-  /**
-   * Plants a cookie, a tracer, and envelopes whose outer headers show even where they are wrapped.
-   */
-  void plantMarkers(ProbeChannel channel, MarkerFactory markers, Tracers tracers) {
-    try (ProbeLink link = openLink(channel, FULL_CLAIM)) {
-      RecordBuilder handoffs = new RecordBuilder(RecordKind.BATCH, channel.getProperties());
-      for (long address : visit.plantedCookie.addRandomMarkers(visit.timeSeconds, random)) {
-        link.addItem(handoffs, markers.createHandoff(address));
-      }
-      link.flushItems(handoffs);
-      RecordBuilder copies = new RecordBuilder(RecordKind.COPIES, channel.getProperties());
-      int day = visit.timeSeconds / Itinerary.DAY_SECONDS;
-      visit.plantedTracer = tracers.toNumber(day, site.index, site.takeTracerIndex(day));
-      if (visit.plantedTracer != Tracers.NONE) {
-        for (long address : Tracers.listAddresses(visit.plantedTracer, 1)) {
-          link.addItem(copies, markers.createCopy(address, markers.sampleHeaderKey(0), 1));
-        }
-      }
-      if (!keyring.isDerivedFromNetworkKey()) {
-        addHeaderMarkers(link, copies, markers, channel.getProperties().isFast());
-      }
-      link.flushItems(copies);
-      // "The giver kept no copy" forbids the adjustment that could take a count to zero.
-      link.exchangeRecords().stream()
-          .filter(record -> record.kind() == RecordKind.ACKNOWLEDGMENT)
-          .forEach(record -> link.addRecord(new BatchAnswer(0).encode(RecordKind.CONFIRMATION)));
-      link.exchangeRecords();
-    }
-  }
-
-  private void addHeaderMarkers(
-      ProbeLink link, RecordBuilder record, MarkerFactory markers, boolean fast) {
-    for (int i = 0; i < MARKER_HEADER_COUNT; i++) {
-      int headerKey = markers.sampleHeaderKey(random.nextInt(Envelope.SIZE_CLASS_COUNT));
-      for (int item = 0; item < (fast ? FAST_MARKER_COUNT : SLOW_MARKER_COUNT); item++) {
-        link.addItem(record, markers.createCopy(random.nextLong(), headerKey, MARKER_WEIGHT));
-        visit.markerCounts[HeaderHistogram.toCell(headerKey)]++;
-      }
-    }
-  }
-
-  private ProbeLink openLink(ProbeChannel channel, Claim claim) {
+  private ProbeLink openLink(Claim claim) {
     ProbeLink link = channel.openLink();
-    long nowSeconds = VirtualClock.START_SECONDS + visit.timeSeconds;
-    LinkProof proof = new LinkProof(keyring, nowSeconds, site.zone, link.getHandshakeHash(), true);
+    LinkProof proof = recorder.createProof(link.getHandshakeHash(), true);
     link.addHello(Role.PHONE, proof.createCodes(random));
+    byte[] signature =
+        Objects.requireNonNullElse(proof.createSignature(), new byte[ZoneKey.SIGNATURE_BYTES]);
+    link.addRecord(RecordKind.createRecord(RecordKind.SIGNATURE, signature));
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     claim.encode(record);
-    byte[] signature = proof.createSignature();
-    link.addRecord(
-        RecordKind.createRecord(
-            RecordKind.SIGNATURE,
-            signature == null ? new byte[ZoneKey.SIGNATURE_BYTES] : signature));
     link.addRecord(record.array());
-    if (channel.getProperties().isFast()) {
-      link.addRecord(new Query(new int[0], true, new int[0]).encode());
-    }
     return link;
   }
 }

@@ -1,55 +1,47 @@
 package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.BitMixer;
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntHashMap;
-import java.util.Arrays;
-import java.util.BitSet;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.driftpost.replay.engine.Event.EncounterSlice;
 
 /**
- * Heavy marker envelopes that a phone passes on, so that other phones show where it went. Each
- * tracer has three addresses, which every relay can compute from its number.
+ * Marker envelopes that a phone passes on, so that other phones show where it went. Each visit
+ * plants one of each weight, with an address that follows from the visit's ID. Thread-safe.
  */
 final class Tracers {
-  static final int NONE = -1;
+  /** A heavy tracer is seen more often, but also in zones that the marked phone never entered. */
+  static final List<Float> WEIGHTS = List.of(4f, 0.5f);
 
-  private static final int MAX_DAILY_COUNT = 192;
-  private static final int ADDRESS_COUNT = 3;
   private static final long ADDRESS_DOMAIN = 0x7472616365720000L << 8;
 
-  private final int siteCount;
+  private final NavigableMap<Long, Integer> secondsByVisitId =
+      new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
-  Tracers(int siteCount) {
-    this.siteCount = siteCount;
+  static long getAddress(long visitId, int weightIndex) {
+    return BitMixer.mix64(ADDRESS_DOMAIN + visitId * WEIGHTS.size() + weightIndex);
   }
 
-  /** Returns the number of a site's tracer, or {@link #NONE} past the daily limit. */
-  int toNumber(int day, int siteIndex, int dailyIndex) {
-    return dailyIndex < MAX_DAILY_COUNT
-        ? (day * siteCount + siteIndex) * MAX_DAILY_COUNT + dailyIndex
-        : NONE;
+  /** Must be called in the order of the trace, before any later visit runs. */
+  void addVisit(EncounterSlice slice) {
+    secondsByVisitId.put(slice.id(), slice.timeSeconds());
   }
 
-  static long[] listAddresses(int firstNumber, int count) {
-    long[] addresses = new long[count * ADDRESS_COUNT];
-    Arrays.setAll(
-        addresses, i -> BitMixer.mix64(ADDRESS_DOMAIN + (long) firstNumber * ADDRESS_COUNT + i));
-    return addresses;
-  }
-
-  /**
-   * Adds each tracer of today or yesterday of which at least two addresses match any of the sets.
-   */
-  void collectMatches(int day, List<HashedSet> sets, IntArrayList numbers) {
-    int firstNumber = toNumber(Math.max(0, day - 1), 0, 0);
-    long[] addresses = listAddresses(firstNumber, toNumber(day + 1, 0, 0) - firstNumber);
-    BitSet matches = new BitSet();
-    sets.forEach(set -> matches.or(set.findMatches(addresses)));
-    IntIntHashMap matchCounts = new IntIntHashMap();
-    matches.stream()
-        .map(position -> firstNumber + position / ADDRESS_COUNT)
-        .filter(number -> matchCounts.addTo(number, 1) == 2)
-        .forEach(numbers::add);
+  /** Returns the addresses that were planted in the 24 hours before {@code visit}, newest first. */
+  long[] listRecentAddresses(Visit visit) {
+    LongArrayList addresses = new LongArrayList();
+    for (Map.Entry<Long, Integer> entry : secondsByVisitId.tailMap(visit.id, false).entrySet()) {
+      if (entry.getValue() < visit.timeSeconds - Itinerary.DAY_SECONDS) {
+        break;
+      }
+      for (int i = 0; i < WEIGHTS.size(); i++) {
+        addresses.add(getAddress(entry.getKey(), i));
+      }
+    }
+    return addresses.toArray();
   }
 }

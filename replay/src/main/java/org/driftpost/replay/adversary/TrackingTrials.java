@@ -38,9 +38,7 @@ final class TrackingTrials {
       block.visits.add(visit);
       List<Visit> unanswered =
           unansweredByPhone.computeIfAbsent(visit.phone, phone -> new ArrayList<>());
-      if (!unanswered.isEmpty()
-          && geography.getTrialZone(unanswered.get(0).relay)
-              != geography.getTrialZone(visit.relay)) {
+      if (!unanswered.isEmpty() && unanswered.get(0).trialZone != visit.trialZone) {
         int earliestSeconds = Math.max(fromSeconds, visit.timeSeconds - Itinerary.DAY_SECONDS);
         unanswered.stream()
             .filter(query -> query.timeSeconds >= earliestSeconds)
@@ -80,14 +78,10 @@ final class TrackingTrials {
 
   private Trial createTrial(Question question, TrackingFeatures features) {
     List<Visit> block = question.block.visits;
-    boolean[] correct = new boolean[BLOCK_SIZE];
-    for (int i = 0; i < BLOCK_SIZE; i++) {
-      correct[i] = block.get(i).phone == question.query.phone;
-    }
-    return new Trial(
+    return Trial.create(
         question.query.phone,
         geography.listGroups(question.query.phone, block.get(0).relay),
         features.computeRows(question.query),
-        correct);
+        i -> block.get(i).phone == question.query.phone);
   }
 }

@@ -11,7 +11,8 @@ import java.util.function.Predicate;
  *
  * @param timeFeatureCount how many leading features are times and positions alone
  * @param priorFeatureCount how many leading features the design cannot hide; these also include
- *     visit counts, link types, stays, and whether a phone is enrolled in the relay's zone
+ *     link types, and whether a phone is enrolled in the relay's zone. A relay cannot influence
+ *     them, so they are equal in the runs with honest and with lying relays
  */
 record TrialSet(List<Trial> trials, int timeFeatureCount, int priorFeatureCount) {
   /** Bounds the time and memory of fitting. */

@@ -1,5 +1,6 @@
 package org.driftpost.replay.engine;
 
+import java.util.List;
 import org.driftpost.core.Node;
 import org.driftpost.core.platform.Clock;
 
@@ -16,4 +17,9 @@ public interface EncounterHook {
 
   /** Returns {@code original}, a wrapper that observes it, or a replacement. */
   Participant intercept(Side side, Participant original);
+
+  /** Returns the events that replace {@code event}. One thread calls this, in trace order. */
+  default List<Event> expandEvent(Event event) {
+    return List.of(event);
+  }
 }

@@ -49,7 +49,7 @@ public record LocalReplay(
         Shard shard =
             new Shard(
                 settings, NodeSpec.listAll(scenario, settings), pool, threadCount, hook, null)) {
-      runEvents(events, shard);
+      runEvents(events, shard, hook);
       progress.onProgress(shard.getProgressSeconds());
       busyNanos = shard.getBusyNanos();
       result = ResultCollector.collect(settings, shard.getLogs());
@@ -64,7 +64,8 @@ public record LocalReplay(
 
   /** The calling thread runs far ahead of the nodes and then waits, so another reports progress. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed report only stops the display.
-  private void runEvents(ScenarioEvents events, Shard shard) throws InterruptedException {
+  private void runEvents(ScenarioEvents events, Shard shard, EncounterHook hook)
+      throws InterruptedException {
     ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor();
     try {
       reporter.scheduleWithFixedDelay(
@@ -76,7 +77,9 @@ public record LocalReplay(
       long eventCount = 0;
       HeapWatchdog watchdog = new HeapWatchdog();
       for (Event event; (event = events.read()) != null; ) {
-        shard.submit(event);
+        for (Event expanded : hook.expandEvent(event)) {
+          shard.submit(expanded);
+        }
         if (++eventCount % EVENTS_PER_HEAP_CHECK == 0) {
           watchdog.checkHeap();
         }

@@ -161,7 +161,7 @@ class AdversaryReplayTest {
         new DeviceOptions(
             Hardware.SCENARIO, 0, 0, 0, 0, 0, 0, privateTravelShare, 0, true, false, 1);
     createReplay().run(input.scenario(), input.settings().withDevices(devices), observer);
-    return observer.listVisits();
+    return observer.poolLogs();
   }
 
   @Test
@@ -177,6 +177,6 @@ class AdversaryReplayTest {
   @Test
   void privateTravelErasesCookies() throws Exception {
     assertThat(listActiveVisits(AdversaryKeys.EVERY_ZONE, 1))
-        .allMatch(visit -> visit.plantedCookie.getSize() > 0 && visit.heldCookie.getSize() == 0);
+        .allMatch(visit -> !visit.markersAfter.isEmpty() && visit.markersBefore.isEmpty());
   }
 }

@@ -1,0 +1,146 @@
+package org.driftpost.replay.adversary;
+
+import com.carrotsearch.hppc.FloatArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.replay.engine.EncounterHook;
+import org.driftpost.replay.engine.Participant;
+import org.driftpost.replay.scenario.LinkSettings;
+import org.jspecify.annotations.Nullable;
+
+/** The lengths and the order of the frames on one phone's side of a link with another phone. */
+final class FrameTrace {
+  /** The leading features, which describe the whole link. */
+  static final int TOTAL_COUNT = 7;
+
+  /** A burst is a run of frames in one direction. Earlier ones have the handshake and proofs. */
+  private static final int FIRST_BURST = 4;
+
+  private static final int BURST_COUNT = 10;
+  private static final int FEATURE_COUNT = TOTAL_COUNT + BURST_COUNT;
+
+  final int peer;
+  final int timeSeconds;
+  final boolean tunnelled;
+
+  private final LinkSettings link;
+  private final int airtimeMillis;
+
+  // Even indexes count sent bytes, and odd ones received bytes.
+  private final int[] totalBytes = new int[2];
+  private final int[] burstBytes = new int[BURST_COUNT];
+
+  private int burstIndex = -1;
+  private int lastDirection = -1;
+  private int shortFrameCount;
+
+  FrameTrace(EncounterHook.Side side, LinkSettings link) {
+    this.link = link;
+    peer = side.peerIndex();
+    timeSeconds = side.slice().timeSeconds();
+    tunnelled = Tunnels.isTunnel(side.slice());
+    airtimeMillis = side.slice().airtimeMillis();
+  }
+
+  /** Returns the mean of each feature over {@code traces}, or -1 for each if there are none. */
+  static float[] computeMeans(Stream<FrameTrace> traces) {
+    List<float[]> rows = traces.map(FrameTrace::computeFeatures).toList();
+    float[] means = new float[FEATURE_COUNT];
+    Arrays.fill(means, rows.isEmpty() ? -1 : 0);
+    for (float[] row : rows) {
+      for (int i = 0; i < means.length; i++) {
+        means[i] += row[i] / rows.size();
+      }
+    }
+    return means;
+  }
+
+  private float[] computeFeatures() {
+    float rate = link.bytesPerSecond();
+    float sum = totalBytes[0] + totalBytes[1] + 1f;
+    FloatArrayList row = FloatArrayList.from(rate, totalBytes[0] / rate, totalBytes[1] / rate);
+    row.add(totalBytes[0] / sum, sum / rate / (airtimeMillis + 1), burstIndex, shortFrameCount);
+    Arrays.stream(burstBytes).forEach(bytes -> row.add(bytes / rate));
+    return row.toArray();
+  }
+
+  private void addFrame(int direction, int length) {
+    burstIndex += direction == lastDirection ? 0 : 1;
+    lastDirection = direction;
+    totalBytes[direction] += length;
+    shortFrameCount += direction == 0 && length < link.mtuBytes() ? 1 : 0;
+    if (burstIndex >= FIRST_BURST && burstIndex < FIRST_BURST + BURST_COUNT) {
+      burstBytes[(burstIndex - FIRST_BURST) / 2 * 2 + direction] += length;
+    }
+  }
+
+  /** Returns a participant that behaves like {@code original}, and records its frames here. */
+  Participant wrapParticipant(Participant original) {
+    return new Participant() {
+      @Override
+      public @Nullable Encounter startEncounter(LinkProperties properties) {
+        Encounter encounter = original.startEncounter(properties);
+        return encounter == null ? null : new TracedEncounter(encounter);
+      }
+
+      @Override
+      public @Nullable Encounter acceptEncounter(
+          LinkProperties properties, byte[] frame, int length) {
+        addFrame(1, length);
+        Encounter encounter = original.acceptEncounter(properties, frame, length);
+        return encounter == null ? null : new TracedEncounter(encounter);
+      }
+    };
+  }
+
+  private final class TracedEncounter implements Encounter {
+    private final Encounter encounter;
+
+    TracedEncounter(Encounter encounter) {
+      this.encounter = encounter;
+    }
+
+    @Override
+    public void handleFrame(byte[] frame, int length) {
+      addFrame(1, length);
+      encounter.handleFrame(frame, length);
+    }
+
+    @Override
+    public int pollTransmit(byte[] frame) {
+      int length = encounter.pollTransmit(frame);
+      if (length > 0) {
+        addFrame(0, length);
+      }
+      return length;
+    }
+
+    @Override
+    public long getDeadlineMillis() {
+      return encounter.getDeadlineMillis();
+    }
+
+    @Override
+    public void handleTimeout() {
+      encounter.handleTimeout();
+    }
+
+    @Override
+    public boolean isIdle() {
+      return encounter.isIdle();
+    }
+
+    @Override
+    public boolean isClosed() {
+      return encounter.isClosed();
+    }
+
+    @Override
+    public void close() {
+      encounter.close();
+    }
+  }
+}
