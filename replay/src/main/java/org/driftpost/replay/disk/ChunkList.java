@@ -1,17 +1,23 @@
 package org.driftpost.replay.disk;
 
 import static org.driftpost.replay.disk.ChunkPool.CHUNK_BYTES;
+import static org.driftpost.replay.disk.MemoryChunks.getSlabOffset;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.nio.ByteBuffer;
 
 /** A growing sequence of bytes in the chunks of a pool. Not thread-safe. */
 final class ChunkList {
-  private final ChunkPool pool;
+  private final MemoryChunks memory;
+  private final SpillFile spill;
+  private final long memoryBytes;
   private final IntArrayList chunks = new IntArrayList();
   private int size;
 
   ChunkList(ChunkPool pool) {
-    this.pool = pool;
+    memory = pool.memory;
+    spill = pool.spill;
+    memoryBytes = pool.memoryBytes;
   }
 
   int getSize() {
@@ -22,15 +28,16 @@ final class ChunkList {
     for (int copied = 0; copied < length; ) {
       int chunkOffset = size % CHUNK_BYTES;
       if (chunkOffset == 0) {
-        chunks.add(pool.allocateChunk());
+        chunks.add(memory.allocateChunk());
       }
-      int last = chunks.size() - 1;
+      int chunk = chunks.get(chunks.size() - 1);
       int count = Math.min(length - copied, CHUNK_BYTES - chunkOffset);
-      pool.write(chunks.get(last), chunkOffset, source, offset + copied, count);
+      memory.getSlab(chunk).put(getSlabOffset(chunk) + chunkOffset, source, offset + copied, count);
       copied += count;
       size = Math.addExact(size, count);
-      if (size % CHUNK_BYTES == 0) {
-        chunks.set(last, pool.sealChunk(chunks.get(last)));
+      if (size % CHUNK_BYTES == 0 && memory.getUsedBytes() > memoryBytes) {
+        chunks.set(chunks.size() - 1, ~spill.writeChunk(memory.sliceChunk(chunk)));
+        memory.releaseChunk(chunk);
       }
     }
   }
@@ -41,7 +48,11 @@ final class ChunkList {
       int chunk = chunks.get((position + copied) / CHUNK_BYTES);
       int chunkOffset = (position + copied) % CHUNK_BYTES;
       int count = Math.min(length - copied, CHUNK_BYTES - chunkOffset);
-      pool.read(chunk, chunkOffset, target, copied, count);
+      if (chunk >= 0) {
+        memory.getSlab(chunk).get(getSlabOffset(chunk) + chunkOffset, target, copied, count);
+      } else {
+        spill.read(~chunk, chunkOffset, ByteBuffer.wrap(target).slice(copied, count));
+      }
       copied += count;
     }
   }
@@ -50,10 +61,19 @@ final class ChunkList {
   void truncate(int newSize) {
     size = newSize;
     while (chunks.size() > (size + CHUNK_BYTES - 1) / CHUNK_BYTES) {
-      pool.releaseChunk(chunks.removeLast());
+      int chunk = chunks.removeLast();
+      if (chunk >= 0) {
+        memory.releaseChunk(chunk);
+      } else {
+        spill.releaseSlot(~chunk);
+      }
     }
-    if (size % CHUNK_BYTES != 0) {
-      chunks.add(pool.unsealChunk(chunks.removeLast()));
+    // The next append needs the last chunk in memory.
+    if (size % CHUNK_BYTES != 0 && chunks.get(chunks.size() - 1) < 0) {
+      int chunk = memory.allocateChunk();
+      int slot = ~chunks.set(chunks.size() - 1, chunk);
+      spill.read(slot, 0, memory.sliceChunk(chunk));
+      spill.releaseSlot(slot);
     }
   }
 }

@@ -1,9 +1,6 @@
 package org.driftpost.replay.disk;
 
-import static org.driftpost.replay.disk.MemoryChunks.getSlabOffset;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,12 +16,12 @@ import java.nio.file.StandardOpenOption;
 public final class ChunkPool implements AutoCloseable {
   static final int CHUNK_BYTES = 1 << 12;
 
-  private final long memoryBytes;
+  final long memoryBytes;
+  final MemoryChunks memory;
+  final SpillFile spill;
+  final SharedEnvelopes envelopes;
   private final FileChannel emptyChannel;
   private final FileChannel spillChannel;
-  private final MemoryChunks memory;
-  private final SpillFile spill;
-  private final SharedEnvelopes envelopes;
 
   /** Keeps up to {@code memoryBytes} in memory, and the rest in {@code spillDirectory}. */
   public ChunkPool(long memoryBytes, Path spillDirectory) throws IOException {
@@ -50,69 +47,6 @@ public final class ChunkPool implements AutoCloseable {
     envelopes.clear();
     memory.releaseAll();
     spill.releaseAll();
-  }
-
-  long getMemoryUsedBytes() {
-    return memory.getUsedBytes();
-  }
-
-  long getSpilledBytes() {
-    return spill.getUsedBytes();
-  }
-
-  SharedEnvelopes getEnvelopes() {
-    return envelopes;
-  }
-
-  /** Returns a chunk in memory. */
-  int allocateChunk() {
-    return memory.allocateChunk();
-  }
-
-  /** Declares that {@code chunk} is full, and returns its new number. */
-  int sealChunk(int chunk) {
-    if (memory.getUsedBytes() <= memoryBytes) {
-      return chunk;
-    }
-    int slot = spill.writeChunk(sliceChunk(chunk));
-    memory.releaseChunk(chunk);
-    return ~slot;
-  }
-
-  /** Makes a sealed chunk writable again, and returns its new number. */
-  int unsealChunk(int chunk) {
-    if (chunk >= 0) {
-      return chunk;
-    }
-    int loaded = memory.allocateChunk();
-    spill.read(~chunk, 0, sliceChunk(loaded));
-    spill.releaseSlot(~chunk);
-    return loaded;
-  }
-
-  void releaseChunk(int chunk) {
-    if (chunk >= 0) {
-      memory.releaseChunk(chunk);
-    } else {
-      spill.releaseSlot(~chunk);
-    }
-  }
-
-  /** Writes to a chunk that is not sealed. */
-  void write(int chunk, int chunkOffset, byte[] source, int offset, int length) {
-    memory.getSlab(chunk).put(getSlabOffset(chunk) + chunkOffset, source, offset, length);
-  }
-
-  void read(int chunk, int chunkOffset, byte[] target, int offset, int length) {
-    if (chunk >= 0) {
-      memory.getSlab(chunk).get(getSlabOffset(chunk) + chunkOffset, target, offset, length);
-    } else {
-      spill.read(~chunk, chunkOffset, ByteBuffer.wrap(target).slice(offset, length));
-    }
-  }
-
-  private ByteBuffer sliceChunk(int chunk) {
-    return memory.getSlab(chunk).slice(getSlabOffset(chunk), CHUNK_BYTES);
   }
 
   @Override

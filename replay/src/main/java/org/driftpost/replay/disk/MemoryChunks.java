@@ -24,6 +24,7 @@ final class MemoryChunks {
   private final IntStack freeChunks = new IntStack();
   private volatile ByteBuffer[] slabs = new ByteBuffer[0];
   private volatile long usedBytes;
+  private int chunkCount;
 
   /** Every slab maps the start of {@code emptyFile}, which stays a hole. */
   MemoryChunks(FileChannel emptyFile) {
@@ -35,11 +36,11 @@ final class MemoryChunks {
   }
 
   synchronized int allocateChunk() {
-    if (freeChunks.isEmpty()) {
+    if (freeChunks.isEmpty() && chunkCount == slabs.length * CHUNKS_PER_SLAB) {
       addSlab();
     }
     usedBytes += CHUNK_BYTES;
-    return freeChunks.pop();
+    return freeChunks.isEmpty() ? chunkCount++ : freeChunks.pop();
   }
 
   synchronized void releaseChunk(int chunk) {
@@ -50,9 +51,7 @@ final class MemoryChunks {
   synchronized void releaseAll() {
     usedBytes = 0;
     freeChunks.clear();
-    for (int slab = slabs.length - 1; slab >= 0; slab--) {
-      releaseSlab(slab);
-    }
+    chunkCount = 0;
   }
 
   /** Returns the buffer that holds {@code chunk}. It is shared, so use absolute access only. */
@@ -62,6 +61,10 @@ final class MemoryChunks {
 
   static int getSlabOffset(int chunk) {
     return chunk % CHUNKS_PER_SLAB * CHUNK_BYTES;
+  }
+
+  ByteBuffer sliceChunk(int chunk) {
+    return getSlab(chunk).slice(getSlabOffset(chunk), CHUNK_BYTES);
   }
 
   private void addSlab() {
@@ -76,12 +79,5 @@ final class MemoryChunks {
           "cannot allocate memory for the simulated disks; lower --memory: " + e.getMessage(), e);
     }
     slabs = grown;
-    releaseSlab(grown.length - 1);
-  }
-
-  private void releaseSlab(int slab) {
-    for (int index = CHUNKS_PER_SLAB - 1; index >= 0; index--) {
-      freeChunks.push(slab * CHUNKS_PER_SLAB + index);
-    }
   }
 }

@@ -52,12 +52,9 @@ public final class SimulatedDisk implements Storage {
 
   @Override
   public void append(String name, byte[] source, int offset, int length) {
-    SimulatedFile file = files.get(name);
-    if (file == null) {
-      file = new SimulatedFile(pool, name);
-      files.put(name, file);
-    }
-    file.append(source, offset, length);
+    files
+        .computeIfAbsent(name, unused -> new SimulatedFile(pool, name))
+        .append(source, offset, length);
     usedBytes += length;
     peakBytes = Math.max(peakBytes, usedBytes);
   }

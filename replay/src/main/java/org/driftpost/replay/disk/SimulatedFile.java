@@ -37,7 +37,7 @@ final class SimulatedFile {
   SimulatedFile(ChunkPool pool, String name) {
     cacheFile = name.startsWith(SharedStorage.CACHE_PREFIX) && name.endsWith(".log");
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
-    envelopes = pool.getEnvelopes();
+    envelopes = pool.envelopes;
     tokens = new ChunkList(pool);
   }
 

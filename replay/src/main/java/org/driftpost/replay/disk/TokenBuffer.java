@@ -108,13 +108,9 @@ final class TokenBuffer {
       System.arraycopy(bytes, nextOffset - literalLength + start, target, offset, literalCount);
     }
     if (end > literalLength) {
-      envelopes.read(
-          reference,
-          sizeClass,
-          start + literalCount - literalLength,
-          target,
-          offset + literalCount,
-          end - start - literalCount);
+      int position = start + literalCount - literalLength;
+      int length = end - start - literalCount;
+      envelopes.read(reference, sizeClass, position, target, offset + literalCount, length);
     }
   }
 

@@ -11,10 +11,7 @@ import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 
-/**
- * P4: two announcements, offers or inventories of one identity, its clones included, share only
- * what chance gives.
- */
+/** P4: two announcements or queries of one identity, or its clones, share what chance gives. */
 final class AnnouncementChecker implements Device.Observer {
   /** Per compared pair. A million runs compare under a billion pairs. */
   private static final double FALSE_ALARM_PROBABILITY = 1e-13;
@@ -61,8 +58,7 @@ final class AnnouncementChecker implements Device.Observer {
         }
       }
       if (probability < FALSE_ALARM_PROBABILITY) {
-        throw new Violation(
-            "P4", "two lists of " + deviceName + " share " + sharedCount + " entries");
+        throw new Violation("P4", "two lists of %s share %s entries", deviceName, sharedCount);
       }
     }
     recentPages.add(values);

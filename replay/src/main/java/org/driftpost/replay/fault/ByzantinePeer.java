@@ -19,19 +19,14 @@ import org.jspecify.annotations.Nullable;
  * has the network key, and may have the keys of a village.
  */
 final class ByzantinePeer implements Device.Observer {
-  /** The records that would show a phone's copies or movements to a peer without the worker key. */
-  private static final Set<Byte> WORKER_RECORD_KINDS =
+  /** Extensions aside, any other record would show a relay a phone's copies or movements. */
+  private static final Set<Byte> RELAY_LINK_RECORD_KINDS =
       Set.of(
-          RecordKind.CLAIM,
-          RecordKind.PAGE,
-          RecordKind.REPLY,
-          RecordKind.BATCH,
-          RecordKind.ACKNOWLEDGMENT,
-          RecordKind.DIRECT,
-          RecordKind.OFFER,
-          RecordKind.OFFER_ANSWER,
-          RecordKind.COPIES,
-          RecordKind.VACCINES);
+          RecordKind.HELLO,
+          RecordKind.END,
+          RecordKind.VISIT,
+          RecordKind.UPLOAD,
+          RecordKind.BLOCK_REQUEST);
 
   private static final int CAPACITY_BYTES = 400_000;
   private static final int FLOOD_MESSAGE_COUNT = 40;
@@ -49,10 +44,9 @@ final class ByzantinePeer implements Device.Observer {
     this.context = context;
     history = population.history;
     faultProbability = floods ? 0 : context.random.nextDouble(0.8);
-    Role role =
-        !floods && context.countIf(context.drawChance(0.25), Statistic.BYZANTINE_RELAYS)
-            ? Role.RELAY
-            : Role.PHONE;
+    boolean isRelay =
+        context.countIf(!floods && context.drawChance(0.25), Statistic.BYZANTINE_RELAYS);
+    Role role = isRelay ? Role.RELAY : Role.PHONE;
     device =
         new Device(
             context, population.topology, "byzantine", role, CAPACITY_BYTES, target.getSite());
@@ -72,7 +66,7 @@ final class ByzantinePeer implements Device.Observer {
   }
 
   private void writeMessages(int count, Population population) {
-    Messenger messenger = device.getNode().getMessenger();
+    Messenger messenger = device.getMessenger();
     int zone = context.random.nextInt(population.network.getZoneMap().getZoneCount());
     messenger.runBatch(
         () -> {
@@ -91,8 +85,11 @@ final class ByzantinePeer implements Device.Observer {
 
   @Override
   public void onRecord(byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {
-    if (!sent && !expectsWorkerRecords && WORKER_RECORD_KINDS.contains(buffer[offset])) {
-      throw new Violation("P6", "a phone sends record kind " + buffer[offset] + " on a relay link");
+    boolean allowed =
+        buffer[offset] >= RecordKind.FIRST_EXTENSION
+            || RELAY_LINK_RECORD_KINDS.contains(buffer[offset]);
+    if (!sent && !expectsWorkerRecords && !allowed) {
+      throw new Violation("P6", "a phone sends record kind %s on a relay link", buffer[offset]);
     }
   }
 

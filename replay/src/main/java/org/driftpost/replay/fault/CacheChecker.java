@@ -49,7 +49,6 @@ final class CacheChecker implements Device.Observer {
 
   private final SimulationContext context;
   private final Device device;
-
   private final History history;
   private final Set<Long> erasedAddresses = new HashSet<>();
 
@@ -62,13 +61,11 @@ final class CacheChecker implements Device.Observer {
   CacheChecker(SimulationContext context, Device device, History history) {
     this.context = context;
     this.device = device;
-
     this.history = history;
   }
 
   @Override
   public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
-    context.log(() -> device.name + " seals message " + messageId + " as " + address);
     stagedMessageIds.put(address, messageId);
     int epoch = (int) (device.clock.getWallMillis() / SimulationContext.DAY_MILLIS);
     history.envelopes.add(new Sealed(address, destinationZone, epoch));
@@ -113,7 +110,7 @@ final class CacheChecker implements Device.Observer {
   @Override
   public void onCountChanged(long address, int count) {
     if (handlingForgedCopies) {
-      throw new Violation("cache", device.name + " changes a count for a cache copy");
+      throw new Violation("cache", "%s changes a count for a cache copy", device);
     }
   }
 
@@ -123,7 +120,7 @@ final class CacheChecker implements Device.Observer {
       context.count(Statistic.VACCINATED_COPIES);
       if (history.undeliverableAddresses.contains(address)
           || history.holdsUndeliveredMessage(address)) {
-        throw new Violation("vaccine", device.name + " deletes undelivered envelope " + address);
+        throw new Violation("vaccine", "%s deletes undelivered envelope %s", device, address);
       }
     }
   }
@@ -144,7 +141,7 @@ final class CacheChecker implements Device.Observer {
     node.forEachEnvelope(
         (address, zone, count) -> {
           if (erasedAddresses.contains(address)) {
-            throw new Violation("P6", device.name + " keeps " + address + " after private travel");
+            throw new Violation("P6", "%s keeps %s after private travel", device, address);
           }
         });
   }

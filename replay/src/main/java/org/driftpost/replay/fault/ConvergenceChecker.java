@@ -16,15 +16,11 @@ final class ConvergenceChecker {
   private final Collection<Post> posts;
   private final List<Violation> pending = new ArrayList<>();
 
-  ConvergenceChecker(
-      SimulationContext context,
-      List<Phone> phones,
-      List<GroupModel> groups,
-      Collection<Post> posts) {
+  ConvergenceChecker(SimulationContext context, Owners owners) {
     this.context = context;
-    this.phones = phones;
-    this.groups = groups;
-    this.posts = posts;
+    phones = owners.phones;
+    groups = owners.groups;
+    posts = owners.postsByText.values();
   }
 
   /** Returns what does not hold yet. Posts from {@code firstProbeIndex} on also need receipts. */
@@ -32,7 +28,9 @@ final class ConvergenceChecker {
     pending.clear();
     for (Phone phone : phones) {
       for (Phone peer : phone.peers) {
-        require(phone.isEstablished(peer), "contact", phone + " has no channel to " + peer);
+        if (!phone.isEstablished(peer)) {
+          addPending("contact", "%s has no channel to %s", phone, peer);
+        }
       }
     }
     groups.forEach(this::checkRosters);
@@ -45,11 +43,8 @@ final class ConvergenceChecker {
   List<Phone> listMembers(GroupModel group) {
     Set<String> roster = group.creator.getRoster(group);
     return phones.stream()
-        .filter(
-            phone ->
-                phone == group.creator
-                    ? !roster.isEmpty()
-                    : roster.contains(phone.owner) && phone.peers.contains(group.creator))
+        .filter(phone -> phone == group.creator ? !roster.isEmpty() : roster.contains(phone.owner))
+        .filter(group::reachesCreator)
         .toList();
   }
 
@@ -67,19 +62,15 @@ final class ConvergenceChecker {
     for (GroupModel group : groups) {
       List<Phone> members = listMembers(group);
       Set<String> roster = group.creator.getRoster(group);
-      group.entries.forEach(
-          (owner, entry) -> {
-            context.countIf(
-                entry.witnesses.isEmpty() && !entry.pendingAuthors.isEmpty(),
-                Statistic.EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT);
-            entry.pendingAuthors.clear();
-            if (entry.member == roster.contains(owner)) {
-              entry.witnesses.addAll(
-                  group.announceOnly
-                      ? members.stream().filter(group.creator::equals).toList()
-                      : members);
-            }
-          });
+      for (GroupModel.Entry entry : group.entries.values()) {
+        context.countIf(
+            entry.witnesses.isEmpty() && !entry.pendingAuthors.isEmpty(),
+            Statistic.EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT);
+        entry.pendingAuthors.clear();
+        if (entry.member == roster.contains(entry.owner) && !members.isEmpty()) {
+          entry.witnesses.addAll(group.announceOnly ? List.of(group.creator) : members);
+        }
+      }
     }
     for (Phone phone : phones) {
       phones.stream()
@@ -93,20 +84,12 @@ final class ConvergenceChecker {
       return;
     }
     Set<String> roster = group.creator.getRoster(group);
-    group.entries.forEach(
-        (owner, entry) ->
-            require(
-                entry.member == roster.contains(owner)
-                    || entry.witnesses.stream()
-                        .noneMatch(
-                            phone -> phone == group.creator || phone.peers.contains(group.creator)),
-                "roster",
-                group.name
-                    + " has "
-                    + roster
-                    + " at its creator; expected "
-                    + (entry.member ? "with " : "without ")
-                    + owner));
+    for (GroupModel.Entry entry : group.entries.values()) {
+      if (entry.member != roster.contains(entry.owner)
+          && entry.witnesses.stream().anyMatch(group::reachesCreator)) {
+        addPending("roster", "%s has %s, without the change of %s", group, roster, entry.owner);
+      }
+    }
     List<Phone> members = listMembers(group);
     for (Phone member : members) {
       Set<String> expected =
@@ -115,15 +98,12 @@ final class ConvergenceChecker {
       expected.remove(member.owner);
       Set<String> actual = member.getRoster(group);
       // A member need not list a device to which it may have no channel.
-      expected.removeIf(
-          owner ->
-              !actual.contains(owner)
-                  && members.stream()
-                      .noneMatch(other -> other.owner.equals(owner) && member.mayConnect(other)));
-      require(
-          expected.equals(actual),
-          "roster",
-          group.name + " has " + actual + " at " + member + "; expected " + expected);
+      List<String> reachable =
+          members.stream().filter(member::mayConnect).map(other -> other.owner).toList();
+      expected.removeIf(owner -> !actual.contains(owner) && !reachable.contains(owner));
+      if (!expected.equals(actual)) {
+        addPending("roster", "%s has %s at %s; expected %s", group, actual, member, expected);
+      }
     }
   }
 
@@ -134,20 +114,14 @@ final class ConvergenceChecker {
         || sent.expirySeconds() * 1000 < context.nowMillis + SimulationContext.DAY_MILLIS) {
       return;
     }
-    int reachableCount = 0;
-    for (String owner : post.requiredReaders) {
-      if (isReachable(post, owner)) {
-        reachableCount++;
-        require(
-            post.wasReadBy(owner),
-            "liveness",
-            post + " is " + sent.state() + ", and has not reached " + owner);
-      }
+    List<String> reachable =
+        post.requiredReaders.stream().filter(owner -> isReachable(post, owner)).toList();
+    List<String> missing = reachable.stream().filter(owner -> !post.wasReadBy(owner)).toList();
+    if (!missing.isEmpty()) {
+      addPending("liveness", "%s is %s, and has not reached %s", post, sent.state(), missing);
+    } else if (needsReceipt && sent.deliveredCount() < reachable.size()) {
+      addPending("liveness", "%s has %s receipts of %s", post, sent.deliveredCount(), reachable);
     }
-    require(
-        !needsReceipt || sent.deliveredCount() >= reachableCount,
-        "liveness",
-        post + " has " + sent.deliveredCount() + " receipts; expected " + reachableCount);
   }
 
   private boolean isReachable(Post post, String owner) {
@@ -172,16 +146,13 @@ final class ConvergenceChecker {
                           || !post.inOutbox
                           || !isReachable(post, member.owner))
               .count();
-      require(
-          contact == null || contact.missingCount() <= absentCount,
-          "gap",
-          member + " reports more missing messages in " + group.name + " than " + absentCount);
+      if (contact != null && contact.missingCount() > absentCount) {
+        addPending("gap", "%s reports over %s missing messages in %s", member, absentCount, group);
+      }
     }
   }
 
-  private void require(boolean condition, String check, String description) {
-    if (!condition) {
-      pending.add(new Violation(check, description));
-    }
+  private void addPending(String check, String format, Object... arguments) {
+    pending.add(new Violation(check, format, arguments));
   }
 }

@@ -14,17 +14,8 @@ import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 
 /** What must hold at every moment of a {@link ConversationRun}: who is shown what, and where. */
-final class ConversationChecker {
-  private final SimulationContext context;
-  private final List<Phone> phones;
-  private final Map<String, Post> postsByText;
-
-  ConversationChecker(
-      SimulationContext context, List<Phone> phones, Map<String, Post> postsByText) {
-    this.context = context;
-    this.phones = phones;
-    this.postsByText = postsByText;
-  }
+record ConversationChecker(
+    SimulationContext context, List<Phone> phones, Map<String, Post> postsByText) {
 
   void checkChangedPhones() {
     List<Phone> changed = phones.stream().filter(phone -> phone.changed).toList();
@@ -43,22 +34,22 @@ final class ConversationChecker {
     for (ReceivedMessage message : phone.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
       Post post = postsByText.get(new String(message.text(), UTF_8));
       if (post == null) {
-        throw new Violation("P3", phone + " shows message " + message.id() + ", never sent");
+        throw new Violation("P3", "%s shows message %s, never sent", phone, message.id());
       }
       String conversation = post.group == null ? post.author.owner : post.target;
       if (!phone.inbox.contains(post)
           && !(Phone.getBaseName(message.from()).equals(conversation)
               && Phone.getBaseName(message.author()).equals(post.author.owner)
               && (post.group != null || post.target.equals(phone.owner)))) {
-        throw new Violation("conversation", phone + " shows " + post + " under " + message.from());
+        throw new Violation("conversation", "%s shows %s under %s", phone, post, message.from());
       }
       if (!inbox.add(post)) {
-        throw new Violation("P3", phone + " lists " + post + " twice");
+        throw new Violation("P3", "%s lists %s twice", phone, post);
       }
       Post previous =
           post.resent ? null : latestPosts.put(List.of(post.author, message.contactId()), post);
       if (previous != null && previous.index > post.index) {
-        throw new Violation("order", phone + " shows " + post + " after " + previous.text);
+        throw new Violation("order", "%s shows %s after %s", phone, post, previous.text);
       }
     }
     return inbox;
@@ -70,18 +61,18 @@ final class ConversationChecker {
       if (phone.inbox.contains(post)) {
         continue;
       }
-      context.log(() -> phone + " shows " + post);
+      context.log("%s shows %s", phone, post);
       if (!post.readers.add(phone) && !(post.resent && post.restoredReaders.remove(phone))) {
-        throw new Violation("P3", phone + " shows " + post + " a second time");
+        throw new Violation("P3", "%s shows %s a second time", phone, post);
       }
       if (post.cancelled) {
-        throw new Violation("cancellation", phone + " shows " + post + ", which was cancelled");
+        throw new Violation("cancellation", "%s shows %s, which was cancelled", phone, post);
       }
       if (post.forbiddenReaders.contains(phone)) {
-        throw new Violation("removal", phone + " reads " + post + ", who knew of its removal");
+        throw new Violation("removal", "%s reads %s, who knew of its removal", phone, post);
       }
       if (phone.distrusted.contains(post.author)) {
-        throw new Violation("block", phone + " shows " + post + " after cutting that device off");
+        throw new Violation("block", "%s shows %s after cutting that device off", phone, post);
       }
       context.count(
           post.group == null
@@ -103,16 +94,16 @@ final class ConversationChecker {
         if (recipient.state() == SentMessage.State.DELIVERED
             && !owner.isEmpty()
             && !post.wasReadBy(owner)) {
-          throw new Violation("receipt", post + " shows as delivered to " + owner + ", but is not");
+          throw new Violation("receipt", "%s shows as delivered to %s, but is not", post, owner);
         }
       }
       if (sent.state() == SentMessage.State.DELIVERED && post.readers.isEmpty()) {
-        throw new Violation("receipt", post + " shows as delivered, but has no reader");
+        throw new Violation("receipt", "%s shows as delivered, but has no reader", post);
       }
     }
     for (Post post : postsByText.values()) {
       if (post.author == phone && post.inOutbox && !outbox.contains(post)) {
-        throw new Violation("P1", post + " was acknowledged, but is not in the outbox");
+        throw new Violation("P1", "%s was acknowledged, but is not in the outbox", post);
       }
     }
   }
@@ -123,17 +114,16 @@ final class ConversationChecker {
       boolean reported = contacts.stream().anyMatch(ConversationChecker::isReplaced);
       // No run replaces a worker's device twice, so a report is about the old one.
       if (other.replaced && reported && phone.distrusted.add(other)) {
-        context.log(() -> phone + " knows that " + other + " is replaced");
+        context.log("%s knows that %s is replaced", phone, other);
       }
       if (phones.stream().anyMatch(old -> old.replaced && old.owner.equals(other.owner))) {
         continue;
       }
       if (phone.distrusted.contains(other) && !contacts.isEmpty()) {
-        throw new Violation("block", phone + " has " + other + " as a contact again");
+        throw new Violation("block", "%s has %s as a contact again", phone, other);
       }
       if (reported) {
-        throw new Violation(
-            "block", phone + " reports a new device of " + other + ", who has none");
+        throw new Violation("block", "%s reports a new device of %s, who has none", phone, other);
       }
     }
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
 
@@ -61,26 +60,23 @@ final class ConversationRun {
     phonesMeet = context.drawChance(0.25);
     topology = Topology.getEnrolled(context, hasGateways ? 2 : 1, hasGateways);
     // Each run enables only some actions, since one kind can mask the effects of another.
-    EnumSet.allOf(Action.class).stream()
-        .filter(
-            action ->
-                context.drawChance(
-                    action == Action.RESTORE || action == Action.EDIT_GROUP ? 0.5 : 0.3))
-        .forEach(actions::add);
-    context.log(() -> actions + (phonesMeet ? ", with" : ", without") + " direct encounters");
+    for (Action action : Action.values()) {
+      if (context.drawChance(action == Action.RESTORE || action == Action.EDIT_GROUP ? 0.5 : 0.3)) {
+        actions.add(action);
+      }
+    }
+    context.log("%s; direct encounters: %s", actions, phonesMeet);
     owners = new Owners(context);
     phones = owners.phones;
     checker = new ConversationChecker(context, phones, owners.postsByText);
-    convergence =
-        new ConvergenceChecker(context, phones, owners.groups, owners.postsByText.values());
+    convergence = new ConvergenceChecker(context, owners);
   }
 
   void run() {
     for (int i = 0; i < 2; i++) {
       Device carrier = addDevice("carrier" + i, hasGateways ? i : 0);
       if (hasGateways) {
-        carrier.code =
-            new KeyAuthority(topology.signingKey, topology.network).issueCourierCode(i, i);
+        carrier.code = topology.issueGatewayCode(i);
       }
       carriers.add(carrier.createNode());
     }
@@ -99,7 +95,7 @@ final class ConversationRun {
     }
 
     converge(Integer.MAX_VALUE);
-    int firstProbeIndex = owners.getPostCount();
+    int firstProbeIndex = owners.postCount;
     sendProbes();
     converge(firstProbeIndex);
     advanceTime(SimulationContext.DAY_MILLIS);
@@ -173,7 +169,7 @@ final class ConversationRun {
             && phones.stream().noneMatch(other -> other.replaced)
             && phone.peers.contains(phones.get(0))
             && phones.get(0).findConnected(phone) != null) {
-          context.log(() -> phone + " is replaced");
+          context.log("%s is replaced", phone);
           owners.replacePhone(phone, createPhone(phone.owner, "-new"));
         }
       }
@@ -191,7 +187,7 @@ final class ConversationRun {
       }
       case OUTAGE -> {
         if (context.nowMillis < SimulationContext.START_MILLIS + 6 * SimulationContext.DAY_MILLIS) {
-          context.log(() -> "everything in transit expires");
+          context.log("everything in transit expires");
           advanceTime(4 * SimulationContext.DAY_MILLIS);
           owners.voidPendingPeers();
           trafficNeeded = true;
@@ -211,7 +207,7 @@ final class ConversationRun {
         Post post = owners.send(author, group.name, group);
         if (post == null) {
           if (members.contains(author) && members.stream().anyMatch(author::mayConnect)) {
-            throw new Violation("roster", author + " cannot write to " + group.name);
+            throw new Violation("roster", "%s cannot write to %s", author, group);
           }
         } else if (members.contains(author)) {
           members.forEach(member -> post.requiredReaders.add(member.owner));
@@ -224,7 +220,7 @@ final class ConversationRun {
     for (Phone phone : phones) {
       for (Phone peer : phone.peers) {
         if (owners.send(phone, peer.owner, null) == null) {
-          throw new Violation("contact", phone + " cannot write to " + peer);
+          throw new Violation("contact", "%s cannot write to %s", phone, peer);
         }
       }
     }
@@ -250,8 +246,8 @@ final class ConversationRun {
         return;
       }
       if (roundTrip == DEADLINE_ROUND_TRIPS) {
-        pending.forEach(violation -> context.log(violation::getMessage));
-        phones.forEach(phone -> context.log(phone::describeContacts));
+        pending.forEach(violation -> context.log("%s", violation.getMessage()));
+        phones.forEach(phone -> context.log("%s has %s", phone, phone.describeContacts()));
         throw pending.get(0);
       }
     }
@@ -259,7 +255,7 @@ final class ConversationRun {
 
   /** In each direction, a carrier collects from every phone, and then delivers to every phone. */
   private void runRoundTrip() {
-    context.log(() -> "a round trip starts");
+    context.log("a round trip starts");
     for (int direction = 0; direction < 2; direction++) {
       for (Phone phone : phones) {
         owners.confirmContacts(phone);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.time.NodeClock;
@@ -33,7 +34,7 @@ final class DeliveryChecker implements Device.Observer {
 
   @Override
   public void onMessageDelivered(long messageId) {
-    context.log(() -> device.name + " delivers " + messageId);
+    context.log("%s delivers %s", device, messageId);
     long wallMillis = device.clock.getWallMillis();
     // A damaged clock record leaves the node only its build date to compare with.
     long earliestMillis =
@@ -41,7 +42,7 @@ final class DeliveryChecker implements Device.Observer {
             ? NodeClock.EARLIEST_SECONDS * 1000
             : SimulationContext.START_MILLIS - SimulationContext.HOUR_MILLIS;
     if (wallMillis < earliestMillis) {
-      throw new Violation("P3", device.name + " delivers with a clock from before its creation");
+      throw new Violation("P3", "%s delivers with a clock from before its creation", device);
     }
     boolean repeated =
         stagedDeliveries.put(messageId, wallMillis / 1000) != null
@@ -56,7 +57,7 @@ final class DeliveryChecker implements Device.Observer {
     if (repeated
         && (message == null || message.delivered || !message.held || !message.recipientLostData)) {
       if (message == null || !message.mayBeRepeated()) {
-        throw new Violation("P3", device.name + " delivers message " + messageId + " twice");
+        throw new Violation("P3", "%s delivers message %s twice", device, messageId);
       }
       context.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
     }
@@ -98,12 +99,8 @@ final class DeliveryChecker implements Device.Observer {
   public void checkRecoveredNode(Node node) {
     Set<Message> listed = checkInbox(node);
     // A held message is listed later, if it reached the disk.
-    uncertainDeliveries
-        .keySet()
-        .removeIf(
-            id ->
-                messagesByText.values().stream()
-                    .noneMatch(message -> message.id == id && message.held));
+    Stream<Message> held = messagesByText.values().stream().filter(message -> message.held);
+    uncertainDeliveries.keySet().retainAll(held.map(message -> message.id).toList());
     for (Message message : messagesByText.values()) {
       if (message.recipient == device
           && message.delivered
@@ -111,7 +108,7 @@ final class DeliveryChecker implements Device.Observer {
           && !message.recipientLostData
           && context.nowMillis / 1000 < message.getExpirySeconds()
           && !listed.contains(message)) {
-        throw new Violation("P3", message + " was delivered, but is gone from the inbox");
+        throw new Violation("P3", "%s was delivered, but is gone from the inbox", message);
       }
     }
   }
@@ -126,10 +123,10 @@ final class DeliveryChecker implements Device.Observer {
   void checkHandedOut(ReceivedMessage received) {
     Message message = findMessage(received);
     if (message.handedOut && !message.mayBeRepeated()) {
-      throw new Violation("P3", message + " is handed out twice");
+      throw new Violation("P3", "%s is handed out twice", message);
     }
     if (device.clock.getWallMillis() / 1000 >= message.getDeadlineSeconds()) {
-      throw new Violation("P3", message + " is handed out after its expiry");
+      throw new Violation("P3", "%s is handed out after its expiry", message);
     }
     message.handedOut = true;
   }
@@ -145,7 +142,7 @@ final class DeliveryChecker implements Device.Observer {
     for (ReceivedMessage received : node.getMessenger().listInbox(null, Integer.MAX_VALUE)) {
       Message message = findMessage(received);
       if (!listed.add(message) && !message.mayBeRepeated()) {
-        throw new Violation("P3", message + " is in the inbox twice");
+        throw new Violation("P3", "%s is in the inbox twice", message);
       }
       Long uncertainSeconds = uncertainDeliveries.get(received.id());
       if (uncertainSeconds != null && !stagedDeliveries.containsKey(received.id())) {
@@ -153,7 +150,7 @@ final class DeliveryChecker implements Device.Observer {
       }
       Long deliveredSeconds = committedDeliveries.get(received.id());
       if (deliveredSeconds != null && deliveredSeconds >= message.getDeadlineSeconds()) {
-        throw new Violation("P3", message + " was delivered after its expiry");
+        throw new Violation("P3", "%s was delivered after its expiry", message);
       }
       if (deliveredSeconds != null && !message.delivered) {
         message.delivered = true;
@@ -172,7 +169,7 @@ final class DeliveryChecker implements Device.Observer {
         || !message.sender.name.equals(received.from())
         || (message.id != 0 && message.id != received.id())
         || received.expirySeconds() != message.getExpirySeconds()) {
-      throw new Violation("P3", device.name + " has message " + received.id() + ", never sent so");
+      throw new Violation("P3", "%s has message %s, never sent so", device, received.id());
     }
     message.id = received.id();
     return message;

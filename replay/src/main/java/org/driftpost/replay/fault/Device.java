@@ -1,15 +1,22 @@
 package org.driftpost.replay.fault;
 
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
@@ -135,9 +142,15 @@ final class Device {
     return Objects.requireNonNull(node);
   }
 
-  /**
-   * Calls the node, and restarts it if it crashes or its disk fails. Returns false in that case.
-   */
+  Messenger getMessenger() {
+    return getNode().getMessenger();
+  }
+
+  Optional<Contact> findContact(Device other) {
+    return Optional.ofNullable(getMessenger().findContact(other.name));
+  }
+
+  /** Calls the node. If it crashes or its disk fails, restarts it and returns false. */
   boolean callNode(Consumer<Node> action) {
     try {
       action.accept(getNode());
@@ -145,10 +158,13 @@ final class Device {
     } catch (Crash e) {
       crash();
     } catch (StorageException e) {
-      checkFailureWasInjected(e);
+      context.log("%s: %s", name, e.getMessage());
+      if (!storage.errorInjected && !damaged) {
+        throw new Violation("store", "%s failed on a healthy disk: %s", name, e.getMessage());
+      }
       recover();
     } finally {
-      reportCallEnded();
+      observers.forEach(Observer::handleCallEnded);
     }
     return false;
   }
@@ -157,11 +173,11 @@ final class Device {
   boolean retryCall(Consumer<Node> action) {
     try {
       while (!callNode(action)) {
-        context.log(() -> name + " repeats the call");
+        context.log("%s repeats the call", name);
       }
       return true;
     } catch (RefusedException e) {
-      context.log(() -> name + " refuses: " + e.getMessage());
+      context.log("%s refuses: %s", name, e.getMessage());
       return false;
     }
   }
@@ -190,18 +206,14 @@ final class Device {
 
   /** Gives the node a new fix. */
   void moveTo(int newSite) {
-    context.log(() -> name + " is at site " + newSite);
+    context.log("%s is at site %s", name, newSite);
     site = newSite;
     callNode(this::setPosition);
   }
 
-  private boolean isChangingZone(Node current) {
-    return current.getStatus().currentZone()
-        != topology.network.getZoneMap().findZone(Topology.getPosition(site));
-  }
-
   private void setPosition(Node current) {
-    if (isChangingZone(current)) {
+    Position position = Topology.getPosition(site);
+    if (current.getStatus().currentZone() != topology.network.getZoneMap().findZone(position)) {
       context.count(Statistic.ZONE_CHANGES);
       if (travelsPrivately && !damaged) {
         Set<Long> addresses = new HashSet<>();
@@ -209,12 +221,8 @@ final class Device {
         observers.forEach(observer -> observer.handlePrivateTravel(addresses));
       }
     }
-    current.setPosition(Topology.getPosition(site));
+    current.setPosition(position);
     current.setMoving(moving);
-  }
-
-  private void reportCallEnded() {
-    observers.forEach(Observer::handleCallEnded);
   }
 
   /** Ends the process now, by power loss or by a kill, and starts it again. */
@@ -252,8 +260,7 @@ final class Device {
   void lowerRestoreSeconds() {
     if (restoreSeconds > context.nowMillis / 1000 && getNode().getStatus().clockTrusted()) {
       // The node uses its confirmed time if that is later than the wall clock.
-      NodeClock nodeClock =
-          new NodeClock(clock, RecordStore.open(storage.copy(), NodeListener.NONE));
+      NodeClock nodeClock = new NodeClock(clock, openDiskImage());
       nodeClock.update();
       restoreSeconds = Math.min(restoreSeconds, nodeClock.getNowSeconds());
     }
@@ -264,7 +271,7 @@ final class Device {
     storage = new FaultyStorage(context, capacityBytes, storage.canRunOutOfSpace());
     try {
       Node.open(createPlatform());
-      throw new Violation("store", name + " opened an empty disk");
+      throw new Violation("store", "%s opened an empty disk", name);
     } catch (StorageException expected) {
       damaged = false;
       restoreSeconds = 0;
@@ -287,7 +294,7 @@ final class Device {
 
   private void stopProcess() {
     boolean powerLoss = context.drawChance(POWER_LOSS_PROBABILITY);
-    context.log(() -> name + (powerLoss ? " loses power" : " is killed"));
+    context.log("%s%s", name, powerLoss ? " loses power" : " is killed");
     context.count(powerLoss ? Statistic.POWER_LOSSES : Statistic.PROCESS_KILLS);
     node = null;
     if (powerLoss) {
@@ -301,9 +308,9 @@ final class Device {
 
   /** Loads the node, with crashes during recovery. A running node reloads itself. */
   void recover() {
-    reportCallEnded();
+    observers.forEach(Observer::handleCallEnded);
     boolean reloadsItself = node != null && !restorePending;
-    boolean errorScheduled = storage.hasInjectedError();
+    boolean errorScheduled = storage.errorInjected;
     while (true) {
       storage.cancelFault();
       if (context.drawChance(RECOVERY_CRASH_PROBABILITY)) {
@@ -312,7 +319,7 @@ final class Device {
         storage.scheduleFault(FaultyStorage.Fault.IO_ERROR, context.drawSkewed(8));
         errorScheduled = true;
       }
-      storage.clearInjectedError();
+      storage.errorInjected = false;
       boolean started = false;
       try {
         if (!reloadsItself) {
@@ -324,18 +331,16 @@ final class Device {
         setPosition(getNode());
         storage.cancelFault();
         checkNode();
-        storage.clearInjectedError();
+        storage.errorInjected = false;
         return;
       } catch (Crash e) {
         context.count(Statistic.CRASHES_DURING_RECOVERY);
         stopProcess();
         reloadsItself = false;
       } catch (StorageException e) {
-        // A start needs disk space only after damage, a restore or a failed sync. A fix may need
-        // it.
-        if (!storage.hasInjectedError()
-            || !(damaged || restorePending || errorScheduled || started)) {
-          throw new Violation("store", name + " cannot start: " + e.getMessage());
+        // Unlike a fix, a start needs disk space only after damage, a restore or a failed sync.
+        if (!storage.errorInjected || !(damaged || restorePending || errorScheduled || started)) {
+          throw new Violation("store", "%s cannot start: %s", name, e.getMessage());
         }
         storage.removeSpaceLimit();
       }
@@ -352,19 +357,44 @@ final class Device {
   }
 
   private void checkNode() {
-    for (Observer observer : observers) {
-      observer.checkRecoveredNode(getNode());
-    }
+    observers.forEach(observer -> observer.checkRecoveredNode(getNode()));
   }
 
-  private void checkFailureWasInjected(StorageException failure) {
-    context.log(() -> name + ": " + failure.getMessage());
-    if (!storage.hasInjectedError() && !damaged) {
-      throw new Violation("store", name + " failed on a healthy disk: " + failure.getMessage());
-    }
+  /** Opens an image of the files, in which the running node's memory plays no part. */
+  RecordStore openDiskImage() {
+    return RecordStore.open(storage.copy(), NodeListener.NONE);
   }
 
   private Platform createPlatform() {
-    return new Platform(storage, clock, context.createRandomSource(), new ListenerList(observers));
+    Class<?>[] types = {NodeListener.class};
+    Object listener =
+        Proxy.newProxyInstance(
+            types[0].getClassLoader(),
+            types,
+            (proxy, event, arguments) -> forwardEvent(event, arguments));
+    return new Platform(storage, clock, context.createRandomSource(), (NodeListener) listener);
+  }
+
+  /** Calls each observer, or only the first if {@code event} returns a value. */
+  private @Nullable Object forwardEvent(Method event, Object[] arguments) throws Throwable {
+    try {
+      if (event.getReturnType() != void.class) {
+        return event.invoke(observers.isEmpty() ? NodeListener.NONE : observers.get(0), arguments);
+      }
+      if (arguments != null && arguments[0] instanceof Long) {
+        context.log("%s %s%s", name, event.getName(), Arrays.asList(arguments));
+      }
+      for (Observer observer : observers) {
+        event.invoke(observer, arguments);
+      }
+      return null;
+    } catch (InvocationTargetException e) {
+      throw e.getTargetException();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
   }
 }

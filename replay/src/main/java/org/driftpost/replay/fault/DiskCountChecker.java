@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.driftpost.core.Node;
 import org.driftpost.core.carry.CountedRecords;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.HandoffStep;
 import org.driftpost.core.model.RemovalReason;
-import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.replay.fault.HandoffChecker.Step;
@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * crash they must show all of the interrupted commit, or none of it.
  */
 final class DiskCountChecker implements Device.Observer {
-
   private final SimulationContext context;
   private final Device device;
   private final HandoffChecker handoffs;
@@ -62,8 +61,6 @@ final class DiskCountChecker implements Device.Observer {
   @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     boolean counted = Objects.equals(unexplainedAddress, address);
-    context.log(
-        () -> device.name + " removes " + address + ": " + reason + (counted ? ", counted" : ""));
     if (reason == RemovalReason.EVICTED) {
       context.count(counted ? Statistic.EVICTIONS_OF_COUNTED_COPIES : Statistic.EVICTIONS);
     }
@@ -79,7 +76,6 @@ final class DiskCountChecker implements Device.Observer {
   @Override
   public void onHandoffStep(long id, long address, HandoffStep kind, int givenCount, int change) {
     Step step = new Step(id, address, kind, givenCount, change);
-    context.log(() -> device.name + " stages " + step);
     unexplainedAddress = null;
     stagedSteps.add(step);
     if (handoffs.peerUnchecked || device.damaged) {
@@ -105,7 +101,7 @@ final class DiskCountChecker implements Device.Observer {
     Map<Long, Integer> expected = getCountsWithStagedSteps();
     boolean readsDisk = diskReplaced || !unpredictableAddresses.isEmpty();
     Map<Long, Integer> actual = readsDisk ? readCountsFromDisk() : expected;
-    if (!diskReplaced && !device.damaged && !areEqual(expected, actual, unpredictableAddresses)) {
+    if (!diskReplaced && !device.damaged && !areEqual(expected, actual)) {
       throw createMismatch(expected, actual);
     }
     acceptCounts(actual, !diskReplaced);
@@ -114,7 +110,13 @@ final class DiskCountChecker implements Device.Observer {
   @Override
   public void onStoreOpened() {
     try {
-      checkRecoveredCounts();
+      acceptUnexplainedChange();
+      Map<Long, Integer> actual = readCountsFromDisk();
+      boolean rolledBack = diskReplaced || device.damaged || durableCounts.equals(actual);
+      if (!rolledBack && !areEqual(getCountsWithStagedSteps(), actual)) {
+        throw createMismatch(durableCounts, actual);
+      }
+      acceptCounts(actual, !rolledBack);
     } catch (Violation violation) {
       recoveryViolation = violation;
     }
@@ -135,16 +137,6 @@ final class DiskCountChecker implements Device.Observer {
     }
   }
 
-  private void checkRecoveredCounts() {
-    acceptUnexplainedChange();
-    Map<Long, Integer> actual = readCountsFromDisk();
-    boolean rolledBack = diskReplaced || device.damaged || durableCounts.equals(actual);
-    if (!rolledBack && !areEqual(getCountsWithStagedSteps(), actual, unpredictableAddresses)) {
-      throw createMismatch(durableCounts, actual);
-    }
-    acceptCounts(actual, !rolledBack);
-  }
-
   private void acceptCounts(Map<Long, Integer> counts, boolean stagedStepsDurable) {
     durableCounts = counts;
     if (device.damaged) {
@@ -159,7 +151,6 @@ final class DiskCountChecker implements Device.Observer {
     stagedSteps.clear();
     stagedHonestSteps.clear();
     unpredictableAddresses.clear();
-
     diskReplaced = false;
   }
 
@@ -172,9 +163,9 @@ final class DiskCountChecker implements Device.Observer {
 
   /** Reads an image of the files, so the running node's memory plays no part. */
   private Map<Long, Integer> readCountsFromDisk() {
-    RecordStore store = RecordStore.open(device.storage.copy(), NodeListener.NONE);
+    RecordStore store = device.openDiskImage();
     if (store.getDamagedRegionCount() > 0 && !device.damaged) {
-      throw new Violation("store", device.name + " reports damage on an undamaged disk");
+      throw new Violation("store", "%s reports damage on an undamaged disk", device);
     }
     Map<Long, Integer> counts = new HashMap<>();
     store.forEach(
@@ -188,17 +179,14 @@ final class DiskCountChecker implements Device.Observer {
     return counts;
   }
 
-  private static boolean areEqual(
-      Map<Long, Integer> expected, Map<Long, Integer> actual, Set<Long> ignoredAddresses) {
-    Set<Long> addresses = new HashSet<>(expected.keySet());
-    addresses.addAll(actual.keySet());
-    addresses.removeAll(ignoredAddresses);
-    return addresses.stream()
-        .allMatch(address -> Objects.equals(expected.get(address), actual.get(address)));
+  /** Compares the counts of the addresses that only handoffs have changed. */
+  private boolean areEqual(Map<Long, Integer> expected, Map<Long, Integer> actual) {
+    return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+        .filter(address -> !Objects.equals(expected.get(address), actual.get(address)))
+        .allMatch(unpredictableAddresses::contains);
   }
 
   private Violation createMismatch(Map<Long, Integer> expected, Map<Long, Integer> actual) {
-    return new Violation(
-        "P2", device.name + " has counts " + actual + " on disk, expected " + expected);
+    return new Violation("P2", "%s has counts %s on disk, expected %s", device, actual, expected);
   }
 }

@@ -1,5 +1,8 @@
 package org.driftpost.replay.fault;
 
+import static org.driftpost.replay.fault.SimulationContext.DAY_MILLIS;
+import static org.driftpost.replay.fault.SimulationContext.HOUR_MILLIS;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,9 +41,7 @@ final class FaultPhase {
     hasByzantinePeers = context.drawChance(0.4);
     hasDiskErrors = context.drawChance(0.5);
     hasCacheDamage = context.drawChance(0.3);
-    maxWaitMillis =
-        context.drawElement(
-            List.of(60_000L, 4 * SimulationContext.HOUR_MILLIS, SimulationContext.DAY_MILLIS));
+    maxWaitMillis = context.drawElement(List.of(60_000L, 4 * HOUR_MILLIS, DAY_MILLIS));
   }
 
   void run() {
@@ -56,10 +57,13 @@ final class FaultPhase {
         injectDataLoss(device);
       }
       if (hasCacheDamage && context.drawChance(0.3) && device.storage.damageCacheFile()) {
-        context.log(() -> device.name + " has a damaged cache file");
-        context.count(Statistic.DAMAGED_CACHE_FILES);
+        context.recordEvent(Statistic.DAMAGED_CACHE_FILES, "%s has a damaged cache file", device);
       }
-      scheduleDiskFault(device);
+      if (hasDiskErrors && context.drawChance(0.08)) {
+        context.log("%s has a full disk", device);
+        device.storage.limitFreeSpace(context.drawSkewed(4000));
+      }
+      device.scheduleDiskFault(hasDiskErrors);
       runAction(device);
       if (step % 2 == 0) {
         device.callNode(Node::handleIdle);
@@ -70,14 +74,6 @@ final class FaultPhase {
       }
       population.checkChangedInboxes();
     }
-  }
-
-  private void scheduleDiskFault(Device device) {
-    if (hasDiskErrors && context.drawChance(0.08)) {
-      context.log(() -> device.name + " has a full disk");
-      device.storage.limitFreeSpace(context.drawSkewed(4000));
-    }
-    device.scheduleDiskFault(hasDiskErrors);
   }
 
   private void runAction(Device device) {
@@ -104,14 +100,12 @@ final class FaultPhase {
     Device host = context.drawOther(population.devices, phone);
     Position destination = Topology.getPosition(context.drawElement(population.phones).homeSite);
     int zone = population.network.getZoneMap().findZone(destination);
-    context.log(() -> phone.name + " visits " + host.name + " on a trip to zone " + zone);
+    context.log("%s visits %s on a trip to zone %s", phone, host, zone);
     phone.moveTo(host.homeSite);
     phone.callNode(
         node ->
             node.setTrip(
-                zone,
-                (context.nowMillis + context.random.nextLong(6 * SimulationContext.HOUR_MILLIS))
-                    / 1000));
+                zone, (context.nowMillis + context.random.nextLong(6 * HOUR_MILLIS)) / 1000));
     meetDevices(phone);
   }
 
@@ -127,11 +121,9 @@ final class FaultPhase {
     for (int i = context.drawElement(List.of(1, 1, 1, 2, 3)); i > 0; i--) {
       Device next = context.drawOther(population.devices, current);
       positionDevices(current, next);
-      boolean initiator = context.random.nextBoolean();
+      Device initiator = context.random.nextBoolean() ? current : next;
       links.addLink(
-          initiator ? current : next,
-          initiator ? next : current,
-          context.drawElement(LinkGroup.LINKS));
+          initiator, initiator == next ? current : next, context.drawElement(LinkGroup.LINKS));
       current = next;
     }
     links.run(this::interruptLinks);
@@ -153,7 +145,7 @@ final class FaultPhase {
     int draw = context.random.nextInt(1000);
     if (draw < 5) {
       context.count(Statistic.PAUSES);
-      context.nowMillis += context.drawSkewed((int) (3 * SimulationContext.HOUR_MILLIS));
+      context.nowMillis += context.drawSkewed((int) (3 * HOUR_MILLIS));
     } else if (draw < 10) {
       sendMessage(context.drawElement(population.phones));
     } else if (draw < 15) {
@@ -175,8 +167,7 @@ final class FaultPhase {
   }
 
   private void meetByzantinePeer(Device device, boolean floods) {
-    context.log(() -> device.name + " meets a Byzantine peer");
-    context.count(Statistic.BYZANTINE_PEERS);
+    context.recordEvent(Statistic.BYZANTINE_PEERS, "%s meets a Byzantine peer", device);
     if (floods || context.drawChance(0.7)) {
       device.moveTo(device.getSite());
     }
@@ -195,10 +186,9 @@ final class FaultPhase {
   private void injectClockFault(Device device) {
     context.count(Statistic.CLOCK_FAULTS);
     switch (context.random.nextInt(8)) {
-      case 0 -> device.clock.setError(365 * SimulationContext.DAY_MILLIS, 0);
-      case 1 -> device.clock.setError(context.random.nextLong(2 * SimulationContext.DAY_MILLIS), 0);
-      case 2 ->
-          device.clock.setError(-context.random.nextLong(2 * SimulationContext.DAY_MILLIS), 0);
+      case 0 -> device.clock.setError(365 * DAY_MILLIS, 0);
+      case 1 -> device.clock.setError(context.random.nextLong(2 * DAY_MILLIS), 0);
+      case 2 -> device.clock.setError(-context.random.nextLong(2 * DAY_MILLIS), 0);
       case 3 -> device.clock.setError(-context.drawSkewed(600_000), 0);
       case 4 -> device.clock.setError(0, context.random.nextDouble(-0.1, 0.1));
       case 5 -> {
@@ -207,25 +197,21 @@ final class FaultPhase {
       }
       default -> device.clock.setError(0, 0);
     }
-    context.log(
-        () ->
-            device.name + " has clock error " + (device.clock.getWallMillis() - context.nowMillis));
+    context.log("%s has clock error %s", device, device.clock.getWallMillis() - context.nowMillis);
   }
 
   private void injectDataLoss(Device device) {
     FaultyStorage backup = backups.get(device);
     int draw = context.random.nextInt(10);
     if (draw < 5 && backup == null && !device.damaged) {
-      context.log(() -> device.name + " is backed up");
+      context.log("%s is backed up", device);
       backups.put(device, device.storage.copy());
       device.backupMessageCount = population.messagesByText.size();
     } else if (draw < 5 && backup != null) {
-      context.log(() -> device.name + " is restored");
-      context.count(Statistic.RESTORED_DISKS);
+      context.recordEvent(Statistic.RESTORED_DISKS, "%s is restored", device);
       device.restoreFrom(backup);
     } else if (draw < 7 && !device.damaged && device.storage.damageRegion()) {
-      context.log(() -> device.name + " has a damaged region");
-      context.count(Statistic.DAMAGED_REGIONS);
+      context.recordEvent(Statistic.DAMAGED_REGIONS, "%s has a damaged region", device);
       device.damaged = true;
       device.reportDataLoss(Device.DataLoss.DAMAGE);
     } else if (draw == 7) {
@@ -243,8 +229,7 @@ final class FaultPhase {
   }
 
   private void replaceDisk(Device device) {
-    context.log(() -> device.name + " gets an empty disk");
-    context.count(Statistic.EMPTY_DISKS);
+    context.recordEvent(Statistic.EMPTY_DISKS, "%s gets an empty disk", device);
     backups.remove(device);
     device.clock.setError(0, 0);
     device.replaceDisk();
@@ -267,10 +252,9 @@ final class FaultPhase {
     contact.callNode(
         node -> {
           Messenger messenger = node.getMessenger();
-          boolean known =
-              messenger.listContacts().stream().anyMatch(entry -> entry.name().equals(device.name));
+          boolean known = contact.findContact(device).isPresent();
           if (!known && !contact.damaged) {
-            throw new Violation("store", contact.name + " lost its contact " + device.name);
+            throw new Violation("store", "%s lost its contact %s", contact, device);
           }
           invitations.add(
               known
@@ -281,7 +265,7 @@ final class FaultPhase {
       // The contact found its damaged region, and has reloaded.
       reconnectContact(device, contact);
     } else {
-      device.getNode().getMessenger().acceptInvitation(contact.name, invitations.get(0));
+      device.getMessenger().acceptInvitation(contact.name, invitations.get(0));
     }
   }
 }

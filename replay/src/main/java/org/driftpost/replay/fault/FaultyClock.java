@@ -41,9 +41,7 @@ final class FaultyClock implements Clock {
     }
   }
 
-  /**
-   * Returns whether a past lead reached {@code seconds}, and lasted long enough to be confirmed.
-   */
+  /** Returns whether a lead reached {@code seconds}, and lasted long enough to be confirmed. */
   boolean mayHaveConfirmed(long seconds) {
     return aheadMillis >= CONFIRMATION_MILLIS && maxWallMillis / 1000 >= seconds;
   }

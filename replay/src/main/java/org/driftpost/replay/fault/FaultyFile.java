@@ -10,6 +10,8 @@ final class FaultyFile {
   /** Smaller than any real sector, so that even a small commit is torn and reordered. */
   private static final int TEAR_BYTES = 32;
 
+  private static final int MAX_DAMAGE_BYTES = 512;
+
   // The arrays are never modified, so copies of a file share them.
   private byte[] cached = new byte[0];
   private byte[] durable = cached;
@@ -94,13 +96,20 @@ final class FaultyFile {
     resetTo(result);
   }
 
-  void damage(int start, int length, SplittableRandom random) {
+  /** Garbles a range of the first {@code prefixBytes}. Returns false if that is 0. */
+  boolean damagePrefix(int prefixBytes, SimulationContext context) {
+    if (prefixBytes == 0) {
+      return false;
+    }
+    int start = context.random.nextInt(prefixBytes);
+    int length = Math.min(1 + context.drawSkewed(MAX_DAMAGE_BYTES), prefixBytes - start);
     cached = cached.clone();
-    fillWithGarbage(cached, start, length, random);
+    fillWithGarbage(cached, start, length, context.random);
     durable = durable.clone();
     if (start < durable.length) {
       System.arraycopy(cached, start, durable, start, Math.min(length, durable.length - start));
     }
+    return true;
   }
 
   private void resetTo(byte[] bytes) {

@@ -22,8 +22,6 @@ final class FaultyStorage implements Storage {
     IO_ERROR
   }
 
-  private static final int MAX_DAMAGE_BYTES = 512;
-
   private final SimulationContext context;
   private final long capacityBytes;
   private final boolean canRunOutOfSpace;
@@ -32,7 +30,9 @@ final class FaultyStorage implements Storage {
   private @Nullable Fault scheduledFault;
   private int remainingOperationCount;
   private long limitBytes = Long.MAX_VALUE;
-  private boolean errorInjected;
+
+  /** Set when a call fails on purpose. The device clears it. */
+  boolean errorInjected;
 
   FaultyStorage(SimulationContext context, long capacityBytes, boolean canRunOutOfSpace) {
     this.context = context;
@@ -69,15 +69,6 @@ final class FaultyStorage implements Storage {
     limitBytes = Long.MAX_VALUE;
   }
 
-  /** Returns whether a call has failed on purpose since the last {@link #clearInjectedError}. */
-  boolean hasInjectedError() {
-    return errorInjected;
-  }
-
-  void clearInjectedError() {
-    errorInjected = false;
-  }
-
   void losePower() {
     TreeMap<String, FaultyFile> candidates = new TreeMap<>(durableFiles);
     candidates.putAll(files);
@@ -93,31 +84,17 @@ final class FaultyStorage implements Storage {
     durableFiles = new TreeMap<>(survivors);
   }
 
-  /**
-   * Overwrites part of a file, short of its last commit. Returns false if there is no such part.
-   */
+  /** Overwrites part of a log file, short of its last commit. Returns false if it has none. */
   boolean damageRegion() {
     FaultyFile file = Objects.requireNonNull(files.get(context.drawElement(listFiles(false))));
-    if (file.getSettledBytes() == 0) {
-      return false;
-    }
-    int start = context.random.nextInt(file.getSettledBytes());
-    int length = Math.min(1 + context.drawSkewed(MAX_DAMAGE_BYTES), file.getSettledBytes() - start);
-    file.damage(start, length, context.random);
-    return true;
+    return file.damagePrefix(file.getSettledBytes(), context);
   }
 
   /** Overwrites part of a cache file. Returns false if there is none. */
   boolean damageCacheFile() {
     List<String> names = listFiles(true);
     FaultyFile file = names.isEmpty() ? null : files.get(context.drawElement(names));
-    if (file == null || file.getBytes().length == 0) {
-      return false;
-    }
-    int start = context.random.nextInt(file.getBytes().length);
-    int length = Math.min(1 + context.drawSkewed(MAX_DAMAGE_BYTES), file.getBytes().length - start);
-    file.damage(start, length, context.random);
-    return true;
+    return file != null && file.damagePrefix(file.getBytes().length, context);
   }
 
   /** Deletes about half of the cache files, as a cleaner does while no process runs. */
@@ -143,12 +120,8 @@ final class FaultyStorage implements Storage {
         .anyMatch(file -> file.containsText(text));
   }
 
-  long getTotalBytes() {
-    long totalBytes = 0;
-    for (FaultyFile file : files.values()) {
-      totalBytes += file.getBytes().length;
-    }
-    return totalBytes;
+  private long getTotalBytes() {
+    return files.values().stream().mapToLong(file -> file.getBytes().length).sum();
   }
 
   @Override
@@ -166,7 +139,7 @@ final class FaultyStorage implements Storage {
     long totalBytes = getTotalBytes();
     if (totalBytes + length > capacityBytes) {
       throw new Violation(
-          "store", (totalBytes + length) + " bytes exceed the capacity of " + capacityBytes);
+          "store", "%s bytes exceed the capacity of %s", totalBytes + length, capacityBytes);
     }
     Fault fault = pollFault();
     int offeredLength = fault == null ? length : context.random.nextInt(length + 1);

@@ -1,7 +1,6 @@
 package org.driftpost.replay.fault;
 
 import org.driftpost.core.Node;
-import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Role;
 
 /** A carrier that is killed passes on about as many envelopes as one that is closed first. */
@@ -26,12 +25,10 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
         && 2 * killedCount < closedCount) {
       throw new Violation(
           "forwarding",
-          carrier.name
-              + " forwards "
-              + killedCount
-              + " envelopes after a kill, "
-              + closedCount
-              + " after a close");
+          "%s forwards %s envelopes after a kill, %s after a close",
+          carrier,
+          killedCount,
+          closedCount);
     }
   }
 
@@ -41,8 +38,7 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
     int site = isGateway ? 1 - carrier.homeSite : carrier.homeSite;
     Device peer = new Device(context, topology, "empty", Role.PHONE, 400_000, site);
     if (isGateway) {
-      peer.code =
-          new KeyAuthority(topology.signingKey, topology.network).issueCourierCode(site, site);
+      peer.code = topology.issueGatewayCode(site);
     }
     new LinkGroup(context, LinkGroup.Conditions.PERFECT)
         .addLink(

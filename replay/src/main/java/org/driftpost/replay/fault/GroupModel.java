@@ -9,6 +9,7 @@ import java.util.TreeMap;
 final class GroupModel {
   /** The latest change of one worker's membership. */
   static final class Entry {
+    final String owner;
     boolean member;
 
     /** The devices that know of the change. With none left, the roster may have either value. */
@@ -16,6 +17,10 @@ final class GroupModel {
 
     /** The author of the change, until the rosters have converged. */
     final Set<Phone> pendingAuthors = new HashSet<>();
+
+    Entry(String owner) {
+      this.owner = owner;
+    }
   }
 
   final String name;
@@ -32,7 +37,7 @@ final class GroupModel {
   }
 
   void recordChange(Phone author, String owner, boolean member) {
-    Entry entry = entries.computeIfAbsent(owner, unused -> new Entry());
+    Entry entry = entries.computeIfAbsent(owner, Entry::new);
     entry.member = member;
     entry.witnesses.clear();
     entry.pendingAuthors.add(author);
@@ -53,5 +58,14 @@ final class GroupModel {
     return entry == null
         ? member == owner.equals(creator.owner)
         : entry.member == member && !entry.witnesses.isEmpty();
+  }
+
+  boolean reachesCreator(Phone phone) {
+    return phone == creator || phone.peers.contains(creator);
+  }
+
+  @Override
+  public String toString() {
+    return name;
   }
 }

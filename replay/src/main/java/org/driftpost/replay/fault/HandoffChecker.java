@@ -52,32 +52,31 @@ final class HandoffChecker {
     }
     Handoff handoff = handoffs.computeIfAbsent(step.handoffId, unused -> new Handoff());
     if (!handoff.steps.add(step.kind)) {
-      throw new Violation("P2", step + " is applied twice");
+      throw new Violation("P2", "%s is applied twice", step);
     }
     HandoffStep previous =
         step.kind == HandoffStep.SUBTRACT ? HandoffStep.PROVISIONAL_ADD : HandoffStep.SUBTRACT;
     if (step.kind != HandoffStep.PROVISIONAL_ADD && !handoff.steps.contains(previous)) {
-      throw new Violation("P2", step + " is on disk, but its " + previous + " is not");
+      throw new Violation("P2", "%s is on disk, but its %s is not", step, previous);
     }
     handoff.totalChange += step.change;
     if (Math.abs(handoff.totalChange) > (step.givenCount + 1) / 2) {
-      throw new Violation("P2", step + " brings the total change to " + handoff.totalChange);
+      throw new Violation("P2", "%s brings the total change to %s", step, handoff.totalChange);
     }
   }
 
   void checkCopyRemains(long address) {
     if (!exemptAddresses.contains(address)
         && disks.stream().allMatch(disk -> disk.getDurableCount(address) == 0)) {
-      throw new Violation("P2", "a handoff removed the last copy of envelope " + address);
+      throw new Violation("P2", "a handoff removed the last copy of envelope %s", address);
     }
   }
 
   void countHandoffs() {
     for (Handoff handoff : handoffs.values()) {
       context.count(Statistic.HANDOFFS);
-      if (!handoff.steps.contains(HandoffStep.FINAL_ADD)) {
-        context.count(Statistic.HANDOFFS_WITHOUT_FINAL_STEP);
-      }
+      context.countIf(
+          !handoff.steps.contains(HandoffStep.FINAL_ADD), Statistic.HANDOFFS_WITHOUT_FINAL_STEP);
     }
   }
 }

@@ -10,7 +10,7 @@ import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.keys.EnrollmentCode;
-import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.KeyHolder;
@@ -121,13 +121,8 @@ final class KeyRun {
     holders.forEach(builder::addKeyHolder);
     network = builder.build();
     context.log(
-        () ->
-            "file "
-                + network.getSerialNumber()
-                + " revokes site "
-                + site
-                + " from "
-                + (switchMillis - SimulationContext.START_MILLIS));
+        "file %s revokes site %s from %s",
+        network.getSerialNumber(), site, switchMillis - SimulationContext.START_MILLIS);
     // The first update has records of one generation, and no file needs more than two.
     maxFileBytes =
         maxFileBytes == 0 ? 2 * network.getEncodedLength() : maxFileBytes + BYTES_PER_REVOCATION;
@@ -135,17 +130,15 @@ final class KeyRun {
     if (network.getEncodedLength() > maxFileBytes || generationCount > 2) {
       throw new Violation(
           "keys",
-          "the network file has "
-              + generationCount
-              + " generations in "
-              + network.getEncodedLength()
-              + " bytes; expected at most "
-              + maxFileBytes);
+          "the network file has %s generations in %s bytes; expected at most %s",
+          generationCount,
+          network.getEncodedLength(),
+          maxFileBytes);
     }
     office.retryCall(node -> node.updateNetwork(network));
     for (Device phone : List.copyOf(phones.keySet())) {
       if (revoked.equals(phones.get(phone)) && (phone == office || context.random.nextBoolean())) {
-        context.log(() -> phone.name + " gets the new code");
+        context.log("%s gets the new code", phone);
         EnrollmentCode code =
             new KeyAuthority(topology.signingKey, network).issueCode(holders.get(site));
         phone.retryCall(node -> node.enroll(code));
@@ -170,11 +163,10 @@ final class KeyRun {
       issuer.crash();
     }
     claimants.forEach(claimant -> LinkGroup.meetReliably(context, claimant, issuer, () -> {}));
-    claimants.removeIf(claimant -> getStatus(claimant).state() != EnrollmentStatus.State.ENROLLED);
+    claimants.removeIf(claimant -> getState(claimant) != State.ENROLLED);
     if (claimants.size() != 1) {
       throw new Violation(
-          "enrollment",
-          "a one-time code of " + issuer.name + " enrolls " + claimants.size() + " phones");
+          "enrollment", "a one-time code of %s enrolls %s phones", issuer, claimants.size());
     }
     phones.put(claimants.get(0), phones.get(issuer));
   }
@@ -187,28 +179,18 @@ final class KeyRun {
   }
 
   private void checkCatchUp(Device phone, Device source) {
-    int missedCount = network.getSerialNumber() - phone.getNode().getStatus().networkSerialNumber();
+    int serialNumber = network.getSerialNumber();
+    int missedCount = serialNumber - phone.getNode().getStatus().networkSerialNumber();
     for (int i = 0; i < DEADLINE_ENCOUNTERS; i++) {
       LinkGroup.meetReliably(context, phone, source, () -> {});
     }
-    EnrollmentStatus status = getStatus(phone);
+    State state = getState(phone);
+    boolean current = phone.getNode().getStatus().networkSerialNumber() == serialNumber;
     boolean revoked = context.countIf(isRevoked(phone), Statistic.REVOKED_PHONES);
-    if (status.state()
-            != (revoked ? EnrollmentStatus.State.REVOKED : EnrollmentStatus.State.ENROLLED)
-        || (!revoked
-            && phone.getNode().getStatus().networkSerialNumber() != network.getSerialNumber())) {
+    State expected = revoked ? State.REVOKED : State.ENROLLED;
+    if (state != expected || !(revoked || current)) {
       throw new Violation(
-          "keys",
-          phone.name
-              + (revoked ? ", revoked," : "")
-              + " missed "
-              + missedCount
-              + " files, and is "
-              + status.state()
-              + " with file "
-              + phone.getNode().getStatus().networkSerialNumber()
-              + " of "
-              + network.getSerialNumber());
+          "keys", "%s is %s, expected %s; has the last file: %s", phone, state, expected, current);
     }
     context.countIf(missedCount > 1 && !revoked, Statistic.MISSED_ROTATIONS_CAUGHT_UP);
   }
@@ -225,20 +207,19 @@ final class KeyRun {
         .importChannel("absent", secret, true, office.getNode().getStatus().currentZone());
     for (Device phone : phones.keySet()) {
       if (phone != office) {
-        Messenger messenger = office.getNode().getMessenger();
+        Messenger messenger = office.getMessenger();
         long id = messenger.send("absent", new byte[1], Envelope.MAX_TTL_SECONDS, null);
         LinkGroup.meetReliably(context, office, phone, () -> {});
         SentMessage.State state = Objects.requireNonNull(messenger.findSentMessage(id)).state();
         if ((state == SentMessage.State.QUEUED) != isRevoked(phone)) {
           throw new Violation(
-              "keys",
-              phone.name + " is " + getStatus(phone).state() + ", and leaves a message " + state);
+              "keys", "%s is %s, and leaves a message %s", phone, getState(phone), state);
         }
       }
     }
   }
 
-  private static EnrollmentStatus getStatus(Device phone) {
-    return phone.getNode().getStatus().enrollment();
+  private static State getState(Device phone) {
+    return phone.getNode().getStatus().enrollment().state();
   }
 }

@@ -63,9 +63,8 @@ final class LinkEnd {
   }
 
   private @Nullable Encounter findOpenEncounter() {
-    return encounter == null || generation != device.generation || encounter.isClosed()
-        ? null
-        : encounter;
+    boolean open = encounter != null && generation == device.generation && !encounter.isClosed();
+    return open ? encounter : null;
   }
 
   private void callEncounter(Consumer<Encounter> action) {

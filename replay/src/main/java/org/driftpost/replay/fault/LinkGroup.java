@@ -49,7 +49,7 @@ final class LinkGroup {
   }
 
   LinkGroup addLink(Device initiator, Device responder, LinkProperties properties) {
-    context.log(() -> initiator.name + " meets " + responder.name);
+    context.log("%s meets %s", initiator, responder);
     LinkEnd first = new LinkEnd(initiator, properties, true);
     LinkEnd second = new LinkEnd(responder, properties, false);
     context.count(Statistic.ENCOUNTERS);
@@ -76,9 +76,7 @@ final class LinkGroup {
         }
       }
     }
-    if (frameCount == conditions.maxFrameCount) {
-      context.count(Statistic.CUT_ENCOUNTERS);
-    }
+    context.countIf(frameCount == conditions.maxFrameCount, Statistic.CUT_ENCOUNTERS);
     directions.forEach(direction -> direction.source.close());
   }
 

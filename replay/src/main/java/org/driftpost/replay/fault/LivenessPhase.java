@@ -9,13 +9,12 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.network.Setting;
-import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
 
 /** The last part of a run: no faults, and everyone meets until all that can arrive has arrived. */
-final class LivenessPhase {
+record LivenessPhase(SimulationContext context, Population population) {
   /** A message must arrive if it has this long left when the faults end. */
   private static final long MIN_REMAINING_SECONDS = 24 * 3600;
 
@@ -24,22 +23,14 @@ final class LivenessPhase {
 
   private static final long ROUND_INTERVAL_MILLIS = SimulationContext.HOUR_MILLIS;
 
-  private final SimulationContext context;
-  private final Population population;
-
-  LivenessPhase(SimulationContext context, Population population) {
-    this.context = context;
-    this.population = population;
-  }
-
   void run() {
-    context.log(() -> "the liveness phase starts");
+    context.log("the liveness phase starts");
     for (Device device : population.devices) {
       device.storage.removeSpaceLimit();
       device.clock.setError(0, 0);
       device.cyclePower();
       if (!device.getNode().getStatus().clockTrusted()) {
-        throw new Violation("liveness", device.name + " does not trust its corrected clock");
+        throw new Violation("liveness", "%s does not trust its corrected clock", device);
       }
       device.enrollIfNeeded();
       device.moveTo(device.homeSite);
@@ -59,12 +50,11 @@ final class LivenessPhase {
     long endSeconds = context.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isRequired(message, endSeconds));
     List<Message> probes = sendProbes();
-    probes.removeIf(
+    Predicate<Message> isExempt =
         message ->
-            context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
-    required.removeIf(
-        message ->
-            context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
+            context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
+    probes.removeIf(isExempt);
+    required.removeIf(isExempt);
     meetUntil(probes, message -> message.delivered, "is undelivered");
     meetUntil(required, this::isDeliveredOrReported, "is undelivered and unreported");
     if (population.network.getInt(Setting.RECEIPTS) == 1) {
@@ -82,7 +72,7 @@ final class LivenessPhase {
     pending.removeIf(isDone);
     for (int roundTrip = 0; !pending.isEmpty(); roundTrip++) {
       if (roundTrip == DEADLINE_ROUND_TRIPS) {
-        throw new Violation("liveness", pending.get(0) + " " + failure);
+        throw new Violation("liveness", "%s %s", pending.get(0), failure);
       }
       meetInPairs();
       confirmRestores();
@@ -92,7 +82,7 @@ final class LivenessPhase {
   }
 
   private static boolean hasReceipt(Message message) {
-    SentMessage sent = message.sender.getNode().getMessenger().findSentMessage(message.id);
+    SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return sent == null || sent.state() == SentMessage.State.DELIVERED;
   }
 
@@ -101,7 +91,7 @@ final class LivenessPhase {
     if (message.delivered || (message.held && message.recipientLostData)) {
       return true;
     }
-    SentMessage sent = message.sender.getNode().getMessenger().findSentMessage(message.id);
+    SentMessage sent = message.sender.getMessenger().findSentMessage(message.id);
     return context.countIf(
         (message.recipientLostData || message.predatesRestore)
             && sent != null
@@ -112,9 +102,9 @@ final class LivenessPhase {
   /** The owners accept a backup that is too old to recover its channels by itself. */
   private void confirmRestores() {
     for (Device phone : population.phones) {
-      for (Contact contact : phone.getNode().getMessenger().listContacts()) {
+      for (Contact contact : phone.getMessenger().listContacts()) {
         if (contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
-          phone.getNode().getMessenger().confirmContact(contact.id());
+          phone.getMessenger().confirmContact(contact.id());
           context.count(Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT);
         }
       }
@@ -132,7 +122,7 @@ final class LivenessPhase {
         && !context.countIf(
             message.recipient.clock.mayHaveConfirmed(message.getExpirySeconds()),
             Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK)) {
-      throw new Violation("liveness", message + " was delivered, but never handed out");
+      throw new Violation("liveness", "%s was delivered, but never handed out", message);
     }
   }
 
@@ -145,10 +135,7 @@ final class LivenessPhase {
         && !context.countIf(message.senderLostData, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
   }
 
-  /**
-   * Returns whether one of the limits of a restore or of damage in docs/promises.md applies to the
-   * channel.
-   */
+  /** Returns whether a limit of a restore or of damage in docs/promises.md applies. */
   private static boolean isChannelLost(Message message) {
     Device sender = message.sender;
     Device recipient = message.recipient;
@@ -160,15 +147,9 @@ final class LivenessPhase {
       return false;
     }
     // Damage may have removed a channel record, or exposed its version before a handshake.
-    Optional<String> safetyNumber = findContact(sender, recipient).map(Contact::safetyNumber);
+    Optional<String> safetyNumber = sender.findContact(recipient).map(Contact::safetyNumber);
     return safetyNumber.isEmpty()
-        || !safetyNumber.equals(findContact(recipient, sender).map(Contact::safetyNumber));
-  }
-
-  private static Optional<Contact> findContact(Device device, Device contact) {
-    return device.getNode().getMessenger().listContacts().stream()
-        .filter(entry -> entry.name().equals(contact.name))
-        .findAny();
+        || !safetyNumber.equals(recipient.findContact(sender).map(Contact::safetyNumber));
   }
 
   /** Sends a new message on every channel, which shows that it survived the faults. */
@@ -176,7 +157,7 @@ final class LivenessPhase {
     List<Message> probes = new ArrayList<>();
     for (Device sender : population.phones) {
       for (Device recipient : population.phones) {
-        if (sender == recipient || (sender.damaged && findContact(sender, recipient).isEmpty())) {
+        if (sender == recipient || (sender.damaged && sender.findContact(recipient).isEmpty())) {
           continue;
         }
         Message probe = population.sendMessage(sender, recipient, Envelope.MAX_TTL_SECONDS);
@@ -185,7 +166,7 @@ final class LivenessPhase {
         } else if (!String.valueOf(probe.refusal).contains("await a receipt")
             && carriesEvictableEnvelope(sender)) {
           // Only the owner's records and unsent envelopes may fill the space for sending.
-          throw new Violation("liveness", probe + " is refused: " + probe.refusal);
+          throw new Violation("liveness", "%s is refused: %s", probe, probe.refusal);
         }
       }
     }
@@ -196,7 +177,7 @@ final class LivenessPhase {
     // Commits the evictions that the refused send staged.
     device.getNode().close();
     device.cyclePower();
-    RecordStore store = RecordStore.open(device.storage.copy(), NodeListener.NONE);
+    RecordStore store = device.openDiskImage();
     List<Long> states = new ArrayList<>();
     store.forEach(
         RecordType.ENVELOPE, (id, buffer, offset, length) -> states.add(store.getState(id)));
@@ -204,14 +185,11 @@ final class LivenessPhase {
   }
 
   private void meetInPairs() {
-    population.devices.forEach(device -> device.moveTo(device.homeSite));
-    for (int i = 0; i < population.devices.size(); i++) {
-      for (int j = 0; j < i; j++) {
-        LinkGroup.meetReliably(
-            context,
-            population.devices.get(i),
-            population.devices.get(j),
-            population::checkChangedInboxes);
+    List<Device> devices = population.devices;
+    devices.forEach(device -> device.moveTo(device.homeSite));
+    for (Device first : devices) {
+      for (Device second : devices.subList(0, devices.indexOf(first))) {
+        LinkGroup.meetReliably(context, first, second, population::checkChangedInboxes);
         population.checkChangedInboxes();
       }
     }

@@ -59,10 +59,7 @@ final class Message {
     predatesRestore = createdSeconds - MAX_LEAD_SECONDS <= recipient.restoreSeconds;
   }
 
-  /**
-   * Returns whether P3's stated limit applies: a node tells messages older than its data loss by
-   * clocks.
-   */
+  /** Returns whether P3's limit applies: clocks tell which messages predate a data loss. */
   boolean mayBeRepeated() {
     return recipientLostData
         && (recipient.clock.wasSetBackSince(sentMillis)
@@ -80,11 +77,6 @@ final class Message {
 
   @Override
   public String toString() {
-    return "message "
-        + text.substring(0, text.indexOf(' '))
-        + " from "
-        + sender.name
-        + " to "
-        + recipient.name;
+    return "message %s from %s to %s".formatted(text.split(" ", 2)[0], sender, recipient);
   }
 }

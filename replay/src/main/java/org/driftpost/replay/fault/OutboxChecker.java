@@ -9,16 +9,8 @@ import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.SentMessage;
 
 /** P1: after any restart, the outbox holds each acknowledged message until delivery or expiry. */
-final class OutboxChecker implements Device.Observer {
-  private final SimulationContext context;
-  private final Device device;
-  private final Map<String, Message> messagesByText;
-
-  OutboxChecker(SimulationContext context, Device device, Map<String, Message> messagesByText) {
-    this.context = context;
-    this.device = device;
-    this.messagesByText = messagesByText;
-  }
+record OutboxChecker(SimulationContext context, Device device, Map<String, Message> messagesByText)
+    implements Device.Observer {
 
   @Override
   public void handleDataLoss(Device.DataLoss loss) {
@@ -36,20 +28,20 @@ final class OutboxChecker implements Device.Observer {
           || message.sender != device
           || !message.recipient.name.equals(sent.to())
           || (message.acknowledged && message.id != sent.id())) {
-        throw new Violation("P1", device.name + " lists message " + sent.id() + ", never sent so");
+        throw new Violation("P1", "%s lists message %s, never sent so", device, sent.id());
       }
       if (message.refusal != null) {
-        throw new Violation("P1", message + " was refused, but is in the outbox");
+        throw new Violation("P1", "%s was refused, but is in the outbox", message);
       }
       if (sent.state() == SentMessage.State.DELIVERED && !message.delivered && !message.held) {
-        throw new Violation("P3", message + " shows as delivered, but is not");
+        throw new Violation("P3", "%s shows as delivered, but is not", message);
       }
       message.id = sent.id();
       stored.add(message);
     }
     for (Message message : messagesByText.values()) {
       if (message.sender == device && mustBeStored(message) && !stored.contains(message)) {
-        throw new Violation("P1", message + " was acknowledged, but is not in the outbox");
+        throw new Violation("P1", "%s was acknowledged, but is not in the outbox", message);
       }
     }
   }

@@ -24,17 +24,13 @@ final class Owners {
 
   final List<GroupModel> groups = new ArrayList<>();
   final Map<String, Post> postsByText = new LinkedHashMap<>();
+  int postCount;
 
   private final SimulationContext context;
   private final List<Runnable> erasureChecks = new ArrayList<>();
-  private int postCount;
 
   Owners(SimulationContext context) {
     this.context = context;
-  }
-
-  int getPostCount() {
-    return postCount;
   }
 
   /** Connects {@code phone} to the office, in place of {@code replaced} if that is given. */
@@ -87,8 +83,7 @@ final class Owners {
     if (first != null
         && second != null
         && office.change(messenger -> messenger.introduceContacts(first.name(), second.name()))) {
-      context.log(() -> office + " introduces " + phone + " and " + other);
-      context.count(Statistic.INTRODUCTIONS);
+      context.recordEvent(Statistic.INTRODUCTIONS, "%s introduces %s and %s", office, phone, other);
       if (phone.mayConnect(other)
           && Stream.of(phone, other)
               .allMatch(each -> office.peers.contains(each) && office.isEstablished(each))) {
@@ -104,8 +99,7 @@ final class Owners {
     if (contact == null || !phone.peers.contains(other)) {
       return;
     }
-    context.log(() -> phone + " blocks " + other);
-    context.count(Statistic.BLOCKED_CONTACTS);
+    context.recordEvent(Statistic.BLOCKED_CONTACTS, "%s blocks %s", phone, other);
     cutOff(phone, other);
     phone.change(messenger -> messenger.removeContact(contact.name()));
     listPosts(post -> post.author == phone)
@@ -120,14 +114,11 @@ final class Owners {
 
   void unblock(Phone phone) {
     for (Contact contact : phone.getMessenger().listBlockedContacts()) {
-      List<Phone> devices =
-          phones.stream()
-              .filter(other -> other.owner.equals(Phone.getBaseName(contact.name())))
-              .toList();
+      String owner = Phone.getBaseName(contact.name());
+      List<Phone> devices = phones.stream().filter(other -> other.owner.equals(owner)).toList();
       if (devices.size() == 1) {
         Phone other = devices.get(0);
-        context.log(() -> phone + " unblocks " + other);
-        context.count(Statistic.UNBLOCKED_CONTACTS);
+        context.recordEvent(Statistic.UNBLOCKED_CONTACTS, "%s unblocks %s", phone, other);
         phone.change(messenger -> messenger.unblockContact(contact.id()));
         phone.distrusted.remove(other);
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
@@ -156,7 +147,7 @@ final class Owners {
           || contact.problem() == Contact.Problem.REPLACEMENT_OFFERED
           || contact.problem() == Contact.Problem.RECONNECT_REQUESTED
           || contact.problem() == Contact.Problem.RESTORE_UNCONFIRMED) {
-        context.log(() -> phone + " confirms " + contact.name());
+        context.log("%s confirms %s", phone, contact.name());
         phone.change(messenger -> messenger.confirmContact(contact.id()));
       }
     }
@@ -173,7 +164,7 @@ final class Owners {
             .toList();
     creator.change(messenger -> messenger.createGroup(group.name, owners, announceOnly));
     if (creator.findGroup(group) != null) {
-      context.log(() -> creator + " creates " + group.name + " of " + owners);
+      context.log("%s creates %s of %s", creator, group, owners);
       groups.add(group);
       owners.forEach(owner -> group.recordChange(creator, owner, true));
     }
@@ -189,7 +180,7 @@ final class Owners {
         && (!member || group.creator.peers.contains(phone))
         && group.creator.change(
             messenger -> messenger.setGroupMembers(contact.id(), List.copyOf(owners)))) {
-      context.log(() -> group.creator + " sets " + group.name + " to " + owners);
+      context.log("%s sets %s to %s", group.creator, group, owners);
       context.count(member ? Statistic.MEMBERS_ADDED : Statistic.MEMBERS_REMOVED);
       recordChange(group, group.creator, phone.owner, member);
     }
@@ -201,8 +192,7 @@ final class Owners {
         && phone != group.creator
         && !phone.replaced
         && !phone.getRoster(group).isEmpty()) {
-      context.log(() -> phone + " leaves " + group.name);
-      context.count(Statistic.GROUPS_LEFT);
+      context.recordEvent(Statistic.GROUPS_LEFT, "%s leaves %s", phone, group);
       phone.change(
           context.random.nextBoolean()
               ? messenger -> messenger.leaveGroup(contact.id())
@@ -237,8 +227,8 @@ final class Owners {
         messenger -> post.id = messenger.send(target, text, Envelope.MAX_TTL_SECONDS, post.text))) {
       return null;
     }
-    context.log(() -> post + " is sent, for " + post.requiredReaders);
-    context.count(Statistic.ACKNOWLEDGED_SENDS);
+    context.recordEvent(
+        Statistic.ACKNOWLEDGED_SENDS, "%s is sent, for %s", post, post.requiredReaders);
     postsByText.put(post.text, post);
     return post;
   }
@@ -258,10 +248,9 @@ final class Owners {
 
   void cancel(Post post) {
     if (post.author.change(messenger -> messenger.cancelMessage(post.id))) {
-      context.log(() -> post + " is cancelled");
-      context.count(Statistic.CANCELLED_MESSAGES);
+      context.recordEvent(Statistic.CANCELLED_MESSAGES, "%s is cancelled", post);
       if (!post.readers.isEmpty() && !post.resent) {
-        throw new Violation("cancellation", post + " is cancelled, but was shown");
+        throw new Violation("cancellation", "%s is cancelled, but was shown", post);
       }
       post.cancelled = !post.resent;
       post.requiredReaders.clear();
@@ -275,8 +264,8 @@ final class Owners {
       if (sent != null
           && (sent.refusedCount() > 0 || states.contains(sent.state()))
           && phone.change(messenger -> post.id = messenger.resendMessage(sent.id()))) {
-        context.log(() -> post + " was " + sent.state() + ", and is sent again");
-        context.count(Statistic.RESENT_MESSAGES);
+        context.recordEvent(
+            Statistic.RESENT_MESSAGES, "%s was %s, and is sent again", post, sent.state());
         post.resent = true;
         post.forbiddenReaders.retainAll(listForbiddenReaders(post));
         post.cancelled = false;
@@ -286,11 +275,8 @@ final class Owners {
 
   /** Deletes a sent or received message, whose text must then be gone from the disk. */
   void delete(Phone phone) {
-    List<Post> stored =
-        listPosts(
-            post ->
-                phone.inbox.contains(post)
-                    || (post.author == phone && post.inOutbox && !post.resent));
+    Predicate<Post> isInOutbox = post -> post.author == phone && post.inOutbox && !post.resent;
+    List<Post> stored = listPosts(isInOutbox.or(phone.inbox::contains));
     if (stored.isEmpty()) {
       return;
     }
@@ -301,14 +287,13 @@ final class Owners {
             .mapToLong(ReceivedMessage::id)
             .findAny()
             .orElse(post.id);
-    context.log(() -> phone + " deletes " + post);
-    context.count(Statistic.DELETED_MESSAGES);
+    context.recordEvent(Statistic.DELETED_MESSAGES, "%s deletes %s", phone, post);
     post.inOutbox &= post.author != phone;
     FaultyStorage storage = phone.device.storage;
     Runnable check =
         () -> {
           if (storage == phone.device.storage && storage.containsText(post.text)) {
-            throw new Violation("erasure", phone + " has the deleted " + post + " on its disk");
+            throw new Violation("erasure", "%s has the deleted %s on its disk", phone, post);
           }
         };
     // A refusal means that a crash interrupted the erasure, which the node finishes within a day.
@@ -323,7 +308,7 @@ final class Owners {
   }
 
   void backUp(Phone phone) {
-    context.log(() -> phone + " is backed up");
+    context.log("%s is backed up", phone);
     Set<Phone> peers = new LinkedHashSet<>(phone.peers);
     peers.removeIf(peer -> phone.findConnected(peer) == null || !phone.isEstablished(peer));
     phone.backup =
@@ -332,8 +317,7 @@ final class Owners {
   }
 
   void restore(Phone phone, Phone.Backup backup) {
-    context.log(() -> phone + " is restored");
-    context.count(Statistic.RESTORED_DISKS);
+    context.recordEvent(Statistic.RESTORED_DISKS, "%s is restored", phone);
     phone.device.restoreFrom(backup.storage());
     phone.distrusted.retainAll(backup.distrusted());
     for (Phone peer : List.copyOf(phone.peers)) {

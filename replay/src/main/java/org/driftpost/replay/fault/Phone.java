@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
@@ -61,7 +60,7 @@ final class Phone implements Device.Observer {
 
   /** Returns the messenger for reading. A change goes through {@link #change}. */
   Messenger getMessenger() {
-    return device.getNode().getMessenger();
+    return device.getMessenger();
   }
 
   /** Applies {@code action}, again after each crash. Returns false if the node refuses it. */
@@ -130,15 +129,10 @@ final class Phone implements Device.Observer {
     other.peers.remove(this);
   }
 
-  String describeContacts() {
+  List<String> describeContacts() {
     return getMessenger().listContacts().stream()
-        .map(
-            contact ->
-                contact.name()
-                    + " "
-                    + contact.state()
-                    + (contact.problem() == null ? "" : " " + contact.problem()))
-        .collect(Collectors.joining(", ", this + " has ", ""));
+        .map(contact -> contact.name() + " " + contact.state() + " " + contact.problem())
+        .toList();
   }
 
   @Override

@@ -72,16 +72,16 @@ final class Population {
 
   private void connectPhones(Device first, Device second) {
     if (context.drawChance(0.4)) {
-      context.log(() -> first.name + " invites " + second.name);
-      String invitation = first.getNode().getMessenger().createInvitation(second.name);
-      second.getNode().getMessenger().acceptInvitation(first.name, invitation);
+      context.log("%s invites %s", first, second);
+      String invitation = first.getMessenger().createInvitation(second.name);
+      second.getMessenger().acceptInvitation(first.name, invitation);
       return;
     }
     byte[] secret = context.createRandomSource().nextBytes(32);
     int firstZone = first.getNode().getStatus().homeZone();
     int secondZone = second.getNode().getStatus().homeZone();
-    first.getNode().getMessenger().importChannel(second.name, secret, true, secondZone);
-    second.getNode().getMessenger().importChannel(first.name, secret, false, firstZone);
+    first.getMessenger().importChannel(second.name, secret, true, secondZone);
+    second.getMessenger().importChannel(first.name, secret, false, firstZone);
   }
 
   /** Returns a running clone of {@code device}, whose announcements count as the original's. */
@@ -111,12 +111,16 @@ final class Population {
               send.run();
             }
             message.acknowledged = true;
-            context.count(Statistic.ACKNOWLEDGED_SENDS);
-            context.log(() -> message + " has ID " + message.id + " and TTL " + ttlSeconds);
+            context.recordEvent(
+                Statistic.ACKNOWLEDGED_SENDS,
+                "%s has ID %s and TTL %s",
+                message,
+                message.id,
+                ttlSeconds);
           } catch (RefusedException e) {
             message.refusal = String.valueOf(e.getMessage());
-            context.count(Statistic.REFUSED_SENDS);
-            context.log(() -> message + " is refused: " + e.getMessage());
+            context.recordEvent(
+                Statistic.REFUSED_SENDS, "%s is refused: %s", message, e.getMessage());
           }
         });
     return message;
@@ -135,7 +139,7 @@ final class Population {
                 node.getMessenger().receive(maxCount).forEach(checker::checkHandedOut);
                 phone.lowerRestoreSeconds();
               } catch (RefusedException e) {
-                context.log(() -> phone.name + " refuses to receive: " + e.getMessage());
+                context.log("%s refuses to receive: %s", phone, e.getMessage());
               }
             });
     if (!completed) {

@@ -3,7 +3,6 @@ package org.driftpost.replay.fault;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +57,16 @@ final class SimulationContext {
     return condition;
   }
 
-  void log(Supplier<String> message) {
+  /** Counts {@code statistic}, and logs the event. */
+  void recordEvent(Statistic statistic, String format, @Nullable Object... arguments) {
+    count(statistic);
+    log(format, arguments);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // Callers pass their own format parameters on.
+  void log(String format, @Nullable Object... arguments) {
     if (log != null) {
-      log.accept((nowMillis - START_MILLIS) + " ms: " + message.get());
+      log.accept((nowMillis - START_MILLIS) + " ms: " + format.formatted(arguments));
     }
   }
 }

@@ -1,14 +1,15 @@
 package org.driftpost.replay.fault;
 
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.driftpost.replay.engine.NativeCrypto;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ public final class Simulator {
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
 
-  private final Map<Statistic, Long> statistics = new EnumMap<>(Statistic.class);
-  private final SortedMap<Long, Throwable> failures = new TreeMap<>();
+  private final Map<Statistic, Long> statistics = new ConcurrentSkipListMap<>();
+  private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
   private Simulator() {}
 
@@ -43,25 +44,15 @@ public final class Simulator {
     NativeCrypto.install();
     Simulator simulator = new Simulator();
     AtomicLong nextSeed = new AtomicLong(firstSeed);
-    List<Thread> threads = new ArrayList<>();
-    for (int i = 0; i < threadCount; i++) {
-      Thread thread =
-          new Thread(
-              () -> {
-                for (long seed = nextSeed.getAndIncrement();
-                    seed <= lastSeed;
-                    seed = nextSeed.getAndIncrement()) {
-                  if (kinds.contains(getKind(seed))) {
-                    simulator.runSeed(seed, log);
-                  }
-                }
-              });
-      thread.start();
-      threads.add(thread);
-    }
-    for (Thread thread : threads) {
-      thread.join();
-    }
+    Runnable worker =
+        () ->
+            LongStream.generate(nextSeed::getAndIncrement)
+                .takeWhile(seed -> seed <= lastSeed)
+                .filter(seed -> kinds.contains(getKind(seed)))
+                .forEach(seed -> simulator.runSeed(seed, log));
+    ExecutorService threads = Executors.newFixedThreadPool(threadCount);
+    threads.invokeAll(Collections.nCopies(threadCount, Executors.callable(worker)));
+    threads.shutdown();
     return new Result(simulator.statistics, simulator.failures);
   }
 
@@ -73,7 +64,6 @@ public final class Simulator {
 
   private void runSeed(long seed, @Nullable Consumer<String> log) {
     SimulationContext context = new SimulationContext(seed, log);
-    Throwable failure = null;
     try {
       switch (getKind(seed)) {
         case STORAGE -> runStorage(context);
@@ -81,10 +71,12 @@ public final class Simulator {
         case KEYS -> new KeyRun(context).run();
       }
     } catch (RuntimeException | Error e) {
-      failure = e;
+      failures.put(seed, e);
     }
     context.count(Statistic.RUNS);
-    addResult(seed, context, failure);
+    for (Statistic statistic : Statistic.values()) {
+      statistics.merge(statistic, context.statistics[statistic.ordinal()], Long::sum);
+    }
   }
 
   private static Kind getKind(long seed) {
@@ -96,15 +88,5 @@ public final class Simulator {
     new FaultPhase(context, population).run();
     new LivenessPhase(context, population).run();
     population.handoffChecker.countHandoffs();
-  }
-
-  private synchronized void addResult(
-      long seed, SimulationContext context, @Nullable Throwable failure) {
-    for (Statistic statistic : Statistic.values()) {
-      statistics.merge(statistic, context.statistics[statistic.ordinal()], Long::sum);
-    }
-    if (failure != null) {
-      failures.put(seed, failure);
-    }
   }
 }

@@ -61,10 +61,8 @@ final class Topology {
       }
     }
     network = builder.build();
-    for (int site = 0; site < variant.siteCount; site++) {
-      if (!network.areKeysDerived()) {
-        codes.add(new KeyAuthority(signingKey, network).issueVillageCode(getPosition(site)));
-      }
+    for (int site = 0; site < variant.siteCount && !network.areKeysDerived(); site++) {
+      codes.add(new KeyAuthority(signingKey, network).issueVillageCode(getPosition(site)));
     }
   }
 
@@ -84,17 +82,20 @@ final class Topology {
             false));
   }
 
-  /**
-   * Returns a network with enrolled phones, whose privacy delay is {@link #SHORT_DELAY_SECONDS}.
-   */
+  /** Returns a network with enrolled phones and a delay of {@link #SHORT_DELAY_SECONDS}. */
   static Topology getEnrolled(SimulationContext context, int siteCount, boolean hasGateways) {
     return get(
         context, new Variant(Design.ZONED, siteCount, SHORT_DELAY_SECONDS, 4, 0.25, hasGateways));
   }
 
   private static Topology get(SimulationContext context, Variant variant) {
-    context.log(variant::toString);
+    context.log("%s", variant);
     return TOPOLOGIES.computeIfAbsent(variant, Topology::new);
+  }
+
+  /** Returns the code of a courier that stays at {@code site}. */
+  EnrollmentCode issueGatewayCode(int site) {
+    return new KeyAuthority(signingKey, network).issueCourierCode(site, site);
   }
 
   /** Returns the code of the village at {@code site}, or null if phones need none. */

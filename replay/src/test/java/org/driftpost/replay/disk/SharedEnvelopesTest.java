@@ -27,9 +27,9 @@ class SharedEnvelopesTest {
   void secondStoreOfTheSameEnvelopesTakesAFifthOfItsSize() throws IOException {
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
       fillStore(pool, 0);
-      long firstBytes = pool.getMemoryUsedBytes();
+      long firstBytes = pool.memory.getUsedBytes();
       SimulatedDisk second = fillStore(pool, 0);
-      assertThat(pool.getMemoryUsedBytes() - firstBytes).isLessThan(second.getUsedBytes() / 5);
+      assertThat(pool.memory.getUsedBytes() - firstBytes).isLessThan(second.getUsedBytes() / 5);
     }
   }
 
@@ -37,11 +37,11 @@ class SharedEnvelopesTest {
   void erasedEnvelopesFreeSpaceForNewOnes() throws IOException {
     try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
       fillStore(pool, 0).erase();
-      long firstBytes = pool.getMemoryUsedBytes();
+      long firstBytes = pool.memory.getUsedBytes();
       for (int round = 1; round < 10; round++) {
         fillStore(pool, round * STORED_ENVELOPE_COUNT).erase();
       }
-      assertThat(pool.getMemoryUsedBytes()).isLessThan(firstBytes * 3 / 2);
+      assertThat(pool.memory.getUsedBytes()).isLessThan(firstBytes * 3 / 2);
     }
   }
 

@@ -29,7 +29,7 @@ class SimulatedDiskTest {
         disk.append("log", expected, offset, Math.min(9_973, expected.length - offset));
       }
       assertThat(Arrays.mismatch(readFile(disk, "log"), expected)).isEqualTo(-1);
-      assertThat(pool.getMemoryUsedBytes())
+      assertThat(pool.memory.getUsedBytes())
           .isLessThanOrEqualTo(memoryMebibytes * MEBIBYTE + ChunkPool.CHUNK_BYTES);
       assertThatThrownBy(() -> disk.read("log", expected.length - 1, new byte[2], 0, 2))
           .isInstanceOf(EOFException.class);
@@ -70,7 +70,7 @@ class SimulatedDiskTest {
         disk.delete("file" + index);
       }
       disk.syncDirectory();
-      assertThat(pool.getMemoryUsedBytes() + pool.getSpilledBytes()).isZero();
+      assertThat(pool.memory.getUsedBytes() + pool.spill.getUsedBytes()).isZero();
     }
   }
 
