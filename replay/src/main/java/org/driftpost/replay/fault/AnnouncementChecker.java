@@ -7,11 +7,12 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 
-/** P4: two announcements or queries of one identity, or its clones, share what chance gives. */
+/** P4: two salted lists of one identity, its clones included, share only what chance gives. */
 final class AnnouncementChecker implements Device.Observer {
   /** Per compared pair. A million runs compare under a billion pairs. */
   private static final double FALSE_ALARM_PROBABILITY = 1e-13;
@@ -40,6 +41,13 @@ final class AnnouncementChecker implements Device.Observer {
       Page page = Page.decode(body);
       compareValues(
           Statistic.COMPARED_ANNOUNCEMENT_PAIRS, Arrays.stream(page.values()), page.valueBits());
+    } else if (sent
+        && kind == RecordKind.DIRECT
+        && body.remaining() >= Short.BYTES
+        && body.getShort() == DirectRecords.OFFER_BYTES
+        && body.get() == DirectRecords.OFFER) {
+      IntStream values = IntStream.generate(body::getInt).limit(DirectRecords.OFFER_ENTRY_COUNT);
+      compareValues(Statistic.COMPARED_DIRECT_OFFER_PAIRS, values, Integer.SIZE);
     }
   }
 

@@ -67,6 +67,7 @@ final class ConvergenceChecker {
             entry.witnesses.isEmpty() && !entry.pendingAuthors.isEmpty(),
             Statistic.EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT);
         entry.pendingAuthors.clear();
+        entry.additionPending = false;
         if (entry.member == roster.contains(entry.owner) && !members.isEmpty()) {
           entry.witnesses.addAll(group.announceOnly ? List.of(group.creator) : members);
         }
@@ -96,7 +97,9 @@ final class ConvergenceChecker {
           new TreeSet<>(group.announceOnly && member != group.creator ? Set.of() : roster);
       expected.add(group.creator.owner);
       expected.remove(member.owner);
-      Set<String> actual = member.getRoster(group);
+      Contact contact = member.findGroup(group);
+      boolean accepted = contact != null && contact.state() != Contact.State.INTRODUCED;
+      Set<String> actual = accepted ? member.getRoster(group) : Set.of();
       // A member need not list a device to which it may have no channel.
       List<String> reachable =
           members.stream().filter(member::mayConnect).map(other -> other.owner).toList();

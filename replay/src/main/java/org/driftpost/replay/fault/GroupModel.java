@@ -18,6 +18,9 @@ final class GroupModel {
     /** The author of the change, until the rosters have converged. */
     final Set<Phone> pendingAuthors = new HashSet<>();
 
+    /** Whether an addition may still be on its way to a member that does not list the worker. */
+    boolean additionPending;
+
     Entry(String owner) {
       this.owner = owner;
     }
@@ -39,6 +42,7 @@ final class GroupModel {
   void recordChange(Phone author, String owner, boolean member) {
     Entry entry = entries.computeIfAbsent(owner, Entry::new);
     entry.member = member;
+    entry.additionPending |= member;
     entry.witnesses.clear();
     entry.pendingAuthors.add(author);
     // A leave and an addition that cross may take effect in either order.
@@ -58,6 +62,14 @@ final class GroupModel {
     return entry == null
         ? member == owner.equals(creator.owner)
         : entry.member == member && !entry.witnesses.isEmpty();
+  }
+
+  /** Returns whether {@code phone} has applied the removal of {@code owner}, or none is needed. */
+  boolean isRemovedAt(Phone phone, String owner) {
+    Entry entry = entries.get(owner);
+    return isKnownAs(owner, false)
+        && !phone.getRoster(this).contains(owner)
+        && (entry == null || !entry.additionPending || phone == creator);
   }
 
   boolean reachesCreator(Phone phone) {

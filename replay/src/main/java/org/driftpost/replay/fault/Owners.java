@@ -238,9 +238,8 @@ final class Owners {
     Set<Phone> forbidden = new HashSet<>(post.author.distrusted);
     GroupModel group = post.group;
     if (group != null) {
-      Set<String> roster = post.author.getRoster(group);
       phones.stream()
-          .filter(phone -> !roster.contains(phone.owner) && group.isKnownAs(phone.owner, false))
+          .filter(phone -> group.isRemovedAt(post.author, phone.owner))
           .forEach(forbidden::add);
     }
     return forbidden;

@@ -7,6 +7,7 @@ final class Violation extends Error {
   private static final long serialVersionUID = 1;
 
   /** {@code check} is a name from the tables of docs/fault-tests.md. */
+  @SuppressWarnings("AnnotateFormatMethod") // Callers pass their own format parameters on.
   Violation(String check, String format, @Nullable Object... arguments) {
     super(check + ": " + format.formatted(arguments));
   }
