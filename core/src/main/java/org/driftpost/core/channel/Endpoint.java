@@ -21,10 +21,8 @@ import org.driftpost.core.channel.contact.StoredMessenger;
 import org.driftpost.core.channel.contact.TeamContacts;
 import org.driftpost.core.channel.contact.TeamRosters;
 import org.driftpost.core.channel.contact.TeamSync;
+import org.driftpost.core.channel.direct.DirectDelivery;
 import org.driftpost.core.channel.direct.DirectExchange;
-import org.driftpost.core.channel.direct.DirectReceiver;
-import org.driftpost.core.channel.direct.DirectSender;
-import org.driftpost.core.channel.direct.DirectSession;
 import org.driftpost.core.channel.mailbox.Drafts;
 import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Outbox;
@@ -53,7 +51,6 @@ import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ZoneResolver;
-import org.driftpost.core.channel.wire.DirectSalts;
 import org.driftpost.core.channel.wire.DirectSlots;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.Counters;
@@ -71,17 +68,12 @@ public final class Endpoint {
 
   final Channels channels;
   final PacketBuilder packets;
-  private final ChannelStore store;
-  private final NodeClock clock;
   private final RandomSource random;
-  private final Carrier carrier;
   private final AddressingPolicy policy;
-  private final ZoneResolver zones;
   private final Outbox outbox;
-  private final Receipts receipts;
   final AddressTable addresses;
   final Receiver receiver;
-  private final HandshakeHandler handshakes;
+  private final DirectDelivery direct;
   private final UnsentResets unsentResets;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
@@ -99,12 +91,10 @@ public final class Endpoint {
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-    this.clock = clock;
     this.random = random;
-    this.carrier = carrier;
-    store = new ChannelStore(records, carrier);
+    ChannelStore store = new ChannelStore(records, carrier);
     policy = AddressingPolicy.create(network);
-    zones = new ZoneResolver(policy, network.getZoneMap(), carrier);
+    ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier);
     Timeouts timeouts = new Timeouts(policy, clock, random, zones);
 
     channels = new Channels(store, random, listener);
@@ -116,7 +106,7 @@ public final class Endpoint {
 
     Handshaker handshaker = new Handshaker(clock, random, identity, channels);
     KeyUpdater keyUpdater = new KeyUpdater(clock, random, identity, channels, handshaker);
-    receipts = new Receipts(store, channels, timeouts);
+    Receipts receipts = new Receipts(store, channels, timeouts);
     packets = new PacketBuilder(clock, zones, receipts, keyUpdater);
     unsentResets = new UnsentResets(clock, carrier, channels);
     Transmitter transmitter =
@@ -146,10 +136,22 @@ public final class Endpoint {
     receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
     ResetHandler resets =
         new ResetHandler(clock, channels, outbox, handshaker, transmitter, receipts);
-    handshakes =
+    HandshakeHandler handshakes =
         new HandshakeHandler(
             clock, random, identity, channels, outbox, handshaker, transmitter, receipts, resets);
     receiver.setHandler(Packet.Kind.HANDSHAKE, handshakes);
+    direct =
+        new DirectDelivery(
+            store,
+            clock,
+            carrier,
+            zones,
+            channels,
+            outbox,
+            addresses,
+            receiver,
+            handshakes,
+            packets);
     Resender resender = new Resender(store, clock, counters, policy, zones, timeouts, transmitter);
     scheduler =
         new Scheduler(
@@ -324,26 +326,11 @@ public final class Endpoint {
    */
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, long bytesPerSecond) {
     unsentResets.handleEncounter();
-    DirectSalts salts = new DirectSalts(ownSalt, peerSalt);
-    return new DirectSession(
-        store,
-        maintenance,
-        channels,
+    DirectSlots slots =
         policy.padsDirectDelivery()
             ? DirectSlots.createPadded(bytesPerSecond)
-            : DirectSlots.UNPADDED,
-        new DirectSender(
-            store, clock, random, zones, channels, outbox, receiver, handshakes, packets, salts),
-        new DirectReceiver(
-            carrier,
-            zones,
-            channels,
-            addresses,
-            receiver,
-            packets,
-            receipts,
-            salts,
-            clock.getNowSeconds()));
+            : DirectSlots.UNPADDED;
+    return new DirectExchange(direct, maintenance, random, slots, ownSalt, peerSalt);
   }
 
   /**

@@ -227,7 +227,7 @@ class ListTest extends GroupFixture {
       for (OutboxEntry entry : List.copyOf(contact.pendingMessages)) {
         if (entry.transmission != null && entry.transmission.groupLink != null) {
           recipientIds.add(contact.id);
-          alice.endpoint.handleVaccine(entry.transmission.computeAddress(0));
+          alice.endpoint.handleVaccine(entry.transmission.addresses.get(0).computeValue());
           alice.store.commit();
         }
       }

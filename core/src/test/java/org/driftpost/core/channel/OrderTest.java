@@ -221,7 +221,7 @@ class OrderTest extends EndpointPairFixture {
     for (int stream = 1; stream < 1000; stream++) {
       order.markWritten(stream, 1);
     }
-    ByteBuffer record = ByteBuffer.allocate(order.getMaxEncodedBytes());
+    ByteBuffer record = ByteBuffer.allocate(4096);
     order.encode(record);
     ReceiveOrder decoded = new ReceiveOrder();
     decoded.decode(ByteBuffer.wrap(record.array()));

@@ -145,7 +145,7 @@ final class AddressRanking {
     if (window == null) {
       return;
     }
-    int knownCount = window.getKnownCount();
+    int knownCount = window.knownCount;
     window.setTestedRange(knownCount, knownCount);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
@@ -172,7 +172,7 @@ final class AddressRanking {
               : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
       decay = 0;
     } else if (isUnexpected(window)) {
-      probability = !byTraffic && window.isComplete() ? 1 : UNEXPECTED_PROBABILITY;
+      probability = !byTraffic && window.complete ? 1 : UNEXPECTED_PROBABILITY;
       decay = 1;
     } else if (!byTraffic) {
       probability = 1;
@@ -190,7 +190,7 @@ final class AddressRanking {
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;
-    return window.isComplete()
+    return window.complete
         || (chain.kind == ReceiveChain.Kind.INVITATION && session.invitationSecret == null);
   }
 

@@ -239,7 +239,7 @@ public final class AddressTable {
     }
     int count = Math.min(MAX_FOLLOWING_COUNT, getBudget(Role.PHONE) / channels.getAll().size() + 1);
     int start = Math.max(0, index - count);
-    int limit = window.isComplete() ? window.getKnownCount() : SendChain.MAX_INDEX_COUNT;
+    int limit = window.complete ? window.knownCount : SendChain.MAX_INDEX_COUNT;
     int end = Math.min(index + 1 + count, limit);
     for (int next = start; next < end; next++) {
       if ((next < window.testedStart || next >= window.testedEnd) && !window.isRetired(next)) {

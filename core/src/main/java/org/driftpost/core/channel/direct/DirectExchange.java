@@ -1,15 +1,128 @@
 package org.driftpost.core.channel.direct;
 
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.protocol.Maintenance;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Channels;
+import org.driftpost.core.channel.wire.DirectRecords;
+import org.driftpost.core.channel.wire.DirectSlots;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
-/** Direct delivery between two contacts who meet, for one round of one encounter. */
-public interface DirectExchange {
-  /**
-   * Returns the next opaque record for the peer's exchange, or null until one of the peer's has
-   * arrived. Records have at most 2,400 bytes.
-   */
-  byte @Nullable [] pollRecord();
+/**
+ * Direct delivery in one round of one encounter, in {@link DirectSlots}. Both sides play both
+ * roles:
+ *
+ * <ol>
+ *   <li>The sender offers salted direct addresses of its send chains, padded to a fixed count.
+ *   <li>A receiver that recognizes one answers with its receipts, which proves that it has the key.
+ *   <li>The sender sends its pending packets, and the receiver acknowledges each record.
+ * </ol>
+ */
+public final class DirectExchange {
+  private final ChannelStore store;
+  private final Maintenance maintenance;
+  private final Channels channels;
+  private final DirectSlots slots;
+  private final DirectSender sender;
+  private final DirectReceiver receiver;
+  private int keyVersion;
+  private int sentCount;
+  private int receivedCount;
 
-  /** Handles a record of the peer's exchange, and commits what it delivers. */
-  void handleRecord(byte[] buffer, int offset, int length);
+  public DirectExchange(
+      DirectDelivery delivery,
+      Maintenance maintenance,
+      RandomSource random,
+      DirectSlots slots,
+      byte[] ownSalt,
+      byte[] peerSalt) {
+    this.maintenance = maintenance;
+    this.slots = slots;
+    store = delivery.store();
+    channels = delivery.channels();
+    keyVersion = channels.getKeyVersion();
+    sender = new DirectSender(delivery, random, ownSalt, peerSalt);
+    receiver = new DirectReceiver(delivery, ownSalt, peerSalt);
+  }
+
+  /** Returns the next slot, of at most 2,400 bytes, or null until one of the peer's arrives. */
+  public byte @Nullable [] pollRecord() {
+    if (!slots.isDue(sentCount, receivedCount)) {
+      return null;
+    }
+    maintenance.runDeferredTasks();
+    if (keyVersion != channels.getKeyVersion()) {
+      // The handshake may also have come in an envelope, beside these slots.
+      keyVersion = channels.getKeyVersion();
+      receiver.findMatches();
+      receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.channel));
+    }
+    boolean hasContent =
+        maintenance.isReady() && (receiver.hasDueRecord() || sender.hasDueRecord());
+    if (sentCount > 0 && !hasContent && !slots.isPadded()) {
+      return null;
+    }
+    ByteBuffer slot = ByteBuffer.allocate(slots.getBytes(sentCount));
+    if (sentCount == 0) {
+      putRecord(slot, sender.createFirstOffer(maintenance.isReady()));
+    } else if (hasContent) {
+      fillSlot(slot);
+      // A record must not vouch for state that a crash could undo.
+      store.commit();
+    }
+    if (slot.position() == 0 && !slots.isPadded()) {
+      return null;
+    }
+    sentCount++;
+    return slots.isPadded() ? slot.array() : Fields.toArray(slot);
+  }
+
+  /** Handles a slot of the peer's exchange, and commits what it delivers. */
+  public void handleRecord(byte[] buffer, int offset, int length) {
+    receivedCount++;
+    maintenance.runDeferredTasks();
+    ByteBuffer slot = ByteBuffer.wrap(buffer, offset, length);
+    boolean changed = false;
+    for (ByteBuffer record;
+        maintenance.isReady() && (record = DirectRecords.getFramed(slot)) != null; ) {
+      changed |= record.remaining() > 1 && applyRecord(record);
+    }
+    if (changed) {
+      store.commit();
+    }
+  }
+
+  private void fillSlot(ByteBuffer slot) {
+    while (true) {
+      int maxBytes = slot.remaining() - Short.BYTES;
+      byte[] record = receiver.pollRecord(maxBytes);
+      if (record == null) {
+        record = sender.pollRecord(maxBytes);
+      }
+      if (record == null) {
+        return;
+      }
+      putRecord(slot, record);
+    }
+  }
+
+  /** Returns whether it staged a change. */
+  private boolean applyRecord(ByteBuffer record) {
+    byte type = record.get();
+    if (type == DirectRecords.OFFER) {
+      receiver.handleOffer(record);
+      return false;
+    }
+    int entry = Fields.getUnsignedByte(record);
+    byte[] ciphertext = Fields.getBytes(record, record.remaining());
+    return type == DirectRecords.RECEIPTS
+        ? sender.handleReceipts(entry, ciphertext)
+        : type == DirectRecords.PACKETS && receiver.handlePackets(entry, ciphertext);
+  }
+
+  private static void putRecord(ByteBuffer slot, byte[] record) {
+    slot.putShort((short) record.length).put(record);
+  }
 }

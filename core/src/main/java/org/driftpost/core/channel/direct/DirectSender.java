@@ -4,72 +4,43 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.protocol.HandshakeHandler;
-import org.driftpost.core.channel.protocol.PacketBuilder;
-import org.driftpost.core.channel.protocol.Receiver;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.Transmission;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectRecords;
-import org.driftpost.core.channel.wire.DirectSalts;
-import org.driftpost.core.channel.wire.KeyShare;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** The sending role of a {@link DirectSession}. Every method only stages. */
-public final class DirectSender {
+/** The sending role of a {@link DirectExchange}. Every method only stages. */
+final class DirectSender {
   private static final int ENTRY_COUNT = DirectRecords.OFFER_ENTRY_COUNT;
 
-  private final ChannelStore store;
-  private final NodeClock clock;
+  private final DirectDelivery delivery;
   private final RandomSource random;
-  private final ZoneResolver zones;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final Receiver receiver;
-  private final HandshakeHandler handshakes;
-  private final PacketBuilder packets;
-  private final DirectSalts salts;
+  private final byte[] ownSalt;
+  private final byte[] peerSalt;
   private final List<DirectOffer> offers = new ArrayList<>(ENTRY_COUNT);
   private final ArrayDeque<DirectOffer> packetsDue = new ArrayDeque<>(0);
   private final ArrayDeque<Channel> offersDue = new ArrayDeque<>(0);
   private int offerCount;
 
-  public DirectSender(
-      ChannelStore store,
-      NodeClock clock,
-      RandomSource random,
-      ZoneResolver zones,
-      Channels channels,
-      Outbox outbox,
-      Receiver receiver,
-      HandshakeHandler handshakes,
-      PacketBuilder packets,
-      DirectSalts salts) {
-    this.store = store;
-    this.clock = clock;
+  /** For each offer that the peer has answered, the messages still to send. */
+  private final Map<DirectOffer, ArrayDeque<OutboxEntry>> unsentMessages = new HashMap<>();
+
+  DirectSender(DirectDelivery delivery, RandomSource random, byte[] ownSalt, byte[] peerSalt) {
+    this.delivery = delivery;
     this.random = random;
-    this.zones = zones;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.receiver = receiver;
-    this.handshakes = handshakes;
-    this.packets = packets;
-    this.salts = salts;
+    this.ownSalt = ownSalt;
+    this.peerSalt = peerSalt;
   }
 
   /** Returns the offer that every round starts with; only padding unless {@code ready}. */
@@ -93,7 +64,8 @@ public final class DirectSender {
 
   private boolean isOffered(SendChain chain, @Nullable PendingHandshake handshake) {
     return offers.stream()
-        .anyMatch(offer -> offer.chain.equals(chain) && Objects.equals(offer.handshake, handshake));
+        .anyMatch(
+            offer -> offer.chain().equals(chain) && Objects.equals(offer.handshake(), handshake));
   }
 
   boolean hasDueRecord() {
@@ -110,33 +82,23 @@ public final class DirectSender {
       return null;
     }
     DirectOffer offer = packetsDue.getFirst();
-    ArrayDeque<OutboxEntry> unsent = Objects.requireNonNull(offer.unsent);
+    ArrayDeque<OutboxEntry> unsent = Objects.requireNonNull(unsentMessages.get(offer));
     ByteBuffer plaintext = ByteBuffer.allocate(maxBytes - DirectRecords.SEALED_OVERHEAD_BYTES);
-    putMessages(offer, unsent, plaintext);
-    if (plaintext.position() == 0 && unsent.isEmpty()) {
-      Channel channel = offer.session.channel;
-      putItem(
-          offer,
-          offer.handshake == null
-              ? packets.createPacket(channel, Packet.Kind.RECEIPT)
-              : packets.createHandshake(channel, offer.handshake.message),
-          0,
-          DirectRecords.NO_INDEX,
-          plaintext);
-    }
+    delivery.putItems(offer, unsent, plaintext);
     if (plaintext.position() == 0) {
       return null;
     }
     if (unsent.isEmpty()) {
       packetsDue.remove();
     }
-    return DirectRecords.seal(DirectRecords.PACKETS, offer.entry, deriveKey(offer), plaintext);
+    return DirectRecords.seal(
+        DirectRecords.PACKETS, offer.entry(), deriveKey(offer), Fields.toArray(plaintext));
   }
 
   /** Returns whether it staged a change. */
   boolean handleReceipts(int entry, byte[] ciphertext) {
     for (DirectOffer offer : offers) {
-      if (offer.entry == entry && offer.isLive()) {
+      if (offer.entry() == entry && offer.isLive()) {
         ByteBuffer plaintext =
             DirectRecords.open(DirectRecords.RECEIPTS, deriveKey(offer), ciphertext);
         Packet packet = plaintext == null ? null : DirectRecords.getPacket(plaintext);
@@ -147,27 +109,13 @@ public final class DirectSender {
   }
 
   private boolean applyReceipts(DirectOffer offer, Packet packet) {
-    Channel channel = offer.session.channel;
-    if (offer.handshake != null
-        && offer.handshake.kind == ReceiveChain.Kind.INVITATION
-        && packet.acknowledgments.length > 0
-        && packet.acknowledgments[0] != (int) offer.handshake.sessionId
-        && store.reserveSpace(0)) {
-      handshakes.rejectInvitation(offer.session);
-      channels.save(channel);
-      return true;
-    }
-    if (offer.unsent == null) {
-      offer.unsent =
-          offer.handshake == null ? new ArrayDeque<>(channel.pendingMessages) : new ArrayDeque<>();
+    if (!unsentMessages.containsKey(offer)) {
+      List<OutboxEntry> pending = offer.session().channel.pendingMessages;
+      unsentMessages.put(
+          offer, offer.handshake() == null ? new ArrayDeque<>(pending) : new ArrayDeque<>());
       packetsDue.add(offer);
     }
-    if (offer.handshake != null || !store.reserveSpace(0)) {
-      return false;
-    }
-    receiver.applyStatus(channel, packet);
-    channels.save(channel);
-    return true;
+    return delivery.applyAnswer(offer, packet);
   }
 
   /**
@@ -175,14 +123,14 @@ public final class DirectSender {
    * contacts are the likeliest peers, then others. A random start gives each its turn.
    */
   private List<Channel> selectChannels() {
-    List<Channel> active = channels.active;
+    List<Channel> active = delivery.channels().active;
     List<Channel> selected = new ArrayList<>(ENTRY_COUNT);
     int olderCount = active.size();
     while (olderCount > 0 && selected.size() < ENTRY_COUNT / 4) {
       selected.add(active.get(--olderCount));
     }
     int start = olderCount == 0 ? 0 : random.nextInt(olderCount);
-    int home = Zones.getHome(zones.getOwnZones());
+    int home = Zones.getHome(delivery.zones().getOwnZones());
     for (int i = 0; i < olderCount && selected.size() < ENTRY_COUNT * 3 / 4; i++) {
       Channel channel = active.get((start + i) % olderCount);
       if (Zones.getHome(channel.zones.peer) == home) {
@@ -212,11 +160,12 @@ public final class DirectSender {
     long[] addresses = new long[ENTRY_COUNT];
     for (int i = 0; i < ENTRY_COUNT; i++) {
       DirectOffer offer = firstIndex + i < offers.size() ? offers.get(firstIndex + i) : null;
-      addresses[i] = offer == null ? random.nextLong() : offer.chain.getDirectAddress(offer.epoch);
+      addresses[i] =
+          offer == null ? random.nextLong() : offer.chain().getDirectAddress(offer.epoch());
     }
     offerCount++;
     ByteBuffer output = ByteBuffer.allocate(DirectRecords.OFFER_BYTES).put(DirectRecords.OFFER);
-    for (long entry : DirectRecords.computeEntries(salts.own(), addresses, ENTRY_COUNT)) {
+    for (long entry : DirectRecords.computeEntries(ownSalt, addresses, ENTRY_COUNT)) {
       output.putInt((int) entry);
     }
     return output.array();
@@ -226,75 +175,15 @@ public final class DirectSender {
       int firstIndex, Session session, SendChain chain, @Nullable PendingHandshake handshake) {
     int position = offers.size() - firstIndex;
     if (position < ENTRY_COUNT && !isOffered(chain, handshake)) {
-      offers.add(
-          new DirectOffer(
-              session,
-              chain,
-              chain.getEpoch(clock.getNowSeconds()),
-              handshake,
-              offerCount * ENTRY_COUNT + position));
+      int epoch = chain.getEpoch(delivery.clock().getNowSeconds());
+      int entry = offerCount * ENTRY_COUNT + position;
+      int chainNumber = session.getSendChainNumber();
+      offers.add(new DirectOffer(session, chain, epoch, handshake, entry, session.id, chainNumber));
     }
-  }
-
-  /** Moves the pending messages that fit from {@code unsent} to {@code plaintext}, in order. */
-  private void putMessages(
-      DirectOffer offer, ArrayDeque<OutboxEntry> unsent, ByteBuffer plaintext) {
-    for (; !unsent.isEmpty(); unsent.remove()) {
-      OutboxEntry entry = unsent.getFirst();
-      if (!entry.isPending(clock.getWallSeconds()) || entry.isWithheld()) {
-        continue;
-      }
-      Transmission transmission = entry.getTransmission();
-      outbox.startOverIfUnsent(entry);
-      int space = 0;
-      int index = DirectRecords.NO_INDEX;
-      if (offer.hasEnvelopeOf(transmission)) {
-        space = transmission.getSpace(transmission.getEnvelopeCount() - 1);
-        index =
-            transmission.index | (entry.hasAnyFlag(OutboxEntry.SENT) ? DirectRecords.HAS_LEFT : 0);
-      }
-      if (!putItem(
-          offer, packets.createMessage(entry, entry.readText(store)), space, index, plaintext)) {
-        return;
-      }
-      outbox.setFlags(entry, OutboxEntry.SENT_DIRECTLY);
-    }
-  }
-
-  /** Returns false, with nothing changed, if the packet does not fit. */
-  private boolean putItem(
-      DirectOffer offer, Packet packet, int space, int index, ByteBuffer plaintext) {
-    Channel channel = offer.session.channel;
-    // The receiver's answer on this link serves as the reply.
-    packet.replyRequested = false;
-    int maxBytes = plaintext.remaining() - DirectRecords.ITEM_PREFIX_BYTES;
-    if (packet.getEncodedBytes() > maxBytes) {
-      return false;
-    }
-    if (offer.isCurrent() && plaintext.position() == 0 && store.reserveSpace(0)) {
-
-      Receipts.requeueListReceipts(channel);
-      int preferredBytes =
-          packets.getPreferredBytes(channel, packet, true)
-              + packet.getStatusBytes()
-              + (offer.session.keyUpdate == null ? 0 : KeyShare.OPTION_BYTES);
-      packets.fillPacket(channel, packet, Math.min(maxBytes, preferredBytes), true);
-      channel.sealedListReceipts.clear();
-
-      if (packet.keyShare != null) {
-        channels.save(channel);
-      }
-    }
-    plaintext
-        .putInt(space)
-        .putInt(index)
-        .putShort((short) (DirectRecords.REFERENCE_BYTES + packet.getEncodedBytes()));
-    DirectRecords.putPacket(plaintext, packet);
-    return true;
   }
 
   private byte[] deriveKey(DirectOffer offer) {
     return DirectRecords.deriveKey(
-        offer.chain.keys.deriveEpochKey(offer.epoch), salts.own(), salts.peer());
+        offer.chain().keys.deriveEpochKey(offer.epoch()), ownSalt, peerSalt);
   }
 }

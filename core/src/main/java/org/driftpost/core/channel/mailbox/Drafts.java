@@ -2,6 +2,8 @@ package org.driftpost.core.channel.mailbox;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -19,30 +21,28 @@ public final class Drafts {
   private final ChannelStore store;
   private final Identity identity;
   private final Channels channels;
+  private final Map<Channel, Integer> recordIds = new HashMap<>();
 
   public Drafts(ChannelStore store, Identity identity, Channels channels) {
     this.store = store;
     this.identity = identity;
     this.channels = channels;
-    store.records.forEach(
-        RecordType.DRAFT,
-        (recordId, buffer, offset, length) -> {
-          ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
-          Fields.getVersion(input, VERSION);
-          Channel channel = channels.find(input.getLong());
-          if (channel == null) {
-            store.records.remove(recordId);
-          } else {
-            channel.setDraftRecordId(recordId);
-          }
-        });
+    store.forEach(RecordType.DRAFT, this::loadDraft);
+  }
+
+  private void loadDraft(ByteBuffer input, int recordId) {
+    Fields.getVersion(input, VERSION);
+    Channel channel = channels.find(input.getLong());
+    if (channel == null) {
+      store.records.remove(recordId);
+    } else {
+      recordIds.put(channel, recordId);
+    }
   }
 
   public byte[] readDraft(Channel channel) {
-    if (channel.draftRecordId < 0) {
-      return new byte[0];
-    }
-    byte[] body = store.readBody(channel.draftRecordId).array();
+    Integer recordId = recordIds.get(channel);
+    byte[] body = recordId == null ? new byte[FIXED_BYTES] : store.readBody(recordId).array();
     return Arrays.copyOfRange(body, FIXED_BYTES, body.length);
   }
 
@@ -52,18 +52,14 @@ public final class Drafts {
           "text_too_long",
           "the draft has " + draft.length + " bytes; the limit is " + Messenger.MAX_DRAFT_BYTES);
     }
+    int recordId = recordIds.getOrDefault(channel, -1);
     if (draft.length > 0) {
       store.requireSpace(draft.length);
       byte[] body =
-          ByteBuffer.allocate(FIXED_BYTES + draft.length)
-              .put((byte) VERSION)
-              .putLong(channel.id)
-              .put(draft)
-              .array();
-      channel.setDraftRecordId(store.put(channel.draftRecordId, RecordType.DRAFT, body, 0));
-    } else if (channel.draftRecordId >= 0) {
-      store.records.remove(channel.draftRecordId);
-      channel.setDraftRecordId(-1);
+          Fields.encode(output -> output.put((byte) VERSION).putLong(channel.id).put(draft));
+      recordIds.put(channel, store.put(recordId, RecordType.DRAFT, body, 0));
+    } else if (recordIds.remove(channel) != null) {
+      store.records.remove(recordId);
     } else {
       return;
     }

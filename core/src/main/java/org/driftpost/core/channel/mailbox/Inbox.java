@@ -1,11 +1,9 @@
 package org.driftpost.core.channel.mailbox;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,6 +14,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -41,7 +40,7 @@ public final class Inbox {
   private final Channels channels;
 
   /** Every entry that is not held. */
-  public final MessageIndex<InboxEntry> entries = new MessageIndex<>();
+  public final MessageIndex<InboxEntry> entries;
 
   private final List<InboxEntry> held = new ArrayList<>(0);
 
@@ -53,23 +52,13 @@ public final class Inbox {
   /** Keyed by message ID xor channel ID, which the contact does not know. Never iterated. */
   private final LongObjectHashMap<InboxEntry> delivered = new LongObjectHashMap<>();
 
-  private long usedBytes;
-
   public Inbox(ChannelStore store, NodeClock clock, Identity identity, Channels channels) {
     this.store = store;
     this.clock = clock;
     this.identity = identity;
     this.channels = channels;
-    List<InboxEntry> loaded = new ArrayList<>();
-    store.records.forEach(
-        RecordType.INBOX,
-        (recordId, buffer, offset, length) -> {
-          InboxEntry entry = InboxEntry.decode(ByteBuffer.wrap(buffer, offset, length), channels);
-          entry.attachRecord(store, recordId);
-          loaded.add(entry);
-        });
-    loaded.sort(Comparator.comparingLong(InboxEntry::getListNumber));
-    for (InboxEntry entry : loaded) {
+    entries = new MessageIndex<>(store, identity, RecordType.INBOX);
+    for (InboxEntry entry : entries.loadEntries(input -> InboxEntry.decode(input, channels))) {
       index(entry);
       if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
         entry.channel.pendingReceipts.add(entry);
@@ -103,7 +92,7 @@ public final class Inbox {
   public @Nullable InboxEntry add(
       Channel channel, @Nullable Channel group, Packet packet, long orderKey, boolean visible) {
     InboxEntry entry = new InboxEntry(channel, group, packet, orderKey, clock.getNowSeconds());
-    byte[] body = entry.encode(visible ? packet.body : null);
+    byte[] body = Fields.encode(output -> entry.encode(output, visible ? packet.body : null));
     if (!reserveSpace(channel, body.length)) {
       return null;
     }
@@ -113,29 +102,14 @@ public final class Inbox {
             : InboxEntry.UNREAD
                 | (orderKey < entry.getConversation().readOrderKey ? InboxEntry.LATE : 0)
                 | (isTooEarly(entry) ? InboxEntry.HELD : 0));
-    entry.setListNumber(identity.takeListNumber());
-    entry.saveRecord(store, RecordType.INBOX, body);
+    entries.saveRecord(entry, body);
     index(entry);
     return entry;
   }
 
-  /**
-   * Stages the listing of the held messages whose time has come; returns whether there were any.
-   */
+  /** Stages the listing of the held messages that are due; returns whether there were any. */
   public boolean releaseHeld() {
-    if (held.isEmpty()) {
-      return false;
-    }
-    int heldCount = held.size();
-    for (Iterator<InboxEntry> iterator = held.iterator(); iterator.hasNext(); ) {
-      InboxEntry entry = iterator.next();
-      if (!isTooEarly(entry)) {
-        iterator.remove();
-        release(entry);
-        channels.markChanged(entry.getConversation());
-      }
-    }
-    return held.size() < heldCount;
+    return !held.isEmpty() && release(entry -> !isTooEarly(entry));
   }
 
   /** Returns the listed and the held messages that match. */
@@ -188,13 +162,8 @@ public final class Inbox {
 
   /** Stages the deletion of every message that matches, and returns whether there was any. */
   public boolean deleteMessages(Predicate<InboxEntry> filter) {
-    for (InboxEntry entry : new ArrayList<>(held)) {
-      if (filter.test(entry)) {
-        held.remove(entry);
-        release(entry);
-      }
-    }
-    List<InboxEntry> selected = entries.select(entry -> entry.isListed() && filter.test(entry));
+    release(filter);
+    List<InboxEntry> selected = selectMessages(filter);
     for (InboxEntry entry : selected) {
       store.commitIfStagingIsFull();
       delete(entry, isOfTeam(entry));
@@ -221,29 +190,28 @@ public final class Inbox {
     int recordBytes = RecordStore.getRecordBytes(bodyLength);
     long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
-        || usedBytes + recordBytes > quotaBytes) {
+        || entries.usedBytes + recordBytes > quotaBytes) {
       removeExpiredHidden(Long.MAX_VALUE);
     }
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
       return false;
     }
     // Only the quota drops history: a full disk or a full commit is no reason to lose it.
-    if (usedBytes + recordBytes > quotaBytes) {
+    if (entries.usedBytes + recordBytes > quotaBytes) {
       long targetBytes = quotaBytes - recordBytes - quotaBytes / FREED_QUOTA_DIVISOR;
       for (InboxEntry entry : entries.select(candidate -> !isPinned(candidate))) {
-        if (usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
+        if (entries.usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
           break;
         }
         delete(entry, false);
       }
     }
-    return usedBytes + recordBytes <= quotaBytes && store.reserveSpace(bodyLength);
+    return entries.usedBytes + recordBytes <= quotaBytes && store.reserveSpace(bodyLength);
   }
 
   private void index(InboxEntry entry) {
-    identity.raiseListNumber(entry.getListNumber());
     delivered.put(entry.messageId ^ entry.channel.id, entry);
-    countBytes(entry, 1);
+    countPinnedBytes(entry, 1);
     if (entry.hasAnyFlag(InboxEntry.HELD)) {
       held.add(entry);
     } else {
@@ -264,10 +232,16 @@ public final class Inbox {
   }
 
   /** A new list number puts the message after every cursor that a client may hold. */
-  private void release(InboxEntry entry) {
-    entry.setListNumber(identity.takeListNumber());
-    entry.changeFlags(store, 0, InboxEntry.HELD);
-    list(entry);
+  private boolean release(Predicate<InboxEntry> filter) {
+    for (InboxEntry entry : held) {
+      if (filter.test(entry)) {
+        entry.setListNumber(identity.takeListNumber());
+        entry.changeFlags(store, 0, InboxEntry.HELD);
+        list(entry);
+        channels.markChanged(entry.getConversation());
+      }
+    }
+    return held.removeIf(entry -> !entry.hasAnyFlag(InboxEntry.HELD));
   }
 
   private boolean isTooEarly(InboxEntry entry) {
@@ -301,9 +275,9 @@ public final class Inbox {
 
   private void markHandedOut(InboxEntry entry) {
     if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
-      countBytes(entry, -1);
+      countPinnedBytes(entry, -1);
       entry.changeFlags(store, InboxEntry.HANDED_OUT, 0);
-      countBytes(entry, 1);
+      countPinnedBytes(entry, 1);
     }
   }
 
@@ -312,32 +286,26 @@ public final class Inbox {
     if (isExpired(entry) && !keepsPosition) {
       remove(entry);
     } else {
-      int oldBytes = store.getRecordBytes(entry.recordId);
-      store.records.replace(entry.recordId, entry.encode(null));
+      entries.saveRecord(entry, Fields.encode(output -> entry.encode(output, null)));
       entry.changeFlags(store, InboxEntry.HIDDEN, InboxEntry.UNREAD);
-      usedBytes -= oldBytes;
-      countBytes(entry, 1);
+      countPinnedBytes(entry, 1);
     }
     channels.markChanged(entry.getConversation());
   }
 
   private void remove(InboxEntry entry) {
-    countBytes(entry, -1);
-    entry.removeRecord(store);
-    entries.handleRemoval();
+    countPinnedBytes(entry, -1);
+    entries.removeRecord(entry);
     delivered.remove(entry.messageId ^ entry.channel.id);
     if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
       entry.channel.pendingReceipts.remove(entry);
     }
-    identity.handleEntryRemoval(entry.getListNumber());
     identity.raiseDeduplicationFloor(entry.getExpirySeconds());
   }
 
-  private void countBytes(InboxEntry entry, int sign) {
-    int bytes = sign * store.getRecordBytes(entry.recordId);
-    usedBytes += bytes;
-    entry.channel.addPinnedBytes(isPinned(entry) ? bytes : 0);
-    assert usedBytes >= 0 && entry.channel.pinnedInboxBytes >= 0 : "an inbox size is negative";
+  private void countPinnedBytes(InboxEntry entry, int sign) {
+    entry.channel.addPinnedBytes(isPinned(entry) ? sign * store.getRecordBytes(entry.recordId) : 0);
+    assert entry.channel.pinnedInboxBytes >= 0 : "pinnedInboxBytes is negative";
   }
 
   /** Returns whether the quota cannot free any of the entry's bytes. */

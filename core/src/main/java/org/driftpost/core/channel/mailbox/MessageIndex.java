@@ -1,20 +1,63 @@
 package org.driftpost.core.channel.mailbox;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.MessageQuery;
+import org.driftpost.core.channel.state.ChannelStore;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.MessageEntry;
+import org.driftpost.core.store.RecordType;
 
-/** The entries of the inbox or the outbox by list number, to find a page by bisection. */
+/** The records of the inbox or the outbox: their size, and their entries by list number. */
 public final class MessageIndex<E extends MessageEntry> {
   /** Removed entries are dropped together, once there is one for this many entries. */
   private static final int ENTRIES_PER_REMOVED_ENTRY = 8;
 
   private final List<E> entries = new ArrayList<>();
+  private final ChannelStore store;
+  private final Identity identity;
+  private final RecordType type;
   private int removedCount;
+  long usedBytes;
+
+  MessageIndex(ChannelStore store, Identity identity, RecordType type) {
+    this.store = store;
+    this.identity = identity;
+    this.type = type;
+  }
+
+  /** Returns the stored entries by list number, for the caller to add. */
+  List<E> loadEntries(Function<ByteBuffer, E> decoder) {
+    List<E> loaded = new ArrayList<>();
+    store.forEach(
+        type,
+        (input, recordId) -> {
+          E entry = decoder.apply(input);
+          entry.attachRecord(store, recordId);
+          identity.raiseListNumber(entry.getListNumber());
+          usedBytes += store.getRecordBytes(recordId);
+          loaded.add(entry);
+        });
+    loaded.sort(Comparator.comparingLong(MessageEntry::getListNumber));
+    return loaded;
+  }
+
+  /** Stages the entry's record. A new one gets a list number. */
+  void saveRecord(E entry, byte[] body) {
+    if (entry.recordId < 0) {
+      entry.setListNumber(identity.takeListNumber());
+    } else {
+      usedBytes -= store.getRecordBytes(entry.recordId);
+    }
+    entry.saveRecord(store, type, body);
+    usedBytes += store.getRecordBytes(entry.recordId);
+  }
 
   /** Adds {@code entry}, which has the highest list number so far. */
   void addEntry(E entry) {
@@ -24,23 +67,21 @@ public final class MessageIndex<E extends MessageEntry> {
     entries.add(entry);
   }
 
-  /** Call it after an entry's record is removed. */
-  void handleRemoval() {
+  void removeRecord(E entry) {
+    usedBytes -= store.getRecordBytes(entry.recordId);
+    entry.removeRecord(store);
+    identity.handleEntryRemoval(entry.getListNumber());
     if (++removedCount > entries.size() / ENTRIES_PER_REMOVED_ENTRY) {
-      entries.removeIf(entry -> entry.recordId < 0);
+      entries.removeIf(other -> other.recordId < 0);
       removedCount = 0;
     }
   }
 
   /** Returns a copy of the list of stored entries that match {@code filter}, oldest first. */
   public List<E> select(Predicate<E> filter) {
-    List<E> selected = new ArrayList<>();
-    for (E entry : entries) {
-      if (entry.recordId >= 0 && filter.test(entry)) {
-        selected.add(entry);
-      }
-    }
-    return selected;
+    return entries.stream()
+        .filter(entry -> entry.recordId >= 0 && filter.test(entry))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Returns the page of {@code query} among the listed entries that match, oldest first. */

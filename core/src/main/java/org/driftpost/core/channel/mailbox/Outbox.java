@@ -3,14 +3,12 @@ package org.driftpost.core.channel.mailbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.QueuedReason;
 import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -44,15 +42,14 @@ public final class Outbox {
   private final Identity identity;
   private final Channels channels;
   private final Groups groups;
-  public final MessageIndex<OutboxEntry> entries = new MessageIndex<>();
+  public final MessageIndex<OutboxEntry> entries;
 
   // None of these maps is iterated.
   private final IntObjectHashMap<OutboxEntry> byAcknowledgment = new IntObjectHashMap<>();
   private final LongObjectHashMap<OutboxEntry> pendingByAddress = new LongObjectHashMap<>();
   private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
 
-  private final LongArrayList obsoleteAddresses = new LongArrayList(0);
-  private long usedBytes;
+  private final List<Long> obsoleteAddresses = new ArrayList<>(0);
 
   public Outbox(
       ChannelStore store,
@@ -67,18 +64,9 @@ public final class Outbox {
     this.carrier = carrier;
     this.identity = identity;
     this.channels = channels;
-    List<OutboxEntry> loaded = new ArrayList<>();
-    store.records.forEach(
-        RecordType.OUTBOX,
-        (recordId, buffer, offset, length) -> {
-          OutboxEntry entry =
-              OutboxEntry.decode(
-                  ByteBuffer.wrap(buffer, offset, length), channels, obsoleteAddresses);
-          entry.attachRecord(store, recordId);
-          loaded.add(entry);
-        });
-    loaded.sort(Comparator.comparingLong(OutboxEntry::getListNumber));
-    for (OutboxEntry entry : loaded) {
+    entries = new MessageIndex<>(store, identity, RecordType.OUTBOX);
+    for (OutboxEntry entry :
+        entries.loadEntries(input -> OutboxEntry.decode(input, channels, obsoleteAddresses))) {
       Transmission.GroupLink link = entry.getTransmission().groupLink;
       entry.setParent(link != null && link.isCopy() ? byAcknowledgment.get((int) link.id()) : null);
       if (entry.hasAnyFlag(OutboxEntry.FINISHED | OutboxEntry.RESENT)
@@ -87,9 +75,7 @@ public final class Outbox {
         entry.setTransmission(null);
       }
       index(entry);
-      for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
-        pendingByAddress.put(entry.getTransmission().computeAddress(envelope), entry);
-      }
+      entry.getAddresses().forEach(address -> pendingByAddress.put(address.computeValue(), entry));
     }
   }
 
@@ -132,21 +118,18 @@ public final class Outbox {
   }
 
   private void requireSpace(int messageCount, int bodyLength, boolean enforceQuota) {
-    int bytes =
-        messageCount
-                * RecordStore.getRecordBytes(
-                    OutboxEntry.TYPICAL_OVERHEAD_BYTES + ContactNames.MAX_CHARACTERS)
-            + bodyLength;
+    int overheadBytes = OutboxEntry.TYPICAL_OVERHEAD_BYTES + ContactNames.MAX_CHARACTERS;
+    int bytes = messageCount * RecordStore.getRecordBytes(overheadBytes) + bodyLength;
     long quotaBytes = getQuotaBytes();
-    if (usedBytes + bytes > quotaBytes) {
+    if (entries.usedBytes + bytes > quotaBytes) {
       long targetBytes = quotaBytes - bytes - quotaBytes / FREED_QUOTA_DIVISOR;
       for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
-        if (usedBytes > targetBytes) {
+        if (entries.usedBytes > targetBytes) {
           remove(entry);
         }
       }
     }
-    if (enforceQuota && usedBytes + bytes > quotaBytes) {
+    if (enforceQuota && entries.usedBytes + bytes > quotaBytes) {
       throw new RefusedException(
           "store_full",
           "the store is full: "
@@ -161,33 +144,26 @@ public final class Outbox {
   /** Stages a new entry, or the latest envelopes of a pending one. */
   public void save(OutboxEntry entry, byte[] text) {
     boolean isNew = entry.recordId < 0;
-    int oldBytes = isNew ? 0 : store.getRecordBytes(entry.recordId);
-    if (isNew) {
-      entry.setListNumber(identity.takeListNumber());
-    }
-    entry.saveRecord(store, RecordType.OUTBOX, entry.encode(text));
+    entries.saveRecord(entry, Fields.encode(output -> entry.encode(output, text)));
     if (isNew) {
       index(entry);
-    } else {
-      usedBytes += store.getRecordBytes(entry.recordId) - oldBytes;
     }
   }
 
   /** Remembers a new envelope of a pending entry. The caller saves the entry. */
-  public void addEnvelope(OutboxEntry entry, int space, long secret) {
-    Transmission transmission = entry.getTransmission();
-    if (transmission.getEnvelopeCount() == Transmission.MAX_ENVELOPE_COUNT) {
-      carrier.removeOwnEnvelope(transmission.computeAddress(0));
-      pendingByAddress.remove(transmission.computeAddress(0));
-      transmission.removeOldestEnvelope();
+  public void addEnvelope(OutboxEntry entry, Transmission.Address address) {
+    List<Transmission.Address> addresses = entry.getAddresses();
+    if (addresses.size() == Transmission.MAX_ENVELOPE_COUNT && entry.channel.group == null) {
+      long oldest = addresses.remove(0).computeValue();
+      carrier.removeOwnEnvelope(oldest);
+      pendingByAddress.remove(oldest);
     }
-    transmission.addEnvelope(space, secret);
-    pendingByAddress.put(AddressSpace.computeAddress(space, secret), entry);
+    addresses.add(address);
+    pendingByAddress.put(address.computeValue(), entry);
   }
 
   public void addListEnvelope(OutboxEntry entry, long address) {
-    entry.getTransmission().addEnvelope(Transmission.LIST_SPACE, address);
-    pendingByAddress.put(address, entry);
+    addEnvelope(entry, new Transmission.Address(Transmission.LIST_SPACE, address));
   }
 
   public void forgetEnvelopes(OutboxEntry entry) {
@@ -199,9 +175,7 @@ public final class Outbox {
 
   /** Stages that this node gives away no further copy of the entry's envelopes. */
   void withdrawEnvelopes(OutboxEntry entry) {
-    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
-      carrier.removeOwnEnvelope(entry.getTransmission().computeAddress(envelope));
-    }
+    entry.getAddresses().forEach(address -> carrier.removeOwnEnvelope(address.computeValue()));
   }
 
   /** Withdraws the channel's envelopes; its messages are sealed again when it can send. */
@@ -231,10 +205,8 @@ public final class Outbox {
 
   /** Stages the removal of the envelopes that release 0.1.0 sealed. */
   public void withdrawObsoleteEnvelopes() {
-    for (int i = 0; i < obsoleteAddresses.size(); i++) {
-      carrier.removeOwnEnvelope(obsoleteAddresses.get(i));
-    }
-    obsoleteAddresses.release();
+    obsoleteAddresses.forEach(carrier::removeOwnEnvelope);
+    obsoleteAddresses.clear();
   }
 
   /** Stages that each pending message may have left, as it may have after a backup was taken. */
@@ -359,14 +331,11 @@ public final class Outbox {
     }
     withdrawEnvelopes(entry);
     dropTransmission(entry);
-    usedBytes -= store.getRecordBytes(entry.recordId);
-    entry.removeRecord(store);
-    entries.handleRemoval();
+    entries.removeRecord(entry);
     if (hasOwnId(entry)) {
       byAcknowledgment.remove((int) entry.messageId);
     }
     byIdempotencyHash.remove(entry.idempotencyHash);
-    identity.handleEntryRemoval(entry.getListNumber());
     channels.markChanged(entry.channel);
   }
 
@@ -414,26 +383,25 @@ public final class Outbox {
         progress != null ? progress.getRefusedCount() : state == SentMessage.State.REFUSED ? 1 : 0);
   }
 
-  private SentMessage.QueuedReason getQueuedReason(OutboxEntry entry) {
+  private QueuedReason getQueuedReason(OutboxEntry entry) {
     Session session = entry.channel.session;
     if (!entry.channel.isOpen() || entry.transmission == null || entry.isWithheld()) {
-      return SentMessage.QueuedReason.CONTACT_BLOCKED;
+      return QueuedReason.CONTACT_BLOCKED;
     }
     if (!clock.isTrusted()) {
-      return SentMessage.QueuedReason.CLOCK_UNTRUSTED;
+      return QueuedReason.CLOCK_UNTRUSTED;
     }
     if (session.getState() == Session.State.INVITED
         || (entry.progress != null
             && entry.progress.copies.isEmpty()
-            && getEnvelopeCount(entry) == 0)) {
-      return SentMessage.QueuedReason.NOT_CONNECTED;
+            && entry.getAddresses().isEmpty())) {
+      return QueuedReason.NOT_CONNECTED;
     }
-    return store.records.hasDiskSpaceWithoutCompaction()
-            && (session.sendChain != null || entry.channel.group != null)
-        ? carrier.needsPosition()
-            ? SentMessage.QueuedReason.NO_POSITION
-            : SentMessage.QueuedReason.NO_PEER
-        : SentMessage.QueuedReason.STORE_FULL;
+    if (!store.records.hasDiskSpaceWithoutCompaction()
+        || (session.sendChain == null && entry.channel.group == null)) {
+      return QueuedReason.STORE_FULL;
+    }
+    return carrier.needsPosition() ? QueuedReason.NO_POSITION : QueuedReason.NO_PEER;
   }
 
   /** Vaccinates the message's other envelopes if copies have left, and else only withdraws them. */
@@ -441,17 +409,15 @@ public final class Outbox {
     boolean vaccinates =
         entry.getExpirySeconds() > clock.getNowSeconds()
             && (vaccinatedAddress != 0 || entry.hasAnyFlag(OutboxEntry.SENT));
-    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
-      long address = entry.getTransmission().computeAddress(envelope);
-      if (address == vaccinatedAddress) {
+    for (Transmission.Address address : entry.getAddresses()) {
+      if (address.computeValue() == vaccinatedAddress) {
         continue;
       }
       if (vaccinates) {
-        carrier.addOwnVaccine(
-            entry.getTransmission().createVaccine(envelope),
-            entry.getExpirySeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+        byte[] vaccine = AddressSpace.createVaccine(address.space(), address.secret());
+        carrier.addOwnVaccine(vaccine, entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS);
       } else {
-        carrier.removeOwnEnvelope(address);
+        carrier.removeOwnEnvelope(address.computeValue());
       }
     }
     confirmNotice(entry);
@@ -495,14 +461,8 @@ public final class Outbox {
   }
 
   private void dropTransmission(OutboxEntry entry) {
-    for (int envelope = 0; envelope < getEnvelopeCount(entry); envelope++) {
-      pendingByAddress.remove(entry.getTransmission().computeAddress(envelope));
-    }
+    entry.getAddresses().forEach(address -> pendingByAddress.remove(address.computeValue()));
     entry.setTransmission(null);
-  }
-
-  private static int getEnvelopeCount(OutboxEntry entry) {
-    return entry.transmission == null ? 0 : entry.transmission.getEnvelopeCount();
   }
 
   public long getQuotaBytes() {
@@ -510,9 +470,7 @@ public final class Outbox {
   }
 
   private void index(OutboxEntry entry) {
-    identity.raiseListNumber(entry.getListNumber());
     entries.addEntry(entry);
-    usedBytes += store.getRecordBytes(entry.recordId);
     if (hasOwnId(entry)) {
       byAcknowledgment.put((int) entry.messageId, entry);
     }

@@ -9,7 +9,7 @@ import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.wire.Packet;
 
 /** Schedules and collects what this node owes a contact: acknowledgments, refusals and replies. */
-public final class Receipts {
+public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts) {
   /** The mean delay of a receipt that travels alone, in privacy delays. Longer ones batch more. */
   static final double DELAY_FACTOR = 2;
 
@@ -18,16 +18,6 @@ public final class Receipts {
 
   /** Bounds the channel record. */
   private static final int MAX_PENDING_REFUSALS = 126;
-
-  private final ChannelStore store;
-  private final Channels channels;
-  private final Timeouts timeouts;
-
-  public Receipts(ChannelStore store, Channels channels, Timeouts timeouts) {
-    this.store = store;
-    this.channels = channels;
-    this.timeouts = timeouts;
-  }
 
   /** Stages that an acknowledgment of {@code entry} is pending. */
   public void requestAcknowledgment(InboxEntry entry) {

@@ -10,7 +10,8 @@ import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 
 /** Estimates how long a channel's packets and their replies take, and draws privacy delays. */
-public final class Timeouts {
+public record Timeouts(
+    AddressingPolicy policy, NodeClock clock, RandomSource random, ZoneResolver zones) {
   /** No timer is longer. */
   public static final int MAX_TIMER_SECONDS = 3 * Epochs.EPOCH_SECONDS;
 
@@ -21,19 +22,6 @@ public final class Timeouts {
   // In round trips. A needless re-send of a message costs far more airtime than a control packet.
   private static final double REPLY_TIMEOUT_FACTOR = 1.5;
   private static final double RECEIPT_TIMEOUT_FACTOR = 2.5;
-
-  private final AddressingPolicy policy;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final ZoneResolver zones;
-
-  public Timeouts(
-      AddressingPolicy policy, NodeClock clock, RandomSource random, ZoneResolver zones) {
-    this.policy = policy;
-    this.clock = clock;
-    this.random = random;
-    this.zones = zones;
-  }
 
   /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
   public long drawDelayedSeconds(double minimum, double maximum) {

@@ -12,7 +12,6 @@ import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
-import org.driftpost.core.channel.state.UsedInvitation;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Initiation;
@@ -23,43 +22,22 @@ import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.time.NodeClock;
 
 /** Chooses the response to each Noise message, and passes resets on. */
-public final class HandshakeHandler implements PacketHandler {
+public record HandshakeHandler(
+    NodeClock clock,
+    RandomSource random,
+    Identity identity,
+    Channels channels,
+    Outbox outbox,
+    Handshaker handshaker,
+    Transmitter transmitter,
+    Receipts receipts,
+    ResetHandler resets)
+    implements PacketHandler {
   /** How long an inviter tells further holders of a used invitation so. */
   private static final int REUSE_REPORT_EPOCHS = 30;
 
   /** Bounds the envelopes with which the holders of a used invitation can fill the store. */
   private static final int MAX_REPORTS_PER_EPOCH = 8;
-
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Identity identity;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final Handshaker handshaker;
-  private final Transmitter transmitter;
-  private final Receipts receipts;
-  private final ResetHandler resets;
-
-  public HandshakeHandler(
-      NodeClock clock,
-      RandomSource random,
-      Identity identity,
-      Channels channels,
-      Outbox outbox,
-      Handshaker handshaker,
-      Transmitter transmitter,
-      Receipts receipts,
-      ResetHandler resets) {
-    this.clock = clock;
-    this.random = random;
-    this.identity = identity;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.handshaker = handshaker;
-    this.transmitter = transmitter;
-    this.receipts = receipts;
-    this.resets = resets;
-  }
 
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
@@ -132,7 +110,7 @@ public final class HandshakeHandler implements PacketHandler {
   }
 
   private void reportReuse(Session session, Packet packet) {
-    UsedInvitation used = session.usedInvitation;
+    Session.UsedInvitation used = session.usedInvitation;
     long sessionId = HandshakeKeys.getSessionId(packet.body);
     int epoch = Epochs.getEpoch(clock.getNowSeconds());
     if (used != null

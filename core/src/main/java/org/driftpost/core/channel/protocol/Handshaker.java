@@ -28,18 +28,8 @@ import org.driftpost.core.time.NodeClock;
  * HandshakeHandler} and {@link ResetHandler} choose among them. The caller reserves space and saves
  * the channel.
  */
-public final class Handshaker {
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Identity identity;
-  private final Channels channels;
-
-  public Handshaker(NodeClock clock, RandomSource random, Identity identity, Channels channels) {
-    this.clock = clock;
-    this.random = random;
-    this.identity = identity;
-    this.channels = channels;
-  }
+public record Handshaker(
+    NodeClock clock, RandomSource random, Identity identity, Channels channels) {
 
   /** Returns the first epoch of new chains. It leaves a day for a contact's slow clock. */
   public int getFirstEpoch() {
@@ -90,7 +80,7 @@ public final class Handshaker {
   /** Follows a restore, which may have rolled every counter back. */
   public void startGeneration(Session session) {
     SendOrder order = session.channel.sendOrder;
-    long stored = Math.max(order.stream, session.recovery.getOwnId().generation());
+    long stored = Math.max(order.stream, session.recovery.ownId.generation());
     long generation = Generations.drawNext(stored, clock.getNowSeconds(), random);
     session.recovery.startGeneration(generation);
     session.recoveryKeys.acceptRoot();
@@ -144,8 +134,8 @@ public final class Handshaker {
     SendOrder order = session.channel.sendOrder;
     return new Reset(
         type,
-        session.recovery.getOwnId(),
-        session.recovery.getPeerId(),
+        session.recovery.ownId,
+        session.recovery.peerId,
         publicKey,
         firstEpoch,
         order.stream,

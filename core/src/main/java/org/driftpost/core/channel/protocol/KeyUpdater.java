@@ -24,31 +24,17 @@ import org.jspecify.annotations.Nullable;
  * listens on the next chain once it has both shares, and sends on it once the contact has both. The
  * caller saves the channel.
  */
-public final class KeyUpdater {
+public record KeyUpdater(
+    NodeClock clock,
+    RandomSource random,
+    Identity identity,
+    Channels channels,
+    Handshaker handshaker) {
   /** With a round trip of two days, keys last a week. */
   static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
 
   /** A share costs 37 bytes, so a burst of messages carries it once. */
   private static final int REPEAT_SECONDS = 12 * Durations.HOUR_SECONDS;
-
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Identity identity;
-  private final Channels channels;
-  private final Handshaker handshaker;
-
-  public KeyUpdater(
-      NodeClock clock,
-      RandomSource random,
-      Identity identity,
-      Channels channels,
-      Handshaker handshaker) {
-    this.clock = clock;
-    this.random = random;
-    this.identity = identity;
-    this.channels = channels;
-    this.handshaker = handshaker;
-  }
 
   /** Returns whether the next packet should carry a share, even at the cost of a larger class. */
   boolean isShareDue(Session session) {
@@ -58,9 +44,7 @@ public final class KeyUpdater {
             >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
   }
 
-  /**
-   * Returns the share for a packet that has space for it, or null. Starts an update that is due.
-   */
+  /** Returns the share for a packet with space for it, or null. Starts an update that is due. */
   @Nullable KeyShare takeShare(Session session) {
     if (session.keyUpdate == null && !isShareDue(session)) {
       return null;
@@ -110,14 +94,9 @@ public final class KeyUpdater {
   }
 
   private KeyUpdate startUpdate(Session session) {
-    if (session.keyUpdate == null) {
-      byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
-      return session.startKeyUpdate(
-          new KeyUpdate(
-              privateKey,
-              new KeyShare(X25519.generatePublicKey(privateKey), handshaker.getFirstEpoch(), 0)));
-    }
-    return session.keyUpdate;
+    return session.keyUpdate != null
+        ? session.keyUpdate
+        : session.startKeyUpdate(random.nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
   }
 
   private void deriveKeys(

@@ -19,9 +19,7 @@ import org.driftpost.core.time.NodeClock;
 
 /** The node-wide tasks: clock corrections, restores, retention, and the daily erasure of keys. */
 public final class Maintenance {
-  /**
-   * A contact that is silent this long may have lost keys in a rollback, or use those of a clone.
-   */
+  /** A contact that is silent this long may have lost keys in a rollback, or use a clone's. */
   private static final int MAX_UNANSWERED_SECONDS = 10 * Epochs.EPOCH_SECONDS;
 
   private final ChannelStore store;
@@ -67,9 +65,7 @@ public final class Maintenance {
     runDeferredTasks();
   }
 
-  /**
-   * Applies, and commits, what has waited for the clock or for free space. Cheap if nothing has.
-   */
+  /** Applies and commits what has waited for the clock or for free space. Cheap if nothing has. */
   public void runDeferredTasks() {
     if (!clock.isTrusted()) {
       return;
@@ -193,7 +189,7 @@ public final class Maintenance {
       return true;
     }
     if (session.getState() == Session.State.ESTABLISHED
-        && (session.recoveryKeys.hasUpdated() || !session.recovery.getOwnId().equals(ResetId.NONE))
+        && (session.recoveryKeys.hasUpdated() || !session.recovery.ownId.equals(ResetId.NONE))
         && channel.isUnansweredSince(clock.getConfirmedSeconds() - MAX_UNANSWERED_SECONDS)) {
       recoverSession(session);
     }

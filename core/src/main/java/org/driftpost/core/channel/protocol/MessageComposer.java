@@ -16,30 +16,13 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The owner's changes to the outbox. Every method only stages, and a refusal precedes every change.
- */
-public final class MessageComposer {
-  private final ChannelStore store;
-  private final NodeClock clock;
-
-  private final Identity identity;
-  private final Outbox outbox;
-  private final Transmitter transmitter;
-
-  public MessageComposer(
-      ChannelStore store,
-      NodeClock clock,
-      Identity identity,
-      Outbox outbox,
-      Transmitter transmitter) {
-    this.store = store;
-    this.clock = clock;
-
-    this.identity = identity;
-    this.outbox = outbox;
-    this.transmitter = transmitter;
-  }
+/** The owner's changes to the outbox. Every method only stages, and refuses before any change. */
+public record MessageComposer(
+    ChannelStore store,
+    NodeClock clock,
+    Identity identity,
+    Outbox outbox,
+    Transmitter transmitter) {
 
   public static void checkMessage(byte[] text, int ttlSeconds) {
     if (text.length > Messenger.MAX_MESSAGE_BYTES) {
@@ -48,12 +31,9 @@ public final class MessageComposer {
           "the message has " + text.length + " bytes; the limit is " + Messenger.MAX_MESSAGE_BYTES);
     }
     if (ttlSeconds < 1 || ttlSeconds > Envelope.MAX_TTL_SECONDS) {
+      int maxHours = Envelope.MAX_TTL_SECONDS / Durations.HOUR_SECONDS;
       throw new RefusedException(
-          "the TTL is "
-              + ttlSeconds
-              + " s; it must be between 1 s and "
-              + Envelope.MAX_TTL_SECONDS / Durations.HOUR_SECONDS
-              + " h");
+          "the TTL is " + ttlSeconds + " s; it must be between 1 s and " + maxHours + " h");
     }
   }
 

@@ -18,31 +18,14 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers a message at most once, and otherwise tells its sender why not. */
-public final class MessageHandler {
-  private final NodeClock clock;
-  private final NodeListener listener;
-  private final Identity identity;
-  private final Channels channels;
-  private final Inbox inbox;
-  private final Receipts receipts;
-  private final Transmitter transmitter;
-
-  public MessageHandler(
-      NodeClock clock,
-      NodeListener listener,
-      Identity identity,
-      Channels channels,
-      Inbox inbox,
-      Receipts receipts,
-      Transmitter transmitter) {
-    this.transmitter = transmitter;
-    this.clock = clock;
-    this.listener = listener;
-    this.identity = identity;
-    this.channels = channels;
-    this.inbox = inbox;
-    this.receipts = receipts;
-  }
+public record MessageHandler(
+    NodeClock clock,
+    NodeListener listener,
+    Identity identity,
+    Channels channels,
+    Inbox inbox,
+    Receipts receipts,
+    Transmitter transmitter) {
 
   /** Delivers what {@code channel}'s contact wrote to this node, or to {@code group}. */
   public Outcome deliver(Channel channel, @Nullable Channel group, Packet packet) {
@@ -106,7 +89,7 @@ public final class MessageHandler {
         inbox.selectMessages(
             entry -> entry.orderKey == orderKey && entry.getConversation().equals(channel));
     return originals.isEmpty()
-        ? packet.isRepeat && order.isComplete(orderKey)
+        ? packet.isRepeat && orderKey >= order.firstCompleteKey
         : originals.stream().anyMatch(entry -> inbox.hasText(entry, packet.body));
   }
 

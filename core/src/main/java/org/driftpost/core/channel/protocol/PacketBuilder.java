@@ -15,19 +15,8 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.time.NodeClock;
 
 /** Creates packets, and fills the space that they leave with what the contact should know. */
-public final class PacketBuilder {
-  private final NodeClock clock;
-  private final ZoneResolver zones;
-  private final Receipts receipts;
-  private final KeyUpdater keyUpdater;
-
-  public PacketBuilder(
-      NodeClock clock, ZoneResolver zones, Receipts receipts, KeyUpdater keyUpdater) {
-    this.clock = clock;
-    this.zones = zones;
-    this.receipts = receipts;
-    this.keyUpdater = keyUpdater;
-  }
+public record PacketBuilder(
+    NodeClock clock, ZoneResolver zones, Receipts receipts, KeyUpdater keyUpdater) {
 
   /** Returns a packet that describes this node now, with a status unless it holds a message. */
   public Packet createPacket(Channel channel, Packet.Kind kind) {
@@ -70,8 +59,7 @@ public final class PacketBuilder {
             || packet.messageId
                 != HandshakeKeys.deriveMessageId(
                     session, true, packet.stream, packet.sequence, packet.createdSeconds);
-    if (packet.createdSeconds
-        <= session.recovery.getPeerRestoreSeconds() + Packet.MAX_LEAD_SECONDS) {
+    if (packet.createdSeconds <= session.recovery.peerRestoreSeconds + Packet.MAX_LEAD_SECONDS) {
       packet.recipientInstance = entry.getTransmission().recipientInstance;
     }
     Group group = message.channel.group;
@@ -83,10 +71,6 @@ public final class PacketBuilder {
               TeamOrder.computeOffset(message.getProgress().orderKey, packet.createdSeconds));
     }
     return packet;
-  }
-
-  boolean isShareDue(Channel channel) {
-    return keyUpdater.isShareDue(channel.session);
   }
 
   /** Returns the size at which {@code packet} saves the envelopes that would otherwise follow. */

@@ -192,7 +192,7 @@ public final class Receiver {
         window.chain.getWindow(window.getEpoch() - 1, AddressSpace.getZone(window.space));
     if (previous != null
         && packet.previousEpochCount != Packet.UNKNOWN_COUNT
-        && !previous.isComplete()) {
+        && !previous.complete) {
       previous.setFinalCount(packet.previousEpochCount);
       if (packet.previousEpochCount > 0) {
         addresses.extendTestedRange(previous, packet.previousEpochCount - 1);

@@ -14,32 +14,14 @@ import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 
 /** Seals again the messages that the contact cannot get, or has not acknowledged. */
-public final class Resender {
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Counters counters;
-  private final AddressingPolicy policy;
-  private final ZoneResolver zones;
-  private final Timeouts timeouts;
-  private final Transmitter transmitter;
-
-  public Resender(
-      ChannelStore store,
-      NodeClock clock,
-      Counters counters,
-      AddressingPolicy policy,
-      ZoneResolver zones,
-      Timeouts timeouts,
-      Transmitter transmitter) {
-    this.store = store;
-    this.clock = clock;
-    this.counters = counters;
-    this.policy = policy;
-    this.zones = zones;
-    this.timeouts = timeouts;
-    this.transmitter = transmitter;
-  }
+public record Resender(
+    ChannelStore store,
+    NodeClock clock,
+    Counters counters,
+    AddressingPolicy policy,
+    ZoneResolver zones,
+    Timeouts timeouts,
+    Transmitter transmitter) {
 
   /** Sets the channel's next scan, and returns whether it sealed anything. */
   boolean resendMessages(Channel channel) {

@@ -22,30 +22,14 @@ import org.driftpost.core.time.NodeClock;
  * Chooses the response to each reset. docs/protocol/channels.md has the rules as a table, and
  * journal/recovery-generations.md the model that checks them. The caller saves the channel.
  */
-public final class ResetHandler {
+public record ResetHandler(
+    NodeClock clock,
+    Channels channels,
+    Outbox outbox,
+    Handshaker handshaker,
+    Transmitter transmitter,
+    Receipts receipts) {
   private static final int FIRST_REPEAT_SECONDS = 6 * Durations.HOUR_SECONDS;
-
-  private final NodeClock clock;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final Handshaker handshaker;
-  private final Transmitter transmitter;
-  private final Receipts receipts;
-
-  public ResetHandler(
-      NodeClock clock,
-      Channels channels,
-      Outbox outbox,
-      Handshaker handshaker,
-      Transmitter transmitter,
-      Receipts receipts) {
-    this.clock = clock;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.handshaker = handshaker;
-    this.transmitter = transmitter;
-    this.receipts = receipts;
-  }
 
   /** Returns whether the packet is from the contact's current device. */
   boolean handleReset(Session session, Packet packet) {
@@ -66,8 +50,8 @@ public final class ResetHandler {
     Recovery recovery = session.recovery;
     Reset previous = recovery.getUnverifiedReset();
     boolean isKnown =
-        reset.id().generation() == recovery.getPeerId().generation()
-            && !reset.id().isAfter(recovery.getPeerId());
+        reset.id().generation() == recovery.peerId.generation()
+            && !reset.id().isAfter(recovery.peerId);
     if (!isKnown
         && reset.type() != Reset.Type.NOTICE
         && (previous == null || !previous.id().equals(reset.id()))) {
@@ -77,18 +61,16 @@ public final class ResetHandler {
     return false;
   }
 
-  /**
-   * Accepts the reset that awaits the owner. Its sender was restored, and so accepts the root key.
-   */
+  /** Accepts the reset that awaits the owner. Its restored sender accepts the root key. */
   public void confirmReset(Session session) {
     Recovery recovery = session.recovery;
     recovery.endDecision();
-    session.channel.zones.setPeerZones(recovery.getUnverifiedZones());
+    session.channel.zones.setPeerZones(recovery.unverifiedZones);
     applyReset(
         session,
         Objects.requireNonNull(recovery.getUnverifiedReset()),
         session.recoveryKeys.acceptRoot(),
-        recovery.getUnverifiedZones());
+        recovery.unverifiedZones);
   }
 
   private boolean applyReset(Session session, Reset reset, int keyIndex, int senderZones) {
@@ -97,9 +79,9 @@ public final class ResetHandler {
       handshaker.stopSession(session, Session.State.SUPERSEDED, outbox);
       return false;
     }
-    if (reset.peerId().isAfter(recovery.getOwnId())) {
+    if (reset.peerId().isAfter(recovery.ownId)) {
       recovery.exceedId(reset.peerId());
-      session.channel.sendOrder.startStream(recovery.getOwnId().generation());
+      session.channel.sendOrder.startStream(recovery.ownId.generation());
       session.recoveryKeys.fallBackTo(keyIndex);
       handshaker.startRecovery(session);
       return false;
@@ -107,14 +89,14 @@ public final class ResetHandler {
     if (reset.type() == Reset.Type.NOTICE) {
       return false;
     }
-    if (reset.id().generation() < recovery.getPeerId().generation()) {
+    if (reset.id().generation() < recovery.peerId.generation()) {
       Reset notice =
           handshaker.createReset(session, Reset.Type.NOTICE, new byte[Fields.KEY_BYTES], 0);
       byte[] key = session.recoveryKeys.getKey(keyIndex, session.getRootKey());
       transmitter.sendToSender(
           session.channel, session.getRecoverySendChain(), senderZones, notice.encode(key));
     }
-    if (recovery.getPeerId().isAfter(reset.id())) {
+    if (recovery.peerId.isAfter(reset.id())) {
       return false;
     }
     acceptReset(session, reset, keyIndex);
@@ -125,16 +107,16 @@ public final class ResetHandler {
     Channel channel = session.channel;
     Recovery recovery = session.recovery;
     if (session.getState() == Session.State.ANSWERED
-        && reset.id().generation() > recovery.getPeerId().generation()) {
+        && reset.id().generation() > recovery.peerId.generation()) {
       // If two devices could complete one share, the replaced one would never hear of the other.
       handshaker.startRecovery(session);
     }
     boolean isAnswer =
         reset.type() == Reset.Type.ANSWER
-            && reset.peerId().equals(recovery.getOwnId())
+            && reset.peerId().equals(recovery.ownId)
             && session.findHandshake(ReceiveChain.Kind.RECOVERY) != null;
     boolean isRestore = false;
-    if (isAnswer || reset.id().isAfter(recovery.getPeerId())) {
+    if (isAnswer || reset.id().isAfter(recovery.peerId)) {
       isRestore = recovery.acceptPeerId(reset.id(), clock.getNowSeconds());
       channel.receiveOrder.markWritten(reset.stream(), reset.lastSequence());
       session.recoveryKeys.fallBackTo(keyIndex);
@@ -167,7 +149,7 @@ public final class ResetHandler {
           ReceiveChain.Kind.EARLY,
           sessionId,
           HandshakeKeys.createPeerResetChain(session, key, reset));
-      if (!reset.id().isAfter(session.recovery.getPeerId())) {
+      if (!reset.id().isAfter(session.recovery.peerId)) {
         Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.EARLY, sessionId))
             .endAfter(sealedEpoch);
       }

@@ -31,51 +31,23 @@ import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 
 /** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
-public final class Transmitter {
+public record Transmitter(
+    ChannelStore store,
+    NodeClock clock,
+    RandomSource random,
+    NodeListener listener,
+    Counters counters,
+    Carrier carrier,
+    AddressingPolicy policy,
+    ZoneResolver zones,
+    Channels channels,
+    Outbox outbox,
+    PacketBuilder packets,
+    UnsentResets unsentResets) {
   private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
 
-  /** An envelope, with the address space, index and secret of its address. */
-  private record Sealed(byte[] envelope, int space, int index, long secret) {}
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final NodeListener listener;
-  private final Counters counters;
-  private final Carrier carrier;
-  private final AddressingPolicy policy;
-  private final ZoneResolver zones;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final PacketBuilder packets;
-  private final UnsentResets unsentResets;
-
-  public Transmitter(
-      ChannelStore store,
-      NodeClock clock,
-      RandomSource random,
-      NodeListener listener,
-      Counters counters,
-      Carrier carrier,
-      AddressingPolicy policy,
-      ZoneResolver zones,
-      Channels channels,
-      Outbox outbox,
-      PacketBuilder packets,
-      UnsentResets unsentResets) {
-    this.store = store;
-    this.clock = clock;
-    this.random = random;
-    this.listener = listener;
-    this.counters = counters;
-    this.carrier = carrier;
-    this.policy = policy;
-    this.zones = zones;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.packets = packets;
-    this.unsentResets = unsentResets;
-  }
+  /** An envelope, with the source and the index of its address. */
+  private record Sealed(byte[] envelope, Transmission.Address address, int index) {}
 
   /**
    * Gives a new entry its ID and lifetime, stores it, and seals it if the channel can send. The
@@ -135,7 +107,7 @@ public final class Transmitter {
         Packet packet = packets.createMessage(entry, text);
         Sealed sealed = seal(channel, chain, packet, zone, true);
         transmission.setLatestAddress(channel.session.getSendChainNumber(), sealed.index());
-        outbox.addEnvelope(entry, sealed.space(), sealed.secret());
+        outbox.addEnvelope(entry, sealed.address());
         if (packet.kind == Packet.Kind.MESSAGE) {
           listener.onEnvelopeCreated(
               entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
@@ -145,7 +117,7 @@ public final class Transmitter {
         if (packet.keyShare != null) {
           channels.save(channel);
         } else {
-          channels.saveSendCount(channel, sealed.space(), sealed.index() + 1);
+          channels.saveSendCount(channel, sealed.address().space(), sealed.index() + 1);
         }
       }
     }
@@ -153,9 +125,7 @@ public final class Transmitter {
     return true;
   }
 
-  /**
-   * Sends a packet without a message, and returns whether it could. The caller saves the channel.
-   */
+  /** Sends a packet without a message; returns whether it could. The caller saves the channel. */
   boolean sendReceipt(Channel channel) {
     return sendEmptyPackets(channel, zones.getDestinations(channel), true, Priority.CONTROL);
   }
@@ -180,20 +150,11 @@ public final class Transmitter {
   public long sendListPacket(
       long messageId, Packet packet, KeyChain keys, int epoch, int zone, int index) {
     byte[] epochKey = keys.deriveEpochKey(epoch);
-    long address =
-        KeyChain.createAddressPrf(epochKey)
-            .apply(
-                AddressSpace.getPrfInput(
-                    AddressSpace.pack(epoch, zones.getSpaceZone(zone)), index));
+    int space = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
+    long address = computeSecret(epochKey, space, index);
     listener.onEnvelopeCreated(messageId, address, zone);
-    carrier.addOwnEnvelope(
-        encrypt(
-            packet,
-            Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()),
-            epochKey,
-            address,
-            zone),
-        Priority.ORDINARY);
+    int sizeClass = selectSizeClass(packet.getEncodedBytes());
+    carrier.addOwnEnvelope(encrypt(packet, sizeClass, epochKey, address, zone), Priority.ORDINARY);
     return address;
   }
 
@@ -246,9 +207,7 @@ public final class Transmitter {
     return store.reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
-  /**
-   * Returns the address space of the envelopes that leave on {@code chain} for {@code zone} now.
-   */
+  /** Returns the address space of an envelope that leaves now. */
   private int getSpace(SendChain chain, int zone) {
     return AddressSpace.pack(chain.getEpoch(clock.getNowSeconds()), zones.getSpaceZone(zone));
   }
@@ -265,37 +224,39 @@ public final class Transmitter {
     } else {
       index = chain.getCount(space);
       chain.setCount(space, index + 1);
-      int previousSpace = AddressSpace.pack(epoch - 1, AddressSpace.getZone(space));
+      int previousSpace = AddressSpace.addEpochs(space, -1);
       packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
     }
-    int packetBytes =
-        withOptions
-            ? packets.getPreferredBytes(channel, packet, policy.sendsReceipts())
-            : packet.getEncodedBytes();
-    int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packetBytes);
+    int sizeClass =
+        withOptions ? addOptions(channel, packet) : selectSizeClass(packet.getEncodedBytes());
+    byte[] epochKey = chain.keys.deriveEpochKey(epoch);
+    long secret = computeSecret(epochKey, space, index);
+    Transmission.Address address = new Transmission.Address(space, secret);
+    byte[] envelope = encrypt(packet, sizeClass, epochKey, address.computeValue(), zone);
+    return new Sealed(envelope, address, index);
+  }
+
+  /** Fills {@code packet} with options up to the size class that it returns. */
+  private int addOptions(Channel channel, Packet packet) {
+    boolean withReceipts = policy.sendsReceipts();
+    int sizeClass = selectSizeClass(packets.getPreferredBytes(channel, packet, withReceipts));
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
         && packet.kind == Packet.Kind.MESSAGE
-        && !packets.isShareDue(channel)) {
+        && !packets.keyUpdater().isShareDue(channel.session)) {
       // The step to the largest class costs more than a receipt of its own.
-      sizeClass =
-          Math.max(
-              sizeClass - 1,
-              Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()));
+      sizeClass = Math.max(sizeClass - 1, selectSizeClass(packet.getEncodedBytes()));
     }
-    if (withOptions) {
-      packets.fillPacket(
-          channel,
-          packet,
-          Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES,
-          policy.sendsReceipts());
-    }
-    byte[] epochKey = chain.keys.deriveEpochKey(epoch);
-    long secret = KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
-    return new Sealed(
-        encrypt(packet, sizeClass, epochKey, AddressSpace.computeAddress(space, secret), zone),
-        space,
-        index,
-        secret);
+    int maxBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
+    packets.fillPacket(channel, packet, maxBytes, withReceipts);
+    return sizeClass;
+  }
+
+  private static int selectSizeClass(int packetBytes) {
+    return Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packetBytes);
+  }
+
+  private static long computeSecret(byte[] epochKey, int space, int index) {
+    return KeyChain.createAddressPrf(epochKey).apply(AddressSpace.getPrfInput(space, index));
   }
 
   private byte[] encrypt(Packet packet, int sizeClass, byte[] epochKey, long address, int zone) {

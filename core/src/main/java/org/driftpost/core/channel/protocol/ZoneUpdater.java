@@ -15,7 +15,13 @@ import org.driftpost.core.time.NodeClock;
  * Keeps both ends of a channel informed of each other's zones. Most packets carry them; this class
  * sends extra packets until the contact confirms a change. The caller saves the channel.
  */
-public final class ZoneUpdater {
+public record ZoneUpdater(
+    NodeClock clock,
+    ZoneResolver zones,
+    Timeouts timeouts,
+    Channels channels,
+    Transmitter transmitter,
+    Receipts receipts) {
   private static final int MAX_UPDATE_COUNT = 3;
 
   /** In privacy delays. */
@@ -23,28 +29,6 @@ public final class ZoneUpdater {
 
   /** The zones in which a phone that has moved looks for a contact who may have moved too. */
   private static final int SEARCH_ZONE_COUNT = 12;
-
-  private final NodeClock clock;
-  private final ZoneResolver zones;
-  private final Timeouts timeouts;
-  private final Channels channels;
-  private final Transmitter transmitter;
-  private final Receipts receipts;
-
-  public ZoneUpdater(
-      NodeClock clock,
-      ZoneResolver zones,
-      Timeouts timeouts,
-      Channels channels,
-      Transmitter transmitter,
-      Receipts receipts) {
-    this.clock = clock;
-    this.zones = zones;
-    this.timeouts = timeouts;
-    this.channels = channels;
-    this.transmitter = transmitter;
-    this.receipts = receipts;
-  }
 
   /** That a trip has ended can wait for the next packet; a new zone or a new home cannot. */
   boolean isOutdated(Channel channel, int ownZones) {

@@ -66,7 +66,6 @@ public final class Channel {
   // The remaining fields are not stored in the channel record.
 
   int recordId = -1;
-  public int draftRecordId = -1;
 
   /** Whether the record has an earlier version, which the next maintenance replaces. */
   boolean needsMigration;
@@ -174,9 +173,7 @@ public final class Channel {
     introducerName = contactName;
   }
 
-  /**
-   * Makes each timer due that lies beyond {@code limitSeconds}, as a clock that was ahead set it.
-   */
+  /** Makes each timer beyond {@code limitSeconds} due, because a clock that was ahead set it. */
   public void resetTimers(long nowSeconds, long limitSeconds, int keyPeriodSeconds) {
     resendDueSeconds = 0;
     receiptDueSeconds = resetBeyond(receiptDueSeconds, limitSeconds);
@@ -214,10 +211,6 @@ public final class Channel {
 
   public void setRecentReceipts(int[] recentReceipts) {
     this.recentReceipts = recentReceipts;
-  }
-
-  public void setDraftRecordId(int draftRecordId) {
-    this.draftRecordId = draftRecordId;
   }
 
   public void setReferral(@Nullable Referral referral) {

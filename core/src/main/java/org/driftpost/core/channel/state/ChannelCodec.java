@@ -7,9 +7,6 @@ import org.driftpost.core.channel.wire.Fields;
 final class ChannelCodec {
   private static final int VERSION = 3;
 
-  /** An upper bound for the fields of fixed or small size. */
-  private static final int MAX_SCALAR_BYTES = 2048;
-
   /** Version 1 has any value there. */
   private static final int VERSION_1_RESERVED_BYTES = 4;
 
@@ -23,9 +20,9 @@ final class ChannelCodec {
 
   private ChannelCodec() {}
 
-  static byte[] encode(Channel channel) {
+  static void encode(Channel channel, ByteBuffer output) {
     Session session = channel.session;
-    ByteBuffer output = ByteBuffer.allocate(getMaxEncodedBytes(channel));
+
     output.put((byte) VERSION).putLong(channel.id);
     Fields.putString(output, channel.name);
     Fields.putString(output, channel.introducerName);
@@ -43,10 +40,8 @@ final class ChannelCodec {
     Fields.putOptional(output, session.rootKey);
     output.putLong(session.acceptedInvitationHash);
     channel.zones.encode(output);
-    output
-        .putInt((int) channel.receiptDueSeconds)
-        .putInt(channel.delaySeconds)
-        .putFloat(channel.envelopeRate);
+    output.putInt((int) channel.receiptDueSeconds);
+    output.putInt(channel.delaySeconds).putFloat(channel.envelopeRate);
     if (session.sendChain != null) {
       session.sendChain.encode(output.putLong(session.id));
     }
@@ -58,7 +53,6 @@ final class ChannelCodec {
       session.recoverySendChain.encode(output);
     }
     encodeExtension(channel, output);
-    return Fields.toArray(output);
   }
 
   static Channel decode(ByteBuffer input) {
@@ -118,7 +112,7 @@ final class ChannelCodec {
     channel.session.encodeExtension(output);
     channel.sendOrder.encode(output);
     channel.receiveOrder.encode(output);
-    channel.zones.encodeFormerZones(output);
+    Fields.putIntList(output, channel.zones.formerSpaces);
     if (!channel.introducerName.isEmpty()) {
       output.putLong(channel.introducerId);
     }
@@ -139,7 +133,7 @@ final class ChannelCodec {
       ChannelMigration.decodeOrder(channel.receiveOrder, input);
     } else {
       channel.receiveOrder.decode(input);
-      channel.zones.decodeFormerZones(input);
+      channel.zones.formerSpaces = Fields.getIntList(input);
     }
     if (!channel.introducerName.isEmpty()) {
       channel.introducerId = input.getLong();
@@ -151,12 +145,5 @@ final class ChannelCodec {
     channel.pendingRefusals = Fields.getIntList(input);
     channel.unansweredSinceSeconds = Fields.getSeconds(input);
     channel.restriction = version == 2 ? null : DeviceRestriction.decode(input);
-  }
-
-  private static int getMaxEncodedBytes(Channel channel) {
-    return MAX_SCALAR_BYTES
-        + channel.pendingRefusals.length * Integer.BYTES
-        + channel.receiveOrder.getMaxEncodedBytes()
-        + channel.session.getMaxChainBytes();
   }
 }

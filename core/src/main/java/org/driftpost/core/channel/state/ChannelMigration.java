@@ -3,6 +3,7 @@ package org.driftpost.core.channel.state;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.ResetId;
 
 /** Brings the channel records of releases 0.1.0 (version 1) and 0.2.0 (version 2) up to date. */
 final class ChannelMigration {
@@ -17,24 +18,24 @@ final class ChannelMigration {
    */
   static void migrateVersion1(Session session, boolean invitationRestored) {
     if (session.sendChain == null) {
-      session.loadState(session.rootKey == null ? Session.State.INVITED : Session.State.STALE);
+      session.state = session.rootKey == null ? Session.State.INVITED : Session.State.STALE;
       session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
     } else {
       boolean isFinal = (session.id & 1) != 0;
       boolean hasReply = session.findHandshake(ReceiveChain.Kind.REPLY) != null;
-      session.loadState(
+      session.state =
           !isFinal
               ? Session.State.INITIATED
-              : hasReply ? Session.State.ANSWERED : Session.State.ESTABLISHED);
-      session.sendChain.clearCounts();
+              : hasReply ? Session.State.ANSWERED : Session.State.ESTABLISHED;
+      session.sendChain.counts.clear();
     }
     session.id &= ~1L;
     if (invitationRestored && session.rootKey == null) {
       session.recovery.startGeneration(0);
     }
-    session.receiveChains.forEach(ReceiveChain::clearWindows);
+    session.receiveChains.forEach(chain -> chain.windows.clear());
     for (PendingHandshake handshake : session.handshakes) {
-      handshake.chain.clearCounts();
+      handshake.chain.counts.clear();
       handshake.dueSeconds = 0;
     }
   }
@@ -44,34 +45,44 @@ final class ChannelMigration {
     session.recoverySendChain = null;
     ReceiveChain chain = session.findReceiveChain(ReceiveChain.Kind.RECOVERY, 0);
     if (chain != null) {
-      chain.clearWindows();
+      chain.windows.clear();
     }
     if (session.findHandshake(ReceiveChain.Kind.RECOVERY) != null) {
       session.enter(Session.State.STALE);
     }
   }
 
-  /** The contact's reset asks the owner again for a decision that was pending. */
+  /**
+   * The random instance numbers of release 0.2.0 become generations below all later ones. The
+   * contact's reset asks the owner again for a decision that was pending.
+   */
   static void decodeInstances(Recovery recovery, ByteBuffer input) {
     long[] fields = new long[8];
     Arrays.setAll(fields, index -> Fields.getLongVarint(input));
-    recovery.loadInstances((int) fields[0], fields[1], (int) fields[3], fields[4], fields[5]);
+    recovery.ownId = new ResetId((int) fields[0], 0);
+    recovery.staleUntilSeconds = fields[1];
+    recovery.peerInstance = (int) fields[3];
+    recovery.peerId = new ResetId(recovery.peerInstance, 0);
+    recovery.peerRestoreSeconds = fields[4];
+    recovery.peerRestoreNoticeSeconds = fields[5];
     input.getLong();
     Fields.getIntList(input);
   }
 
+  /** Release 0.2.0 forgot gaps when it deleted messages, so none of its keys is complete. */
   static void decodeOrder(ReceiveOrder order, ByteBuffer input) {
     int header = Fields.getUnsignedByte(input);
-    long[] streams = new long[3 * (header & ~HAS_TIMES)];
-    for (int index = 0; index < streams.length; index++) {
-      streams[index] = Fields.getVarint(input);
-      if (index % 3 == 2 && (header & HAS_TIMES) != 0) {
+    order.streams.clear();
+    for (int remaining = header & ~HAS_TIMES; remaining > 0; remaining--) {
+      ReceiveOrder.Stream stream = ReceiveOrder.Stream.decode(input);
+      order.streams.add(stream);
+      order.firstCompleteKey = stream.getKey(stream.lastSequence()) + 1;
+      if ((header & HAS_TIMES) != 0) {
         Fields.getVarint(input);
       }
     }
-    long[] missing = new long[2 * Fields.getUnsignedByte(input)];
-    Arrays.setAll(
-        missing, index -> (long) Fields.getVarint(input) << Integer.SIZE | Fields.getVarint(input));
-    order.loadVersion2(streams, missing);
+    for (int remaining = Fields.getUnsignedByte(input); remaining > 0; remaining--) {
+      order.missing.put(ReceiveOrder.decodeKey(input), ReceiveOrder.decodeKey(input));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
+import java.util.function.ObjIntConsumer;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -103,5 +104,12 @@ public final class ChannelStore {
 
   public int getRecordBytes(int recordId) {
     return RecordStore.getRecordBytes(records.getLength(recordId));
+  }
+
+  /** Passes the body and the ID of each stored record of {@code type} to {@code loader}. */
+  public void forEach(RecordType type, ObjIntConsumer<ByteBuffer> loader) {
+    records.forEach(
+        type,
+        (id, bytes, offset, length) -> loader.accept(ByteBuffer.wrap(bytes, offset, length), id));
   }
 }

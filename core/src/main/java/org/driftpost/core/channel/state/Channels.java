@@ -61,7 +61,7 @@ public final class Channels {
     // JSON numbers have 53 bits.
     revision = (random.nextLong() >>> 12) + 1;
     oldestRevision = revision;
-    store.records.forEach(RecordType.CHANNEL, this::load);
+    store.forEach(RecordType.CHANNEL, this::load);
     for (Channel channel : all) {
       Channel introducer = channel.needsMigration ? find(channel.introducerName) : null;
       if (introducer != null) {
@@ -70,8 +70,8 @@ public final class Channels {
     }
   }
 
-  private void load(int recordId, byte[] buffer, int offset, int length) {
-    Channel channel = ChannelCodec.decode(ByteBuffer.wrap(buffer, offset, length));
+  private void load(ByteBuffer input, int recordId) {
+    Channel channel = ChannelCodec.decode(input);
     channel.recordId = recordId;
     long state = store.records.getState(recordId);
     SendChain chain = channel.session.sendChain;
@@ -214,8 +214,8 @@ public final class Channels {
   public void save(Channel channel) {
     channel.session.checkInvariants();
     boolean isNew = channel.recordId < 0;
-    channel.recordId =
-        store.put(channel.recordId, RecordType.CHANNEL, ChannelCodec.encode(channel), 0);
+    byte[] body = Fields.encode(output -> ChannelCodec.encode(channel, output));
+    channel.recordId = store.put(channel.recordId, RecordType.CHANNEL, body, 0);
     channel.sendOrder.savedSequence = channel.sendOrder.lastSequence;
     channel.needsMigration = false;
     if (isNew && !byId.containsKey(channel.id)) {

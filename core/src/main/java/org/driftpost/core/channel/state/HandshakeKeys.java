@@ -88,9 +88,7 @@ public final class HandshakeKeys {
     return KeyChain.createRatcheted(transportKey, "driftpost final", firstEpoch);
   }
 
-  /**
-   * Returns the chain on which this node sends until its reset with {@code privateKey} is answered.
-   */
+  /** Returns the chain on which this node sends until its reset is answered. */
   public static KeyChain createOwnResetChain(Session session, byte[] privateKey, int firstEpoch) {
     return createResetChain(
         session.recoveryKeys.getCurrentKey(session.getRootKey()),
@@ -106,9 +104,7 @@ public final class HandshakeKeys {
         reset.firstEpoch());
   }
 
-  /**
-   * Returns the secret of a triple Diffie-Hellman exchange, which both static keys authenticate.
-   */
+  /** Returns a triple Diffie-Hellman secret, which both static keys authenticate. */
   public static byte[] deriveResetSecret(Session session, byte[] privateKey, byte[] peerShare) {
     byte[] own = agreeWithPeer(session, privateKey);
     byte[] peer = X25519.agree(StaticKeys.getPrivateKey(session), peerShare);

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The node's static key and the channel layer's node-wide values, in one record. */
 public final class Identity {
   private static final int VERSION = 3;
-  private static final int ENCODED_BYTES =
-      1 + Fields.KEY_BYTES + 4 + 8 + 2 + 4 * Messenger.MAX_URGENT_PER_DAY;
   private static final int RESTORE_PENDING = 1;
   private static final int ERASURE_PENDING = 2;
 
@@ -53,7 +51,7 @@ public final class Identity {
 
   public Identity(ChannelStore store, RandomSource random, boolean create, Channels channels) {
     this.store = store;
-    store.records.forEach(RecordType.IDENTITY, this::decode);
+    store.forEach(RecordType.IDENTITY, this::decode);
     if (recordId >= 0) {
       return;
     }
@@ -184,22 +182,16 @@ public final class Identity {
   }
 
   private void saveBody() {
-    recordId = store.put(recordId, RecordType.IDENTITY, encodeBody(), encodeState());
+    recordId = store.put(recordId, RecordType.IDENTITY, Fields.encode(this::encode), encodeState());
   }
 
   private void saveBodyIfPossible() {
-    recordId = store.records.tryPut(recordId, RecordType.IDENTITY, encodeBody());
+    recordId = store.records.tryPut(recordId, RecordType.IDENTITY, Fields.encode(this::encode));
   }
 
-  private byte[] encodeBody() {
-    return ByteBuffer.allocate(ENCODED_BYTES)
-        .put((byte) VERSION)
-        .put(privateKey)
-        .putInt((int) restoreSeconds)
-        .putLong(lastListNumber)
-        .putShort((short) retentionDays)
-        .put(Pack.intToBigEndian(urgentSeconds))
-        .array();
+  private void encode(ByteBuffer output) {
+    output.put((byte) VERSION).put(privateKey).putInt((int) restoreSeconds).putLong(lastListNumber);
+    output.putShort((short) retentionDays).put(Pack.intToBigEndian(urgentSeconds));
   }
 
   private long encodeState() {
@@ -209,8 +201,7 @@ public final class Identity {
         | (erasurePending ? ERASURE_PENDING : 0);
   }
 
-  private void decode(int id, byte[] buffer, int offset, int length) {
-    ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
+  private void decode(ByteBuffer input, int id) {
     int version = Fields.getVersion(input, VERSION);
     recordId = id;
     privateKey = Fields.getBytes(input, Fields.KEY_BYTES);

@@ -1,8 +1,6 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
-import org.driftpost.core.channel.api.ContactNames;
-import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
@@ -55,9 +53,8 @@ public final class InboxEntry extends MessageEntry {
 
   /** Returns the time from which a message is neither delivered nor handed out. */
   public static long getDeadlineSeconds(long createdSeconds, long expirySeconds) {
-    return expirySeconds
-        - Math.min(
-            MAX_EXPIRY_MARGIN_SECONDS, (expirySeconds - createdSeconds) / TTL_PER_EXPIRY_MARGIN);
+    long marginSeconds = (expirySeconds - createdSeconds) / TTL_PER_EXPIRY_MARGIN;
+    return expirySeconds - Math.min(MAX_EXPIRY_MARGIN_SECONDS, marginSeconds);
   }
 
   public long getDeadlineSeconds() {
@@ -80,26 +77,13 @@ public final class InboxEntry extends MessageEntry {
   }
 
   /** The name serves only if the channel's record is lost. Without a text, it is omitted too. */
-  public byte[] encode(byte @Nullable [] text) {
-    ByteBuffer output =
-        ByteBuffer.allocate(
-            FIXED_BYTES
-                + 2
-                + ContactNames.MAX_BYTES
-                + Messenger.MAX_MESSAGE_BYTES
-                + 2 * Fields.MAX_VARINT_BYTES
-                + 1
-                + 8);
+  public void encode(ByteBuffer output, byte @Nullable [] text) {
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId);
-    output
-        .putInt((int) getExpirySeconds())
-        .putInt((int) getCreatedSeconds())
-        .putInt(deliveredSeconds);
+    output.putInt((int) expirySeconds).putInt((int) createdSeconds).putInt(deliveredSeconds);
     Fields.putString(output, text == null ? "" : channel.name);
     Fields.putOptional(output, text);
-    Fields.putVarints(output, (int) (orderKey >>> Integer.SIZE), (int) orderKey);
+    Fields.putVarints(output, orderKey >>> Integer.SIZE, orderKey & 0xffffffffL);
     Fields.putLongList(output, group == null ? Fields.NO_LONGS : new long[] {group.id});
-    return Fields.toArray(output);
   }
 
   public static InboxEntry decode(ByteBuffer input, Channels channels) {
@@ -118,12 +102,8 @@ public final class InboxEntry extends MessageEntry {
     entry.setLifetime(createdSeconds, expirySeconds);
     entry.deliveredSeconds = deliveredSeconds;
     // Skipping the text finds a truncated record now, not in a later listing.
-    Fields.skipVariable(input);
-    entry.orderKey =
-        version == 1
-            ? createdSeconds
-            : (long) Fields.getVarint(input) << Integer.SIZE
-                | Integer.toUnsignedLong(Fields.getVarint(input));
+    Fields.getVariable(input);
+    entry.orderKey = version == 1 ? createdSeconds : ReceiveOrder.decodeKey(input);
     for (long groupId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
       entry.group = channels.resolve(groupId, "");
     }
@@ -133,7 +113,7 @@ public final class InboxEntry extends MessageEntry {
   public byte[] readText(ChannelStore store) {
     ByteBuffer input = store.readBody(recordId);
     Fields.getBytes(input, FIXED_BYTES);
-    Fields.skipVariable(input);
+    Fields.getVariable(input);
     return Fields.getVariable(input);
   }
 

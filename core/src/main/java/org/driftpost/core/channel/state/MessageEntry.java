@@ -19,9 +19,9 @@ public abstract class MessageEntry {
   public int recordId = -1;
 
   /** Unsigned, as in the record. */
-  private int createdSeconds;
+  public long createdSeconds;
 
-  private int expirySeconds;
+  public long expirySeconds;
 
   MessageEntry(Channel channel) {
     this.channel = channel;
@@ -58,16 +58,16 @@ public abstract class MessageEntry {
   }
 
   public final long getCreatedSeconds() {
-    return Integer.toUnsignedLong(createdSeconds);
+    return createdSeconds;
   }
 
   public final long getExpirySeconds() {
-    return Integer.toUnsignedLong(expirySeconds);
+    return expirySeconds;
   }
 
   public final void setLifetime(long newCreatedSeconds, long newExpirySeconds) {
-    createdSeconds = (int) newCreatedSeconds;
-    expirySeconds = (int) newExpirySeconds;
+    createdSeconds = newCreatedSeconds;
+    expirySeconds = newExpirySeconds;
   }
 
   public final void setMessageId(long id) {

@@ -1,10 +1,10 @@
 package org.driftpost.core.channel.state;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
-import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,10 @@ public final class OutboxEntry extends MessageEntry {
   /** Null once the message is finished, or long expired. */
   public @Nullable Transmission transmission = new Transmission();
 
-  private int options;
+  public boolean urgent;
+
+  /** Whether the message has the position of an earlier one that it repeats. */
+  public boolean repeat;
 
   public OutboxEntry(Channel channel) {
     super(channel);
@@ -69,22 +72,22 @@ public final class OutboxEntry extends MessageEntry {
   }
 
   public boolean isUrgent() {
-    return (options & OPTION_URGENT) != 0;
+    return urgent;
   }
 
   public void setUrgent(boolean urgent) {
-    options = urgent ? options | OPTION_URGENT : options & ~OPTION_URGENT;
+    this.urgent = urgent;
   }
 
   /** Returns whether the message has the position of an earlier one that it repeats. */
   public boolean isRepeat() {
-    return (options & OPTION_REPEAT) != 0;
+    return repeat;
   }
 
   /** Takes the position of {@code original}, by which the recipient detects a duplicate. */
   public void repeatMessage(OutboxEntry original) {
     copyPosition(original);
-    options |= OPTION_REPEAT;
+    repeat = true;
   }
 
   public void copyPosition(OutboxEntry other) {
@@ -121,6 +124,11 @@ public final class OutboxEntry extends MessageEntry {
     return Objects.requireNonNull(transmission, "the message is not pending");
   }
 
+  /** Returns the addresses of the envelopes that may still be delivered. */
+  public List<Transmission.Address> getAddresses() {
+    return transmission == null ? Collections.emptyList() : transmission.addresses;
+  }
+
   @Override
   public boolean isListed() {
     return recordId >= 0 && !hasAnyFlag(NOTICE);
@@ -150,35 +158,22 @@ public final class OutboxEntry extends MessageEntry {
   }
 
   /** The name serves only if the channel's record is lost. */
-  public byte[] encode(byte[] text) {
-    Transmission envelopes = transmission == null ? new Transmission() : transmission;
-
-    ByteBuffer output =
-        ByteBuffer.allocate(
-            FIXED_BYTES
-                + 2
-                + ContactNames.MAX_BYTES
-                + text.length
-                + 6 * Fields.MAX_VARINT_BYTES
-                + (progress == null ? 0 : progress.getMaxEncodedBytes())
-                + envelopes.getMaxEncodedBytes());
+  public void encode(ByteBuffer output, byte[] text) {
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
     output.putInt((int) getExpirySeconds()).putInt((int) getCreatedSeconds());
     Fields.putString(output, channel.name);
     Fields.putVariable(output, text);
-    Fields.putLongVarint(output, stream);
-    Fields.putVarints(output, sequence, progress == null ? 0 : 1);
+    Fields.putVarints(output, stream, sequence, progress == null ? 0 : 1);
     if (progress != null) {
       progress.encode(output);
     }
-    envelopes.encode(output);
-    Fields.putVarint(output, options);
-    return Fields.toArray(output);
+    (transmission == null ? new Transmission() : transmission).encode(output);
+    Fields.putVarints(output, (urgent ? OPTION_URGENT : 0) | (repeat ? OPTION_REPEAT : 0));
   }
 
   /** Adds to {@code obsoleteAddresses} a version 1 envelope, which no contact opens any more. */
   public static OutboxEntry decode(
-      ByteBuffer input, Channels channels, LongArrayList obsoleteAddresses) {
+      ByteBuffer input, Channels channels, List<Long> obsoleteAddresses) {
     int version = Fields.getVersion(input, VERSION);
     long channelId = input.getLong();
     long messageId = input.getLong();
@@ -193,7 +188,7 @@ public final class OutboxEntry extends MessageEntry {
     entry.messageId = messageId;
     entry.idempotencyHash = idempotencyHash;
     entry.setLifetime(createdSeconds, expirySeconds);
-    Fields.skipVariable(input);
+    Fields.getVariable(input);
     if (version > 1) {
       entry.stream = Fields.getLongVarint(input);
       entry.sequence = Fields.getVarint(input);
@@ -207,7 +202,9 @@ public final class OutboxEntry extends MessageEntry {
       }
       entry.getTransmission().decode(input);
     }
-    entry.options = version > 2 ? Fields.getVarint(input) : 0;
+    int options = version > 2 ? Fields.getVarint(input) : 0;
+    entry.urgent = (options & OPTION_URGENT) != 0;
+    entry.repeat = (options & OPTION_REPEAT) != 0;
     entry.getTransmission().loaded = true;
     return entry;
   }
@@ -215,7 +212,7 @@ public final class OutboxEntry extends MessageEntry {
   public byte[] readText(ChannelStore store) {
     ByteBuffer input = store.readBody(recordId);
     Fields.getBytes(input, FIXED_BYTES - 1 + (input.get() == 1 ? VERSION_1_ENVELOPE_BYTES : 0));
-    Fields.skipVariable(input);
+    Fields.getVariable(input);
     return Fields.getVariable(input);
   }
 

@@ -34,10 +34,6 @@ public final class PendingHandshake {
     this.initiatorSecrets = initiatorSecrets;
   }
 
-  int getEncodedBytes() {
-    return 1 + 8 + chain.getEncodedBytes() + 2 + message.length + initiatorSecrets.length + 4 + 1;
-  }
-
   void encode(ByteBuffer output) {
     output.put((byte) kind.ordinal()).putLong(sessionId);
     chain.encode(output);

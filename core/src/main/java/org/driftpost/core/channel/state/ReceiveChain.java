@@ -8,9 +8,7 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The receiving end of a {@link KeyChain}, with one {@link ReceiveWindow} per {@link AddressSpace}.
- */
+/** The receiving end of a {@link KeyChain}, with one window for each {@link AddressSpace}. */
 public final class ReceiveChain {
   /** What a chain carries. The ordinal is stored, so new kinds go last. */
   public enum Kind {
@@ -58,8 +56,8 @@ public final class ReceiveChain {
   public final int updateCount;
 
   public final KeyChain keys;
-  private final List<ReceiveWindow> windows = new ArrayList<>(5);
-  private int lastEpoch = UNLIMITED_EPOCH;
+  final List<ReceiveWindow> windows = new ArrayList<>(5);
+  int lastEpoch = UNLIMITED_EPOCH;
   private int rankingNumber;
 
   ReceiveChain(Channel channel, Kind kind, long sessionId, int updateCount, KeyChain keys) {
@@ -81,6 +79,10 @@ public final class ReceiveChain {
         return windows.get(i);
       }
     }
+    return addWindow(space);
+  }
+
+  private ReceiveWindow addWindow(int space) {
     ReceiveWindow window = new ReceiveWindow(this, space);
     windows.add(window);
     return window;
@@ -90,7 +92,7 @@ public final class ReceiveChain {
   public int getMaxKnownCount(int epoch) {
     int count = 0;
     for (ReceiveWindow window : windows) {
-      count = Math.max(count, window.getEpoch() == epoch ? window.getKnownCount() : 0);
+      count = Math.max(count, window.getEpoch() == epoch ? window.knownCount : 0);
     }
     return count;
   }
@@ -111,10 +113,6 @@ public final class ReceiveChain {
     return lastEpoch != UNLIMITED_EPOCH;
   }
 
-  boolean endsBefore(int epoch) {
-    return lastEpoch < epoch;
-  }
-
   /** Returns whether the channel still holds this chain; a cached address can outlive it. */
   boolean isLive() {
     return channel.session.receiveChains.contains(this);
@@ -126,47 +124,24 @@ public final class ReceiveChain {
     return keys.eraseBefore(epoch);
   }
 
-  void clearWindows() {
-    windows.clear();
-  }
-
-  int getMaxEncodedBytes() {
-    int bytes = 1 + 8 + Fields.MAX_VARINT_BYTES + KeyChain.ENCODED_BYTES + 2 + 4;
-    for (ReceiveWindow window : windows) {
-      bytes += window.getMaxEncodedBytes();
-    }
-    return bytes;
-  }
-
   void encode(ByteBuffer output) {
     output.put((byte) kind.ordinal()).putLong(sessionId);
     Fields.putVarint(output, updateCount);
     keys.encode(output);
     output.putShort((short) lastEpoch);
-    for (ReceiveWindow window : windows) {
-      if (!window.isEmpty()) {
-        output.putInt(window.space);
-        window.encode(output);
-      }
-    }
+    windows.forEach(window -> window.encode(output));
     output.putInt(END_OF_WINDOWS);
   }
 
   static ReceiveChain decode(ByteBuffer input, Channel channel, int version) {
     Kind kind = Kind.values()[input.get()];
+    long sessionId = input.getLong();
+    int updateCount = version == 1 ? 0 : Fields.getVarint(input);
     ReceiveChain chain =
-        new ReceiveChain(
-            channel,
-            kind,
-            input.getLong(),
-            version == 1 ? 0 : Fields.getVarint(input),
-            KeyChain.decode(input));
+        new ReceiveChain(channel, kind, sessionId, updateCount, KeyChain.decode(input));
     chain.lastEpoch = Fields.getUnsignedShort(input);
-    int space;
-    while ((space = input.getInt()) != END_OF_WINDOWS) {
-      ReceiveWindow window = new ReceiveWindow(chain, space);
-      window.decode(input);
-      chain.windows.add(window);
+    for (int space = input.getInt(); space != END_OF_WINDOWS; space = input.getInt()) {
+      chain.addWindow(space).decode(input);
     }
     return chain;
   }

@@ -9,9 +9,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.crypto.AddressPrf;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The retired and the outstanding addresses of one {@link AddressSpace} of a {@link ReceiveChain}.
- */
+/** The retired and outstanding addresses of one {@link AddressSpace} of a {@link ReceiveChain}. */
 public final class ReceiveWindow {
   /** A gap further than this below the highest known index is given up; a re-send fills it. */
   private static final int MAX_GAP_DISTANCE = 2000;
@@ -37,8 +35,11 @@ public final class ReceiveWindow {
   /** The hashes of the envelopes that a recovery chain has handled. Not stored. */
   private @Nullable LongHashSet handledHashes;
 
-  private int knownCount;
-  private boolean complete;
+  /** How many addresses the contact is known to have used. */
+  public int knownCount;
+
+  /** Whether the contact has stated the final count of this epoch. */
+  public boolean complete;
 
   ReceiveWindow(ReceiveChain chain, int space) {
     this.chain = chain;
@@ -70,20 +71,6 @@ public final class ReceiveWindow {
 
   private long computeSecret(int index) {
     return getAddressPrf().apply(AddressSpace.getPrfInput(space, index));
-  }
-
-  /** Returns how many addresses the contact is known to have used. */
-  public int getKnownCount() {
-    return knownCount;
-  }
-
-  /** Returns whether the contact has stated the final count of this epoch. */
-  public boolean isComplete() {
-    return complete;
-  }
-
-  boolean isEmpty() {
-    return knownCount == 0 && !complete;
   }
 
   public boolean isRetired(int index) {
@@ -157,17 +144,16 @@ public final class ReceiveWindow {
     return chain.isLive() && getEpoch() >= chain.keys.getFirstEpoch();
   }
 
-  int getMaxEncodedBytes() {
-    return 4 + 4 + 1 + Math.min(knownCount, MAX_GAP_DISTANCE) / Byte.SIZE + 1;
-  }
-
-  /** Writes the count, and a bitmap of the gaps in descending order from the count. */
+  /** Writes the space, the count and a bitmap of the gaps below it, unless nothing is known. */
   void encode(ByteBuffer output) {
+    if (knownCount == 0 && !complete) {
+      return;
+    }
     BitSet gaps = new BitSet();
     for (int gap = findGapBelow(knownCount); gap >= 0; gap = findGapBelow(gap)) {
       gaps.set(knownCount - 1 - gap);
     }
-    output.putInt(knownCount << 1 | (complete ? 1 : 0));
+    output.putInt(space).putInt(knownCount << 1 | (complete ? 1 : 0));
     Fields.putVariable(output, gaps.toByteArray());
   }
 

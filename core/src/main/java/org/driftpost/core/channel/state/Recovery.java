@@ -15,60 +15,45 @@ public final class Recovery {
 
   private static final byte[] NO_RESET = new byte[0];
 
-  private ResetId ownId = ResetId.NONE;
+  public ResetId ownId = ResetId.NONE;
 
   /** The highest reset of the contact since this node's last restore. */
-  private ResetId peerId = ResetId.NONE;
+  public ResetId peerId = ResetId.NONE;
 
   /**
    * Until this confirmed time, a higher generation of this end may be a lost disk's. It is {@link
    * Epochs#NEVER} until the contact confirms this one.
    */
-  private long staleUntilSeconds;
+  long staleUntilSeconds;
 
   /** The random bits of the generation that this one last exceeded, or -1. */
   private int exceededBits = -1;
 
   /** Whether this device drew a secret of the session, and has not been restored since. */
-  private boolean original;
+  boolean original;
 
   /** The low 32 bits of the contact's generation. */
-  private int peerInstance;
+  public int peerInstance;
 
   /** No restore of the contact is later than this. */
-  private long peerRestoreSeconds;
+  public long peerRestoreSeconds;
 
-  private long peerRestoreNoticeSeconds;
+  /** When this node last learned of a restore of the contact, or 0. */
+  public long peerRestoreNoticeSeconds;
 
   /** The latest reset whose recovery key this node lacks, and its sender's zones. */
   private byte[] unverifiedReset = NO_RESET;
 
-  private int unverifiedZones;
+  public int unverifiedZones;
   private boolean awaitsDecision;
-
-  public ResetId getOwnId() {
-    return ownId;
-  }
-
-  public ResetId getPeerId() {
-    return peerId;
-  }
 
   public int getPeerInstance() {
     return peerInstance;
   }
 
-  public long getPeerRestoreSeconds() {
-    return peerRestoreSeconds;
-  }
-
   /** Returns when this node last learned of a restore of the contact, or 0. */
   public long getPeerRestoreNoticeSeconds() {
     return peerRestoreNoticeSeconds;
-  }
-
-  boolean isOriginal() {
-    return original;
   }
 
   public void markOriginal() {
@@ -156,33 +141,13 @@ public final class Recovery {
     return Reset.decode(unverifiedReset);
   }
 
-  public int getUnverifiedZones() {
-    return unverifiedZones;
-  }
-
-  /** The random instance numbers of release 0.2.0 become generations below all later ones. */
-  void loadInstances(int own, long staleUntil, int peer, long restoreSeconds, long noticeSeconds) {
-    ownId = new ResetId(own, 0);
-    peerId = new ResetId(peer, 0);
-    staleUntilSeconds = staleUntil;
-    peerInstance = peer;
-    peerRestoreSeconds = restoreSeconds;
-    peerRestoreNoticeSeconds = noticeSeconds;
-  }
-
   void encode(ByteBuffer output) {
     ownId.encode(output);
     peerId.encode(output);
     Fields.putVarints(
-        output,
-        (int) staleUntilSeconds,
-        exceededBits + 1,
-        peerInstance,
-        (int) peerRestoreSeconds,
-        (int) peerRestoreNoticeSeconds,
-        unverifiedZones,
-        awaitsDecision ? 1 : 0,
-        original ? 1 : 0);
+        output, staleUntilSeconds, exceededBits + 1, peerRestoreSeconds, peerRestoreNoticeSeconds);
+    output.putInt(peerInstance).putInt(unverifiedZones);
+    Fields.putVarints(output, awaitsDecision ? 1 : 0, original ? 1 : 0);
     Fields.putVariable(output, unverifiedReset);
   }
 
@@ -191,10 +156,10 @@ public final class Recovery {
     peerId = ResetId.decode(input);
     staleUntilSeconds = Fields.getLongVarint(input);
     exceededBits = Fields.getVarint(input) - 1;
-    peerInstance = Fields.getVarint(input);
     peerRestoreSeconds = Fields.getLongVarint(input);
     peerRestoreNoticeSeconds = Fields.getLongVarint(input);
-    unverifiedZones = Fields.getVarint(input);
+    peerInstance = input.getInt();
+    unverifiedZones = input.getInt();
     awaitsDecision = Fields.getVarint(input) != 0;
     original = Fields.getVarint(input) != 0;
     unverifiedReset = Fields.getVariable(input);

@@ -2,7 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.crypto.Kdf;
@@ -18,20 +18,22 @@ public final class RecoveryKeys {
 
   private static final int MAX_COUNT = 6;
 
-  /** Newest first. An empty array stands for the root key. */
-  private static final byte[][] ONLY_ROOT = {new byte[0]};
+  /** Stands for the root key. */
+  private static final byte[] ROOT = new byte[0];
 
-  private byte[][] keys = ONLY_ROOT;
+  /** Newest first. */
+  private final List<byte[]> keys = new ArrayList<>(Collections.singleton(ROOT));
 
   /** The newest key that the contact is known to have. */
   private int currentIndex;
 
   public int getCount() {
-    return keys.length;
+    return keys.size();
   }
 
   public byte[] getKey(int index, byte[] rootKey) {
-    return Kdf.derive(keys[index].length == 0 ? rootKey : keys[index], "driftpost recovery psk");
+    byte[] key = keys.get(index);
+    return Kdf.derive(key.length == 0 ? rootKey : key, "driftpost recovery psk");
   }
 
   public byte[] getCurrentKey(byte[] rootKey) {
@@ -39,30 +41,28 @@ public final class RecoveryKeys {
   }
 
   public boolean hasUpdated() {
-    return keys[0].length > 0;
+    return keys.get(0).length > 0;
   }
 
   public boolean acceptsRoot() {
-    return keys[keys.length - 1].length == 0;
+    return keys.get(keys.size() - 1).length == 0;
   }
 
   /** Accepts a new key, which the contact may not have yet. */
   public void addNewest(byte[] key) {
-    List<byte[]> list = new ArrayList<>(Arrays.asList(keys));
-    list.add(0, key);
+    keys.add(0, key);
     currentIndex++;
-    if (list.size() > MAX_COUNT) {
+    if (keys.size() > MAX_COUNT) {
       // Of the updates that a restore interrupted, only the latest can still complete.
-      list.remove(currentIndex > 1 ? 1 : list.size() - 1);
+      keys.remove(currentIndex > 1 ? 1 : keys.size() - 1);
       currentIndex -= currentIndex > 1 ? 1 : 0;
     }
-    keys = list.toArray(new byte[0][]);
   }
 
   /** Uses the newest key from now on, and erases the old ones. */
   public void confirmNewest() {
     currentIndex = 0;
-    keys = Arrays.copyOf(keys, Math.min(keys.length, KEPT_COUNT));
+    keys.subList(Math.min(keys.size(), KEPT_COUNT), keys.size()).clear();
   }
 
   /** Uses the key at {@code index}, which the contact has used, if it is an older one. */
@@ -72,24 +72,23 @@ public final class RecoveryKeys {
 
   /** Accepts the root key until the next update, and returns its index. */
   public int acceptRoot() {
-    if (keys[keys.length - 1].length > 0) {
-      keys = Arrays.copyOf(keys, keys.length + 1);
-      keys[keys.length - 1] = ONLY_ROOT[0];
+    if (!acceptsRoot()) {
+      keys.add(ROOT);
     }
-    return keys.length - 1;
+    return keys.size() - 1;
   }
 
   void encode(ByteBuffer output) {
-    output.put((byte) keys.length).put((byte) currentIndex);
-    for (byte[] key : keys) {
-      Fields.putVariable(output, key);
-    }
+    output.put((byte) keys.size()).put((byte) currentIndex);
+    keys.forEach(key -> Fields.putVariable(output, key));
   }
 
   void decode(ByteBuffer input) {
-    byte[][] decoded = new byte[Fields.getUnsignedByte(input)][];
+    int count = Fields.getUnsignedByte(input);
     currentIndex = Fields.getUnsignedByte(input);
-    Arrays.setAll(decoded, index -> Fields.getVariable(input));
-    keys = decoded[0].length == 0 ? ONLY_ROOT : decoded;
+    keys.clear();
+    while (keys.size() < count) {
+      keys.add(Fields.getVariable(input));
+    }
   }
 }

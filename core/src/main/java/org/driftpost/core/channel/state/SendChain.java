@@ -1,7 +1,8 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -9,9 +10,7 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.platform.RandomSource;
 
-/**
- * The sending end of a {@link KeyChain}: it counts the addresses used in each {@link AddressSpace}.
- */
+/** The sending end of a {@link KeyChain}: it counts the used addresses of each address space. */
 public final class SendChain {
   /** The addresses of one space. It bounds the recipient's bitmap. */
   public static final int MAX_INDEX_COUNT = 1 << 20;
@@ -24,8 +23,8 @@ public final class SendChain {
 
   public final KeyChain keys;
 
-  /** Pairs of a space and its count, the most recently added last. */
-  private int[] counts = new int[0];
+  /** By address space, the most recently added last. */
+  final Map<Integer, Integer> counts = new LinkedHashMap<>(0);
 
   private int directEpoch = -1;
   private long directAddress;
@@ -40,35 +39,26 @@ public final class SendChain {
   }
 
   public int getCount(int space) {
-    int offset = findSpace(space);
-    return offset < 0 ? 0 : counts[offset + 1];
+    return counts.getOrDefault(space, 0);
   }
 
   /** Returns the addresses used in {@code epoch}, in all zones. */
   public int getEpochCount(int epoch) {
-    int count = 0;
-    for (int offset = 0; offset < counts.length; offset += 2) {
-      count += AddressSpace.getEpoch(counts[offset]) == epoch ? counts[offset + 1] : 0;
-    }
-    return count;
+    return counts.keySet().stream()
+        .mapToInt(space -> AddressSpace.getEpoch(space) == epoch ? getCount(space) : 0)
+        .sum();
   }
 
   public void setCount(int space, int count) {
-    int offset = findSpace(space);
-    if (offset < 0) {
-      int start = counts.length < 2 * MAX_COUNTED_SPACES ? 0 : 2;
-      counts = Arrays.copyOfRange(counts, start, counts.length + 2);
-      offset = counts.length - 2;
-      counts[offset] = space;
+    counts.put(space, count);
+    if (counts.size() > MAX_COUNTED_SPACES) {
+      counts.remove(counts.keySet().iterator().next());
     }
-    counts[offset + 1] = count;
   }
 
-  /**
-   * Returns a recovery chain's {@code space}, or the next epoch's if only that has an unused index.
-   */
+  /** Returns {@code space}, or the next epoch's if only that has an unused recovery index. */
   public int selectRecoverySpace(int space) {
-    int next = AddressSpace.pack(AddressSpace.getEpoch(space) + 1, AddressSpace.getZone(space));
+    int next = AddressSpace.addEpochs(space, 1);
     return isExhausted(space) && !isExhausted(next) ? next : space;
   }
 
@@ -83,7 +73,7 @@ public final class SendChain {
   public int drawRecoveryIndex(int space, RandomSource random) {
     if (isExhausted(space)) {
       setCount(space, 0);
-      setCount(AddressSpace.pack(AddressSpace.getEpoch(space) + 1, AddressSpace.getZone(space)), 0);
+      setCount(AddressSpace.addEpochs(space, 1), 0);
     }
     int used = getCount(space);
     int index = random.nextInt(RECOVERY_INDEX_COUNT);
@@ -92,10 +82,6 @@ public final class SendChain {
     }
     setCount(space, used | 1 << index);
     return index;
-  }
-
-  void clearCounts() {
-    counts = new int[0];
   }
 
   public long getDirectAddress(int epoch) {
@@ -109,26 +95,18 @@ public final class SendChain {
 
   /** Erases the keys and counts before {@code epoch}, and returns whether there were any keys. */
   public boolean eraseBefore(int epoch) {
-    int[] previous = counts;
-    counts = new int[0];
-    for (int offset = 0; offset < previous.length; offset += 2) {
-      if (AddressSpace.getEpoch(previous[offset]) >= epoch) {
-        setCount(previous[offset], previous[offset + 1]);
-      }
-    }
+    counts.keySet().removeIf(space -> AddressSpace.getEpoch(space) < epoch);
     return keys.eraseBefore(epoch);
   }
 
   int getEncodedBytes() {
-    return KeyChain.ENCODED_BYTES + 1 + counts.length * Integer.BYTES;
+    return KeyChain.ENCODED_BYTES + 1 + counts.size() * 2 * Integer.BYTES;
   }
 
   void encode(ByteBuffer output) {
     keys.encode(output);
-    output.put((byte) (counts.length / 2));
-    for (int offset = 0; offset < counts.length; offset += 2) {
-      output.putInt(counts[offset]).putInt(counts[offset + 1]);
-    }
+    output.put((byte) counts.size());
+    counts.forEach((space, count) -> output.putInt(space).putInt(count));
   }
 
   static SendChain decode(ByteBuffer input) {
@@ -137,14 +115,5 @@ public final class SendChain {
       chain.setCount(input.getInt(), input.getInt());
     }
     return chain;
-  }
-
-  private int findSpace(int space) {
-    for (int offset = 0; offset < counts.length; offset += 2) {
-      if (counts[offset] == space) {
-        return offset;
-      }
-    }
-    return -1;
   }
 }

@@ -55,9 +55,7 @@ public final class SendOrder {
   }
 
   void encode(ByteBuffer output) {
-    for (long value : new long[] {stream, lastSequence, baseStream, baseSequence}) {
-      Fields.putLongVarint(output, value);
-    }
+    Fields.putVarints(output, stream, lastSequence, baseStream, baseSequence);
   }
 
   void decode(ByteBuffer input) {

@@ -8,8 +8,10 @@ import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
+import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** The keys shared with one device of a contact, and the state machine of their handshake. */
@@ -49,6 +51,9 @@ public final class Session {
     }
   }
 
+  /** What an inviter keeps to tell a second holder that handshake {@code sessionId} came first. */
+  public record UsedInvitation(long sessionId, SendChain rejectionChain) {}
+
   /** More chains than crossed and repeated handshakes need; the oldest is dropped beyond it. */
   private static final int MAX_RECEIVE_CHAINS = 12;
 
@@ -56,7 +61,7 @@ public final class Session {
   private static final int HAS_USED_INVITATION = 2;
 
   public final Channel channel;
-  private State state = State.NONE;
+  State state = State.NONE;
 
   /** This node's static private key; null on an imported channel, which derives its own. */
   public byte @Nullable [] staticPrivateKey;
@@ -159,9 +164,10 @@ public final class Session {
     handshakes.forEach(handshake -> handshake.schedule(dueSeconds));
   }
 
-  public KeyUpdate startKeyUpdate(KeyUpdate update) {
-    keyUpdate = update;
-    return update;
+  public KeyUpdate startKeyUpdate(byte[] privateKey, int firstEpoch) {
+    KeyShare share = new KeyShare(X25519.generatePublicKey(privateKey), firstEpoch, 0);
+    keyUpdate = new KeyUpdate(privateKey, share);
+    return keyUpdate;
   }
 
   /** Switches to the keys of the running update, and returns false if it has none yet. */
@@ -291,10 +297,7 @@ public final class Session {
    */
   public boolean isOwnInstance(int instance) {
     return instance != 0
-        && instance
-            == (recovery.isOriginal()
-                ? getFirstInstance()
-                : (int) recovery.getOwnId().generation());
+        && instance == (recovery.original ? getFirstInstance() : (int) recovery.ownId.generation());
   }
 
   private int getFirstInstance() {
@@ -313,7 +316,7 @@ public final class Session {
 
   /** Erases the keys of the epochs before {@code epoch}, and returns whether there were any. */
   public boolean eraseKeysBefore(int epoch) {
-    boolean erased = receiveChains.removeIf(chain -> chain.endsBefore(epoch));
+    boolean erased = receiveChains.removeIf(chain -> chain.lastEpoch < epoch);
     for (ReceiveChain chain : receiveChains) {
       erased |= chain.eraseBefore(epoch);
     }
@@ -330,11 +333,6 @@ public final class Session {
       erased |= keyUpdate.nextSendKeys.eraseBefore(epoch);
     }
     return (sendChain != null && sendChain.eraseBefore(epoch)) || erased;
-  }
-
-  /** Sets the state that a stored record implies. */
-  void loadState(State stored) {
-    state = stored;
   }
 
   /** Writes the fields that version 2 of the channel record adds. */
@@ -372,21 +370,6 @@ public final class Session {
     if ((flags & HAS_USED_INVITATION) != 0) {
       usedInvitation = new UsedInvitation(input.getLong(), SendChain.decode(input));
     }
-  }
-
-  /** Returns an upper bound for the encoded chains and handshakes. */
-  int getMaxChainBytes() {
-    int bytes =
-        (sendChain == null ? 0 : sendChain.getEncodedBytes())
-            + (recoverySendChain == null ? 0 : recoverySendChain.getEncodedBytes())
-            + (usedInvitation == null ? 0 : usedInvitation.rejectionChain().getEncodedBytes());
-    for (ReceiveChain chain : receiveChains) {
-      bytes += chain.getMaxEncodedBytes();
-    }
-    for (PendingHandshake handshake : handshakes) {
-      bytes += handshake.getEncodedBytes();
-    }
-    return bytes;
   }
 
   private void dropChainIfFull() {

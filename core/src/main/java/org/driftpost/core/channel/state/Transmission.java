@@ -1,7 +1,8 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Fields;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,17 @@ public final class Transmission {
    */
   public record GroupLink(long id, boolean isCopy, int item) {}
 
+  /** The address of one envelope, as the values from which its vaccine also derives. */
+  public record Address(int space, long secret) {
+    public long computeValue() {
+      return space == LIST_SPACE ? secret : AddressSpace.computeAddress(space, secret);
+    }
+  }
+
   public @Nullable GroupLink groupLink;
 
-  /** For each envelope, oldest first, its address space and its secret. */
-  private long[] envelopes = Fields.NO_LONGS;
+  /** Oldest first. */
+  public final List<Address> addresses = new ArrayList<>(0);
 
   // The latest envelope. The session ID is 0 while there is none that the contact can open.
   public long sessionId;
@@ -45,7 +53,7 @@ public final class Transmission {
   public boolean loaded;
 
   public int getEnvelopeCount() {
-    return envelopes.length / 2;
+    return addresses.size();
   }
 
   /** Returns a transmission without envelopes, which still knows whether it comes from the disk. */
@@ -55,46 +63,15 @@ public final class Transmission {
     return next;
   }
 
-  public int getSpace(int envelope) {
-    return (int) envelopes[2 * envelope];
-  }
-
-  public long computeAddress(int envelope) {
-    long secret = envelopes[2 * envelope + 1];
-    return getSpace(envelope) == LIST_SPACE
-        ? secret
-        : AddressSpace.computeAddress(getSpace(envelope), secret);
-  }
-
-  public byte[] createVaccine(int envelope) {
-    return AddressSpace.createVaccine(getSpace(envelope), envelopes[2 * envelope + 1]);
-  }
-
-  public void addEnvelope(int space, long secret) {
-    envelopes = Arrays.copyOf(envelopes, envelopes.length + 2);
-    envelopes[envelopes.length - 2] = space;
-    envelopes[envelopes.length - 1] = secret;
-  }
-
-  public void removeOldestEnvelope() {
-    envelopes = Arrays.copyOfRange(envelopes, 2, envelopes.length);
-  }
-
-  int getMaxEncodedBytes() {
-    return 1 + 16 + 16 + 5 * Fields.MAX_VARINT_BYTES + getEnvelopeCount() * ENVELOPE_BYTES;
-  }
-
   void encode(ByteBuffer output) {
     output.put((byte) (groupLink == null ? 0 : 1));
     if (groupLink != null) {
       output.putLong(groupLink.id()).putInt(groupLink.isCopy() ? 1 : 0).putInt(groupLink.item());
     }
     output.putLong(sessionId).putInt((int) sealedSeconds).putInt(zones);
-    Fields.putVarints(
-        output, chainNumber, index, timeoutCount, recipientInstance, getEnvelopeCount());
-    for (int envelope = 0; envelope < getEnvelopeCount(); envelope++) {
-      output.putInt(getSpace(envelope)).putLong(envelopes[2 * envelope + 1]);
-    }
+    long instance = Integer.toUnsignedLong(recipientInstance);
+    Fields.putVarints(output, chainNumber, index, timeoutCount, instance, addresses.size());
+    addresses.forEach(address -> output.putInt(address.space()).putLong(address.secret()));
   }
 
   void decode(ByteBuffer input) {
@@ -110,7 +87,7 @@ public final class Transmission {
     timeoutCount = Fields.getVarint(input);
     recipientInstance = Fields.getVarint(input);
     for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
-      addEnvelope(input.getInt(), input.getLong());
+      addresses.add(new Address(input.getInt(), input.getLong()));
     }
   }
 

@@ -8,16 +8,7 @@ import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.AddressingPolicy;
 
 /** Chooses the zones in which this node receives, and those to which it sends. */
-public final class ZoneResolver {
-  private final AddressingPolicy policy;
-  private final ZoneMap map;
-  private final Carrier carrier;
-
-  public ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier) {
-    this.policy = policy;
-    this.map = map;
-    this.carrier = carrier;
-  }
+public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier) {
 
   /** Returns this node's packed {@link Zones}. */
   public int getOwnZones() {
@@ -45,7 +36,7 @@ public final class ZoneResolver {
       addSpaceZone(Zones.getHome(packed), zones);
       addSpaceZone(Zones.getTrip(packed), zones);
     }
-    for (int space : channel.zones.getFormerSpaces()) {
+    for (int space : channel.zones.formerSpaces) {
       if (epoch <= AddressSpace.getEpoch(space)) {
         addSpaceZone(AddressSpace.getZone(space), zones);
       }

@@ -29,7 +29,7 @@ public final class ZoneState {
   public int updateCount;
 
   /** For each zone that this node has left, the last address space that the contact may use. */
-  private int[] formerSpaces = Packet.NO_IDS;
+  int[] formerSpaces = Packet.NO_IDS;
 
   /** Replaces {@link #announced} in {@code epoch}, and keeps the zones that it loses as former. */
   public void announceZones(int ownZones, int epoch) {
@@ -55,19 +55,6 @@ public final class ZoneState {
               formerSpaces[index],
               AddressSpace.pack(epoch, AddressSpace.getZone(formerSpaces[index])));
     }
-  }
-
-  /** The caller must not change the array. */
-  int[] getFormerSpaces() {
-    return formerSpaces;
-  }
-
-  void encodeFormerZones(ByteBuffer output) {
-    Fields.putIntList(output, formerSpaces);
-  }
-
-  void decodeFormerZones(ByteBuffer input) {
-    formerSpaces = Fields.getIntList(input);
   }
 
   public boolean isUpdatePending() {

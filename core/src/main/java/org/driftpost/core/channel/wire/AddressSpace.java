@@ -21,6 +21,10 @@ public final class AddressSpace {
     return space & 0xffff;
   }
 
+  public static int addEpochs(int space, int epochCount) {
+    return space + (epochCount << 16);
+  }
+
   /** Returns the value that the epoch's address key maps to the secret at {@code index}. */
   public static long getPrfInput(int space, int index) {
     return (long) getZone(space) << Integer.SIZE | index;

@@ -33,13 +33,9 @@ public final class DirectRecords {
 
   private DirectRecords() {}
 
-  public static byte[] seal(byte type, int entry, byte[] key, ByteBuffer plaintext) {
-    byte[] ciphertext = Siv.seal(key, new byte[] {type}, Fields.toArray(plaintext));
-    return ByteBuffer.allocate(2 + ciphertext.length)
-        .put(type)
-        .put((byte) entry)
-        .put(ciphertext)
-        .array();
+  public static byte[] seal(byte type, int entry, byte[] key, byte[] plaintext) {
+    byte[] ciphertext = Siv.seal(key, new byte[] {type}, plaintext);
+    return org.bouncycastle.util.Arrays.concatenate(new byte[] {type, (byte) entry}, ciphertext);
   }
 
   /** Returns the plaintext, or null if {@code ciphertext} is not authentic. */

@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.wire;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The number and sizes of the slots that one side sends in a round of direct delivery. They depend
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectSlots {
   /** Any number of slots without padding, for a network that does not hide contacts. */
-  public static final DirectSlots UNPADDED = new DirectSlots(null);
+  public static final DirectSlots UNPADDED = new DirectSlots();
 
   private static final int OFFER_SLOT_BYTES = Short.BYTES + DirectRecords.OFFER_BYTES;
 
@@ -30,9 +29,7 @@ public final class DirectSlots {
   /** The least exchange that delivers and acknowledges: an answer, packets, and their receipts. */
   private static final DirectSlots SLOW =
       new DirectSlots(
-          new int[] {
-            OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES
-          });
+          OFFER_SLOT_BYTES, RECEIPT_SLOT_BYTES, MIN_DATA_SLOT_BYTES, RECEIPT_SLOT_BYTES);
 
   /** Receipts and the offer of a handshake's new chains. */
   private static final int REKEY_SLOT_BYTES = RECEIPT_SLOT_BYTES + OFFER_SLOT_BYTES;
@@ -43,17 +40,15 @@ public final class DirectSlots {
   /** The fewest turns that also complete a handshake, and deliver on its chains. */
   private static final DirectSlots MEDIUM =
       new DirectSlots(
-          new int[] {
-            OFFER_SLOT_BYTES,
-            RECEIPT_SLOT_BYTES,
-            MIN_DATA_SLOT_BYTES,
-            REKEY_SLOT_BYTES,
-            RECEIPT_SLOT_BYTES,
-            REPLY_SLOT_BYTES,
-            REKEY_SLOT_BYTES,
-            MIN_DATA_SLOT_BYTES,
-            RECEIPT_SLOT_BYTES
-          });
+          OFFER_SLOT_BYTES,
+          RECEIPT_SLOT_BYTES,
+          MIN_DATA_SLOT_BYTES,
+          REKEY_SLOT_BYTES,
+          RECEIPT_SLOT_BYTES,
+          REPLY_SLOT_BYTES,
+          REKEY_SLOT_BYTES,
+          MIN_DATA_SLOT_BYTES,
+          RECEIPT_SLOT_BYTES);
 
   private static final int MIN_MEDIUM_BYTES_PER_SECOND = 20_000;
   private static final int MIN_FAST_BYTES_PER_SECOND = 100_000;
@@ -64,9 +59,9 @@ public final class DirectSlots {
   /** On a fast link, one slot takes this fraction of a second, within the limits of its size. */
   private static final int FAST_SLOTS_PER_SECOND = 400;
 
-  private final int @Nullable [] sizes;
+  private final int[] sizes;
 
-  private DirectSlots(int @Nullable [] sizes) {
+  private DirectSlots(int... sizes) {
     this.sizes = sizes;
   }
 
@@ -75,28 +70,24 @@ public final class DirectSlots {
       return bytesPerSecond < MIN_MEDIUM_BYTES_PER_SECOND ? SLOW : MEDIUM;
     }
     int[] sizes = new int[FAST_SLOT_COUNT];
-    Arrays.fill(
-        sizes,
-        (int)
-            Math.max(
-                MIN_DATA_SLOT_BYTES,
-                Math.min(MAX_DATA_SLOT_BYTES, bytesPerSecond / FAST_SLOTS_PER_SECOND)));
+    long slotBytes = Math.min(MAX_DATA_SLOT_BYTES, bytesPerSecond / FAST_SLOTS_PER_SECOND);
+    Arrays.fill(sizes, (int) Math.max(MIN_DATA_SLOT_BYTES, slotBytes));
     sizes[0] = OFFER_SLOT_BYTES;
     return new DirectSlots(sizes);
   }
 
   public boolean isPadded() {
-    return sizes != null;
+    return sizes.length > 0;
   }
 
   /** Returns whether slot {@code index} may leave. Padded slots alternate with the peer's. */
   public boolean isDue(int index, int receivedCount) {
-    return sizes == null || (index < sizes.length && index <= receivedCount);
+    return !isPadded() || (index < sizes.length && index <= receivedCount);
   }
 
   /** Unpadded slots start small, so that a short encounter commits something, and then double. */
   public int getBytes(int index) {
-    if (sizes != null) {
+    if (isPadded()) {
       return sizes[index];
     }
     return index == 0

@@ -2,10 +2,10 @@ package org.driftpost.core.channel.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.Buffer;
-import java.nio.BufferUnderflowException;
+import java.nio.BufferOverflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.MalformedDataException;
@@ -17,7 +17,22 @@ public final class Fields {
   public static final int MAX_VARINT_BYTES = 5;
   public static final long[] NO_LONGS = new long[0];
 
+  private static final int INITIAL_CAPACITY = 1024;
+
   private Fields() {}
+
+  /** Returns what {@code writer} writes. It runs again with a larger buffer if that overflows. */
+  public static byte[] encode(Consumer<ByteBuffer> writer) {
+    for (int capacity = INITIAL_CAPACITY; ; capacity *= 8) {
+      ByteBuffer output = ByteBuffer.allocate(capacity);
+      try {
+        writer.accept(output);
+        return toArray(output);
+      } catch (BufferOverflowException overflow) {
+        // Only a large group, or a channel with many chains, needs a second attempt.
+      }
+    }
+  }
 
   public static int getUnsignedByte(ByteBuffer input) {
     return input.get() & 0xff;
@@ -44,14 +59,6 @@ public final class Fields {
 
   public static byte[] getVariable(ByteBuffer input) {
     return getBytes(input, getUnsignedByte(input));
-  }
-
-  public static void skipVariable(ByteBuffer input) {
-    int length = getUnsignedByte(input);
-    if (length > input.remaining()) {
-      throw new BufferUnderflowException();
-    }
-    ((Buffer) input).position(input.position() + length);
   }
 
   /** Writes null as an empty field. */
@@ -83,27 +90,12 @@ public final class Fields {
 
   public static int[] getInts(ByteBuffer input, int count) {
     int[] values = count == 0 ? Packet.NO_IDS : new int[count];
-    for (int i = 0; i < count; i++) {
-      values[i] = input.getInt();
-    }
+    Arrays.setAll(values, index -> input.getInt());
     return values;
   }
 
-  static int getVarintBytes(int value) {
-    return Math.max(1, (Integer.SIZE - Integer.numberOfLeadingZeros(value) + 6) / 7);
-  }
-
   public static void putVarint(ByteBuffer output, int value) {
-    putLongVarint(output, Integer.toUnsignedLong(value));
-  }
-
-  /** Writes unsigned LEB128. */
-  public static void putLongVarint(ByteBuffer output, long value) {
-    long rest = value;
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      output.put((byte) (rest | 0x80));
-    }
-    output.put((byte) rest);
+    putVarints(output, Integer.toUnsignedLong(value));
   }
 
   public static int getVarint(ByteBuffer input) {
@@ -122,18 +114,19 @@ public final class Fields {
     return value;
   }
 
-  public static void putVarints(ByteBuffer output, int... values) {
-    for (int value : values) {
-      putVarint(output, value);
+  /** Writes each value as unsigned LEB128. A negative one takes 10 bytes. */
+  public static void putVarints(ByteBuffer output, long... values) {
+    for (long value : values) {
+      for (; value >>> 7 != 0; value >>>= 7) {
+        output.put((byte) (value | 0x80));
+      }
+      output.put((byte) value);
     }
   }
 
   /** Writes at most 255 values after their count. */
   public static void putIntList(ByteBuffer output, int[] values) {
-    output.put((byte) values.length);
-    for (int value : values) {
-      output.putInt(value);
-    }
+    output.put((byte) values.length).put(Pack.intToBigEndian(values));
   }
 
   public static int[] getIntList(ByteBuffer input) {

@@ -9,10 +9,9 @@ import java.nio.ByteBuffer;
  * @param peerKeyCheck a nonzero hash of the recipient's share, or 0 if the sender lacks it
  */
 public record KeyShare(byte[] publicKey, int firstEpoch, int peerKeyCheck) {
-  static final int ENCODED_BYTES = Fields.KEY_BYTES + 2 + 2;
 
   /** With its tag. */
-  public static final int OPTION_BYTES = 1 + ENCODED_BYTES;
+  public static final int OPTION_BYTES = 1 + Fields.KEY_BYTES + 2 + 2;
 
   /** Returns the value by which the contact confirms this share. */
   public int computeCheck() {

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.wire;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.envelope.Envelope;
@@ -143,25 +144,7 @@ public final class Packet {
   }
 
   public int getEncodedBytes() {
-    int bytes = 2 + (kind == Kind.RECEIPT ? 0 : 1 + body.length);
-    if (kind.hasMessageId()) {
-      bytes += Fields.getVarintBytes(sequence);
-      bytes += hasCustomTtl() ? 1 + 3 : 0;
-      bytes += sealedSeconds != createdSeconds ? 1 + 4 : 0;
-      bytes += hasExplicitId ? 1 + 8 : 0;
-      bytes += stream != 0 ? 1 + 2 : 0;
-      bytes += Generations.getSeconds(stream) != 0 ? 1 + 4 : 0;
-      bytes += isRepeat ? 1 : 0;
-      bytes += recipientInstance != 0 ? 1 + 4 : 0;
-      bytes += group != null ? GroupOption.OPTION_BYTES : 0;
-      bytes += signature != null ? 1 + signature.length : 0;
-    }
-    return bytes
-        + (hasStatus ? getStatusBytes() : 0)
-        + (replyRequested ? 1 : 0)
-        + (keyShare != null ? KeyShare.OPTION_BYTES : 0)
-        + getIdListBytes(acknowledgments.length)
-        + getIdListBytes(refusals.length);
+    return Fields.encode(output -> encode(output, getEndSeconds())).length;
   }
 
   /** {@code referenceSeconds} follows {@link #getEndSeconds} by at most 4 hours. */
@@ -222,7 +205,7 @@ public final class Packet {
   }
 
   private void encodeMessageOptions(ByteBuffer output) {
-    if (hasCustomTtl()) {
+    if (expirySeconds - createdSeconds != Envelope.MAX_TTL_SECONDS) {
       output.putInt(TAG_TTL << 24 | (int) (expirySeconds - createdSeconds));
     }
     if (sealedSeconds != createdSeconds) {
@@ -301,18 +284,11 @@ public final class Packet {
   private static void putIds(ByteBuffer output, int tag, int[] ids) {
     assert ids.length <= MAX_ID_COUNT : ids.length + " IDs exceed one list";
     if (ids.length > 0) {
-      output.put((byte) (tag | ids.length));
-      for (int id : ids) {
-        output.putInt(id);
-      }
+      output.put((byte) (tag | ids.length)).put(Pack.intToBigEndian(ids));
     }
   }
 
   private boolean hasTrip() {
     return Zones.getTrip(senderZones) != Zones.NONE;
-  }
-
-  private boolean hasCustomTtl() {
-    return expirySeconds - createdSeconds != Envelope.MAX_TTL_SECONDS;
   }
 }
