@@ -358,6 +358,6 @@ public final class Endpoint {
    * before the change may hold further envelopes for this node.
    */
   public int getKeyVersion() {
-    return channels.getKeyVersion();
+    return channels.keyVersion;
   }
 }

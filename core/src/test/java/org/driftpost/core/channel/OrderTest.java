@@ -117,6 +117,23 @@ class OrderTest extends EndpointPairFixture {
     assertThat(page.firstUnreadCursor()).isEqualTo(page.items().get(1).cursor());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendOfACancelledResendIsShownOnce(boolean originalArrived) {
+    long id = alice.getMessenger().send("bob", "1".getBytes(UTF_8), HOUR_SECONDS, null);
+    List<byte[]> original = alice.takeEnvelopes();
+    bob.fetch(originalArrived ? original : List.of());
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    long cancelledId = alice.getMessenger().resendMessage(id);
+    alice.getMessenger().cancelMessage(cancelledId);
+    bob.fetch(alice.takeEnvelopes());
+
+    alice.getMessenger().resendMessage(cancelledId);
+    bob.fetch(alice.takeEnvelopes());
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1");
+  }
+
   @Test
   void cancelledMessageIsNotDeliveredAndLeavesNoGap() {
     alice.send("bob", "1");

@@ -242,7 +242,7 @@ public final class GroupManager {
   public void runDueTasks() {
     long nowSeconds = clock.getNowSeconds();
     if (!groups.takeScanRequest()
-        && scannedKeyVersion == channels.getKeyVersion()
+        && scannedKeyVersion == channels.keyVersion
         && Math.abs(nowSeconds - scanSeconds) < scanIntervalSeconds) {
       return;
     }
@@ -259,7 +259,7 @@ public final class GroupManager {
       }
     }
     pairs.scanContacts();
-    scannedKeyVersion = channels.getKeyVersion();
+    scannedKeyVersion = channels.keyVersion;
     scanSeconds = nowSeconds;
     scanIntervalSeconds =
         done && !notices.takeBacklog() ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS;

@@ -42,7 +42,7 @@ public final class DirectExchange {
     this.slots = slots;
     store = delivery.store();
     channels = delivery.channels();
-    keyVersion = channels.getKeyVersion();
+    keyVersion = channels.keyVersion;
     sender = new DirectSender(delivery, random, ownSalt, peerSalt);
     receiver = new DirectReceiver(delivery, ownSalt, peerSalt);
   }
@@ -53,9 +53,9 @@ public final class DirectExchange {
       return null;
     }
     maintenance.runDeferredTasks();
-    if (keyVersion != channels.getKeyVersion()) {
+    if (keyVersion != channels.keyVersion) {
       // The handshake may also have come in an envelope, beside these slots.
-      keyVersion = channels.getKeyVersion();
+      keyVersion = channels.keyVersion;
       receiver.findMatches();
       receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.channel));
     }

@@ -114,7 +114,7 @@ final class DirectReceiver {
   /** A restored node takes messages once the contact knows of that, and can prove them new. */
   private static boolean canAnswer(ReceiveChain chain) {
     Session session = chain.channel.session;
-    boolean isRecovered = !session.recovery.isCatchingUp() || session.sendsOn(chain.sessionId);
+    boolean isRecovered = !session.recovery.isUnconfirmed() || session.sendsOn(chain.sessionId);
     return chain.channel.isOpen() && (isRecovered || !chain.kind.carriesMessages());
   }
 

@@ -375,7 +375,7 @@ public final class Outbox {
         entry.channel.id,
         state == SentMessage.State.QUEUED ? getQueuedReason(entry) : null,
         entry.hasAnyFlag(OutboxEntry.RESENT),
-        entry.isUrgent(),
+        entry.urgent,
         progress == null ? 1 : progress.getRecipientCount(),
         progress != null
             ? progress.getDeliveredCount()

@@ -99,7 +99,7 @@ public record HandshakeHandler(
     identity.requestErasure();
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
     session.recovery.handleFirstHandshake(clock.getNowSeconds());
-    if (session.recovery.isCatchingUp()) {
+    if (session.recovery.isUnconfirmed()) {
       // Before the restore, this node may have answered the message with another ephemeral key.
       session.handshakes.clear();
       handshaker.startRecovery(session);

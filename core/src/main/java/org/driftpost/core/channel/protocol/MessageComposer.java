@@ -82,8 +82,8 @@ public record MessageComposer(
     outbox.requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setIdempotencyHash(Outbox.hashKey(getResendKey(original)));
-    entry.setUrgent(original.isUrgent());
-    if (state == SentMessage.State.CANCELLED
+    entry.setUrgent(original.urgent);
+    if ((state == SentMessage.State.CANCELLED && !original.repeat)
         || channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
       channel.sendOrder.assignNext(entry);
     } else {
@@ -138,6 +138,7 @@ public record MessageComposer(
     }
     outbox.finish(entry, OutboxEntry.CANCELLED);
     if (entry.sequence > 0
+        && !entry.repeat
         && entry.channel.group == null
         && !entry.channel.removed
         && clock.isTrusted()

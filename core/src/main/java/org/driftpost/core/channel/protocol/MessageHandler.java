@@ -110,7 +110,7 @@ public record MessageHandler(
   private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet) {
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
-        packet.sealedSeconds != packet.createdSeconds || !channel.session.recovery.isCatchingUp();
+        packet.sealedSeconds != packet.createdSeconds || !channel.session.recovery.isUnconfirmed();
     if (isFinal && Receipts.hasMaxRefusals(channel)) {
       transmitter.sendReceipt(channel);
     }

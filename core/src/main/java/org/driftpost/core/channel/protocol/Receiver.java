@@ -81,9 +81,9 @@ public final class Receiver {
   private boolean acceptMatch(AddressTable.Match match, byte[] buffer, int offset) {
     ReceiveWindow window = match.window();
     int bodyOffset = offset + Envelope.HEADER_BYTES;
+    int endOffset = offset + Envelope.getLength(buffer[offset]);
     // An envelope ends with its tag.
-    long hash =
-        Pack.bigEndianToLong(buffer, offset + Envelope.getLength(buffer[offset]) - Long.BYTES);
+    long hash = Pack.bigEndianToLong(buffer, endOffset - Long.BYTES);
     if (window.hasHandled(hash)) {
       return false;
     }
@@ -91,7 +91,7 @@ public final class Receiver {
         Siv.open(
             KeyChain.deriveEnvelopeKey(window.deriveEpochKey()),
             Arrays.copyOfRange(buffer, offset, bodyOffset),
-            Arrays.copyOfRange(buffer, bodyOffset, offset + Envelope.getLength(buffer[offset])));
+            Arrays.copyOfRange(buffer, bodyOffset, endOffset));
     long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
     Packet packet =
         plaintext == null ? null : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
@@ -118,13 +118,8 @@ public final class Receiver {
     if (outcome == PacketHandler.Outcome.APPLIED && window.chain.kind.hasVaccines()) {
       carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
     }
-    int delaySeconds =
-        (int)
-            Math.max(
-                1,
-                Math.min(
-                    Envelope.MAX_REMAINING_SECONDS, clock.getNowSeconds() - packet.sealedSeconds));
-    channel.addDelaySample(delaySeconds);
+    long delaySeconds = Math.max(1, clock.getNowSeconds() - packet.sealedSeconds);
+    channel.addDelaySample((int) Math.min(Envelope.MAX_REMAINING_SECONDS, delaySeconds));
     channels.save(channel);
     return true;
   }

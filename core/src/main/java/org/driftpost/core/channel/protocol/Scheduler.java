@@ -71,7 +71,7 @@ public final class Scheduler {
 
   public void runDueTasks() {
     int ownZones = zones.getOwnZones();
-    if (!isDue(channels.getNextDueSeconds()) && ownZones == scannedZones) {
+    if (!isDue(channels.nextDueSeconds) && ownZones == scannedZones) {
       return;
     }
     scannedZones = ownZones;

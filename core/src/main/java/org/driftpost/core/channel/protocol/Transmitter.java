@@ -56,15 +56,12 @@ public record Transmitter(
   public long submit(OutboxEntry entry, byte[] text, int ttlSeconds) {
     Channel channel = entry.channel;
     entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
+    int sequence = channel.sendOrder.getWireSequence(entry.stream, entry.sequence);
     entry.setMessageId(
         channel.session.rootKey == null || entry.sequence == 0
             ? random.nextLong()
             : HandshakeKeys.deriveMessageId(
-                channel.session,
-                true,
-                entry.stream,
-                channel.sendOrder.getWireSequence(entry.stream, entry.sequence),
-                entry.getCreatedSeconds()));
+                channel.session, true, entry.stream, sequence, entry.createdSeconds));
     while (!outbox.isIdAvailable(entry.messageId)) {
       entry.setMessageId(random.nextLong());
     }
@@ -113,7 +110,7 @@ public record Transmitter(
               entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
         }
         carrier.addOwnEnvelope(
-            sealed.envelope(), entry.isUrgent() ? Priority.URGENT : Priority.ORDINARY);
+            sealed.envelope(), entry.urgent ? Priority.URGENT : Priority.ORDINARY);
         if (packet.keyShare != null) {
           channels.save(channel);
         } else {

@@ -45,8 +45,8 @@ public final class Channels {
   public final List<Channel> active = new ArrayList<>();
 
   private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
-  private int keyVersion;
-  private long nextDueSeconds;
+  public int keyVersion;
+  public long nextDueSeconds;
 
   /** Starts at random, so that a revision from before a restart is recognized as unknown. */
   private long revision;
@@ -319,10 +319,6 @@ public final class Channels {
     return rekeyed.poll();
   }
 
-  public int getKeyVersion() {
-    return keyVersion;
-  }
-
   /** Records that {@code channel} has something for its contact, and a task at that time. */
   public void markActive(Channel channel, long dueSeconds) {
     if (channel.active) {
@@ -337,10 +333,6 @@ public final class Channels {
   public void requestResendScan(Channel channel) {
     channel.resendDueSeconds = 0;
     markActive(channel, 0);
-  }
-
-  public long getNextDueSeconds() {
-    return nextDueSeconds;
   }
 
   public void setNextDueSeconds(long seconds) {

@@ -137,14 +137,10 @@ public final class HandshakeKeys {
   /** Returns the ID that a message has unless its packet states another. */
   public static long deriveMessageId(
       Session session, boolean outgoing, long stream, int sequence, long createdSeconds) {
-    byte[] position =
-        ByteBuffer.allocate(1 + 2 + 4 + 4)
-            .put((byte) (outgoing == session.firstInitiator ? 1 : 0))
-            .putShort((short) stream)
-            .putInt(sequence)
-            .putInt((int) createdSeconds)
-            .array();
-    return Pack.bigEndianToLong(
-        Kdf.derive(session.getRootKey(), "driftpost message id", position), 0);
+    ByteBuffer position = ByteBuffer.allocate(1 + 2 + 4 + 4);
+    position.put((byte) (outgoing == session.firstInitiator ? 1 : 0));
+    position.putShort((short) stream).putInt(sequence).putInt((int) createdSeconds);
+    byte[] digest = Kdf.derive(session.getRootKey(), "driftpost message id", position.array());
+    return Pack.bigEndianToLong(digest, 0);
   }
 }

@@ -71,10 +71,6 @@ public final class OutboxEntry extends MessageEntry {
     return entry;
   }
 
-  public boolean isUrgent() {
-    return urgent;
-  }
-
   public void setUrgent(boolean urgent) {
     this.urgent = urgent;
   }

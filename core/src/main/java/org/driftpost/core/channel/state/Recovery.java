@@ -80,13 +80,13 @@ public final class Recovery {
   }
 
   /** Returns whether the contact has yet to confirm this node's latest restore. */
-  public boolean isCatchingUp() {
+  public boolean isUnconfirmed() {
     return staleUntilSeconds == Epochs.NEVER;
   }
 
   public void confirmGeneration(long confirmedSeconds) {
     awaitsDecision = false;
-    if (isCatchingUp()) {
+    if (isUnconfirmed()) {
       staleUntilSeconds = confirmedSeconds + STALE_RESET_SECONDS;
     }
   }
@@ -96,7 +96,7 @@ public final class Recovery {
     boolean hasExceededBack =
         exceededBits >= 0 && higher == Generations.exceed(ownId.generation(), exceededBits);
     return higher > ownId.generation()
-        && !isCatchingUp()
+        && !isUnconfirmed()
         && (confirmedSeconds > staleUntilSeconds || hasExceededBack);
   }
 

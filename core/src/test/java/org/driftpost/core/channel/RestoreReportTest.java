@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What both sides learn of a restore, and what becomes of the device that was copied. */
-class CatchUpTest extends EndpointPairFixture {
+class RestoreReportTest extends EndpointPairFixture {
   @BeforeEach
   void connect() {
     importChannel();
