@@ -1,4 +1,4 @@
-"""Prints the operator's spreadsheet for the scenario in argv[1], with the trips of its first two days.
+"""Prints the operator's spreadsheet for the scenario in argv[1], with the mean trips a day of its week.
 
 A trip leads from one village center to another. Work on a field beyond the midpoint of two relays is none.
 """
@@ -9,7 +9,7 @@ import math
 import sys
 
 METRES_PER_DEGREE = 111_195
-DAY_COUNT = 2
+DAY_COUNT = 7
 CENTER_METRES = 300
 
 nodes = list(csv.DictReader(open(sys.argv[1] + "/nodes.csv")))
@@ -26,8 +26,6 @@ workers = collections.Counter(find_relay(phone["x_m"], phone["y_m"]) for phone i
 last_relays = {}
 trips = collections.Counter()
 for row in csv.DictReader(open(sys.argv[1] + "/encounters.csv")):
-    if int(row["start_s"]) > DAY_COUNT * 86_400:
-        break
     relay = find_relay(row["x_m"], row["y_m"])
     if math.dist(relays[relay], (int(row["x_m"]), int(row["y_m"]))) > CENTER_METRES:
         continue
@@ -37,7 +35,13 @@ for row in csv.DictReader(open(sys.argv[1] + "/encounters.csv")):
                 trips[min(relay, last_relays[node]), max(relay, last_relays[node])] += 1
             last_relays[node] = relay
 
+# Rounding carries over to the next route, so that rare routes keep their total.
+daily_trips = {}
+remainder = DAY_COUNT // 2
+for route, count in sorted(trips.items()):
+    daily_trips[route], remainder = divmod(count + remainder, DAY_COUNT)
+
 print("name,latitude,longitude,workers,adjoining")
 for index, (x, y) in enumerate(relays):
-    routes = "; ".join(f"V{b} ({(count + 1) // DAY_COUNT})" for (a, b), count in trips.items() if a == index)
+    routes = "; ".join(f"V{b} ({count})" for (a, b), count in daily_trips.items() if a == index and count)
     print(f"V{index},{y / METRES_PER_DEGREE:.5f},{30 + x / METRES_PER_DEGREE:.5f},{workers[index]},{routes}")

@@ -197,6 +197,8 @@ class NodeCommandsTest {
     assertThat(node.run("status")).doesNotContain("trip:", "recent position");
 
     node.run("position", "set", "-0.1,1", "--moving");
+    assertThat(node.run("status")).doesNotContain("recent position");
+    node.run("clock", "set", Instant.now().plusSeconds(3600).toString());
     assertThat(node.run("status")).contains("Without a recent position");
   }
 

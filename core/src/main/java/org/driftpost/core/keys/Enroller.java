@@ -208,7 +208,7 @@ public final class Enroller {
     FieldReader reader = new FieldReader("enrollment reply", reply);
     byte[] key =
         ticket.deriveReplyKey(X25519.agree(held.claimKey(), reader.readBytes(X25519.KEY_BYTES)));
-    byte[] body = Siv.open(key, new byte[0], reader.readBytes(reader.getRemainingBytes()));
+    byte[] body = Siv.open(key, new byte[0], reader.readRemaining());
     EnrollmentCode code = body == null ? null : EnrollmentCode.decode(body);
     if (code == null || !Arrays.equals(code.getNetwork().getSignerKey(), ticket.signerKey())) {
       throw new MalformedDataException("the enrollment reply does not match the one-time code");

@@ -50,9 +50,9 @@ record Enrollment(
   static Enrollment decode(byte[] buffer, int offset, int length) {
     FieldReader reader = new FieldReader("enrollment", buffer, offset, length);
     reader.expectVersion(VERSION);
-    KeyHolder.Kind[] kinds = KeyHolder.Kind.values();
+
     return new Enrollment(
-        kinds[reader.readUnsigned("kind", kinds.length - 1)],
+        reader.readEnum("kind", KeyHolder.Kind.values()),
         reader.readUnsigned("holder number", Integer.MAX_VALUE),
         reader.readBytes(HOLDER_KEY_BYTES),
         reader.readPosition(),

@@ -25,7 +25,7 @@ record HeldKeys(KeyGeneration generation, @Nullable KeySet secrets) {
   static HeldKeys decode(byte[] buffer, int offset, int length) {
     FieldReader reader = new FieldReader("replaced keys", buffer, offset, length);
     KeyGeneration generation = KeyGeneration.decode(reader);
-    byte[] secrets = reader.readBytes(reader.getRemainingBytes());
+    byte[] secrets = reader.readRemaining();
     return new HeldKeys(generation, secrets.length == 0 ? null : KeySet.decode(secrets));
   }
 }

@@ -22,12 +22,11 @@ record HeldTicket(Ticket ticket, byte[] claimKey, CodeState state) {
 
   static HeldTicket decode(byte[] buffer, int offset, int length) {
     FieldReader reader = new FieldReader("ticket", buffer, offset, length);
-    CodeState[] states = CodeState.values();
+
     return new HeldTicket(
         Ticket.decode(reader),
         reader.readBytes(X25519.KEY_BYTES),
         // Release 0.2.0 stored no state.
-        states[
-            reader.getRemainingBytes() == 0 ? 0 : reader.readUnsigned("state", states.length - 1)]);
+        reader.hasRemaining() ? reader.readEnum("state", CodeState.values()) : CodeState.WAITING);
   }
 }

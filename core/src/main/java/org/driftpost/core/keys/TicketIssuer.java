@@ -46,7 +46,7 @@ final class TicketIssuer {
         RecordType.ISSUED_TICKETS,
         (id, buffer, offset, length) -> {
           FieldReader reader = new FieldReader("issued tickets", buffer, offset, length);
-          while (reader.getRemainingBytes() > 0) {
+          while (reader.hasRemaining()) {
             issuedTickets.add(new IssuedTicket(Ticket.decode(reader), reader.readLengthPrefixed()));
           }
         });

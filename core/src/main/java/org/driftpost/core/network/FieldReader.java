@@ -1,8 +1,11 @@
 package org.driftpost.core.network;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 
@@ -24,8 +27,8 @@ public final class FieldReader {
     this.end = offset + length;
   }
 
-  public int getRemainingBytes() {
-    return end - offset;
+  public boolean hasRemaining() {
+    return offset < end;
   }
 
   public void expectVersion(int expectedVersion) {
@@ -60,13 +63,30 @@ public final class FieldReader {
 
   /** Reads the length of a list whose items take at least one byte each. */
   public int readCount(String fieldName) {
-    return readUnsigned(fieldName, getRemainingBytes());
+    return readUnsigned(fieldName, end - offset);
   }
 
   public byte[] readBytes(int length) {
     requireBytes(length);
     offset += length;
     return Arrays.copyOfRange(buffer, offset - length, offset);
+  }
+
+  public byte[] readRemaining() {
+    return readBytes(end - offset);
+  }
+
+  /** Reads items up to the end of the data. */
+  public <T> List<T> readAll(Function<FieldReader, T> itemReader) {
+    List<T> items = new ArrayList<>();
+    while (hasRemaining()) {
+      items.add(itemReader.apply(this));
+    }
+    return items;
+  }
+
+  public <E> E readEnum(String fieldName, E[] values) {
+    return values[readUnsigned(fieldName, values.length - 1)];
   }
 
   public byte[] readLengthPrefixed() {
@@ -99,7 +119,7 @@ public final class FieldReader {
   }
 
   private void requireBytes(int length) {
-    if (length > getRemainingBytes()) {
+    if (length > end - offset) {
       throw createError("the data is truncated");
     }
   }

@@ -94,9 +94,9 @@ public final class KeyGeneration {
     return new KeyGeneration(number, startSeconds, zonePublicKeys, new TreeMap<>());
   }
 
-  public void encode(FieldWriter writer) {
+  public FieldWriter encode(FieldWriter writer) {
     writer.writeUnsigned(number).writeUnsigned(startSeconds).writeLengthPrefixed(zonePublicKeys);
-    writer.writeMap(records);
+    return writer.writeMap(records);
   }
 
   public static KeyGeneration decode(FieldReader reader) {

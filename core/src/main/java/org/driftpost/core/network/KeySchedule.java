@@ -90,18 +90,4 @@ public final class KeySchedule {
     }
     return new KeySchedule(remaining);
   }
-
-  byte[] encode() {
-    FieldWriter writer = new FieldWriter();
-    generations.forEach(generation -> generation.encode(writer));
-    return writer.toByteArray();
-  }
-
-  static KeySchedule decode(FieldReader reader) {
-    List<KeyGeneration> generations = new ArrayList<>();
-    while (reader.getRemainingBytes() > 0) {
-      generations.add(KeyGeneration.decode(reader));
-    }
-    return new KeySchedule(generations);
-  }
 }

@@ -1,6 +1,5 @@
 package org.driftpost.core.network;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -35,7 +34,7 @@ public record KeySet(int generation, byte[] workerSecret, SortedMap<Integer, byt
     FieldReader reader = new FieldReader("key set", bytes);
     int generation = reader.readUnsigned("generation", Integer.MAX_VALUE);
     KeySet keys = new KeySet(generation, reader.readBytes(SECRET_BYTES), new TreeMap<>());
-    while (reader.getRemainingBytes() > 0) {
+    while (reader.hasRemaining()) {
       int zone = reader.readUnsigned("zone", ZoneMap.MAX_ZONE_COUNT);
       keys.zoneSecrets.put(zone, reader.readBytes(SECRET_BYTES));
     }
@@ -50,10 +49,6 @@ public record KeySet(int generation, byte[] workerSecret, SortedMap<Integer, byt
 
   /** Reads the result of {@link #encodeAll}, which ends with the data of {@code reader}. */
   public static List<KeySet> decodeAll(FieldReader reader) {
-    List<KeySet> keySets = new ArrayList<>();
-    while (reader.getRemainingBytes() > 0) {
-      keySets.add(decode(reader.readLengthPrefixed()));
-    }
-    return keySets;
+    return reader.readAll(item -> decode(item.readLengthPrefixed()));
   }
 }

@@ -1,11 +1,15 @@
 package org.driftpost.core.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * same bytes. A value out of range is a {@link RefusedException}.
  */
 public final class NetworkBuilder {
-  public static final int NETWORK_KEY_BYTES = NetworkKeys.KEY_BYTES;
+  public static final int NETWORK_KEY_BYTES = 32;
   public static final int MAX_RELAY_COUNT = 10_000;
   public static final int MAX_POPULATION = 1_000_000_000;
 
@@ -22,7 +26,7 @@ public final class NetworkBuilder {
   private final SortedMap<String, Double> settings = new TreeMap<>();
   private final SortedSet<Integer> revokedCertificates = new TreeSet<>();
   private @Nullable NetworkFile previous;
-  private NetworkKeys keys;
+  private byte[] keySection;
   private Design design = Design.ZONED;
   private Projection projection = new Projection(0, 0);
   private ZoneMapBuilder zones = new ZoneMapBuilder(null);
@@ -31,8 +35,11 @@ public final class NetworkBuilder {
 
   /** Starts a new network. {@code signingKey} is an Ed25519 seed; both keys have 32 bytes. */
   public NetworkBuilder(byte[] signingKey, byte[] networkKey) {
+    if (networkKey.length != NETWORK_KEY_BYTES) {
+      throw new IllegalArgumentException("networkKey has " + networkKey.length + " bytes, not 32");
+    }
     this.signingKey = signingKey.clone();
-    keys = new NetworkKeys(networkKey.clone(), null, 0);
+    keySection = networkKey.clone();
   }
 
   /**
@@ -41,16 +48,16 @@ public final class NetworkBuilder {
    */
   public static NetworkBuilder startUpdate(byte[] signingKey, NetworkFile previous) {
     previous.checkSigningKey(signingKey);
-    NetworkContent content = previous.getContent();
+
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
     builder.zones = new ZoneMapBuilder(previous.getZoneMap());
-    builder.keys = content.keys();
-    builder.keySchedule = content.keySchedule();
-    builder.design = content.design();
-    builder.projection = content.projection();
-    builder.settings.putAll(content.settings());
-    builder.revokedCertificates.addAll(content.revokedCertificates());
+    builder.keySection = previous.sections.open(Sections.KEYS).readRemaining();
+    builder.keySchedule = previous.getKeySchedule();
+    builder.design = previous.getDesign();
+    builder.projection = previous.getProjection();
+    builder.settings.putAll(previous.settings);
+    builder.revokedCertificates.addAll(previous.revokedCertificates);
     return builder;
   }
 
@@ -127,38 +134,44 @@ public final class NetworkBuilder {
 
   public NetworkFile build() {
     ZoneMap zoneMap = zones.build();
-    NetworkContent content =
-        new NetworkContent(
-            keys,
-            design,
-            projection,
-            zoneMap,
-            settings,
-            revokedCertificates,
-            issueKeys(zoneMap),
-            new TreeMap<>(),
-            false);
-    int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
-    if (!areKeysDerived()) {
-      content
-          .editions()
-          .putAll(RelayEditions.signEditions(signingKey, serialNumber, content, previous));
+    Sections sections = encodeSections();
+    zoneMap.encode(sections);
+    long delaySeconds = Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS));
+    boolean derived = NetworkFile.areKeysDerived(design, delaySeconds);
+    KeySchedule schedule = keySchedule;
+    if (!derived || !schedule.isEmpty()) {
+      schedule =
+          new OperatorSecrets(signingKey).issueSchedule(schedule, previous, zoneMap, keyHolders);
     }
-    return NetworkFile.signContent(signingKey, serialNumber, content);
+    FieldWriter generations = new FieldWriter();
+    schedule.getGenerations().forEach(generation -> generation.encode(generations));
+    sections.put(Sections.KEY_SCHEDULE, generations);
+    int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
+    if (!derived) {
+      RelayEditions.addEntries(signingKey, serialNumber, sections, schedule, previous);
+    }
+    return NetworkFile.signContent(signingKey, serialNumber, sections);
   }
 
-  private boolean areKeysDerived() {
-    return NetworkFile.areKeysDerived(
-        design, Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS)));
-  }
-
-  private KeySchedule issueKeys(ZoneMap zoneMap) {
-    return keySchedule.isEmpty() && areKeysDerived()
-        ? keySchedule
-        : new OperatorSecrets(signingKey).issueSchedule(keySchedule, previous, zoneMap, keyHolders);
+  private Sections encodeSections() {
+    Sections sections = new Sections();
+    sections.put(Sections.KEYS, new FieldWriter().writeBytes(keySection));
+    sections.put(Sections.DESIGN, new FieldWriter().writeUnsigned(design.ordinal()));
+    FieldWriter origin = new FieldWriter().writeSigned(projection.latitudeMicrodegrees());
+    sections.put(Sections.ORIGIN, origin.writeSigned(projection.longitudeMicrodegrees()));
+    FieldWriter overrides = new FieldWriter();
+    for (Map.Entry<String, Double> setting : settings.entrySet()) {
+      overrides.writeLengthPrefixed(setting.getKey().getBytes(UTF_8));
+      overrides.writeBytes(Pack.longToBigEndian(Double.doubleToLongBits(setting.getValue())));
+    }
+    sections.put(Sections.SETTINGS, overrides);
+    FieldWriter revocations = new FieldWriter();
+    revokedCertificates.forEach(revocations::writeUnsigned);
+    sections.put(Sections.REVOCATIONS, revocations);
+    return sections;
   }
 
   public double getSetting(Setting setting) {
-    return settings.getOrDefault(setting.getName(), setting.defaultValue);
+    return setting.resolve(settings);
   }
 }

@@ -1,18 +1,25 @@
 package org.driftpost.core.network;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
@@ -28,7 +35,22 @@ public final class NetworkFile {
   private final ByteBuffer encoded;
   private final byte[] signerKey;
   private final int serialNumber;
-  private final NetworkContent content;
+  final Sections sections;
+  final SortedMap<String, Double> settings = new TreeMap<>();
+  final SortedSet<Integer> revokedCertificates = new TreeSet<>();
+  private final byte[] networkKey;
+
+  /**
+   * Releases up to 0.2.0 could replace the network key. The old one stays valid, so that its
+   * holders catch up.
+   */
+  private final byte @Nullable [] oldNetworkKey;
+
+  private final long keySwitchSeconds;
+  private final Design design;
+  private final Projection projection;
+  private final ZoneMap zoneMap;
+  private final KeySchedule keySchedule;
   private final double[] settingValues;
   private final Map<KeyGeneration, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
@@ -69,17 +91,34 @@ public final class NetworkFile {
       throw reader.createError("the signature does not match; the file is damaged or altered");
     }
     serialNumber = reader.readUnsigned("serial number", Integer.MAX_VALUE);
-    content = NetworkContent.decode(reader);
-    // A later version may widen a range, so a signed value is clamped and not refused.
-    settingValues =
-        Arrays.stream(Setting.values())
-            .mapToDouble(
-                setting -> {
-                  double value =
-                      content.settings().getOrDefault(setting.getName(), setting.defaultValue);
-                  return Math.max(setting.minimum, Math.min(setting.maximum, value));
-                })
-            .toArray();
+    sections = Sections.decode(reader);
+    FieldReader keys = sections.open(Sections.KEYS);
+    networkKey = keys.readBytes(NetworkBuilder.NETWORK_KEY_BYTES);
+    oldNetworkKey = keys.hasRemaining() ? keys.readBytes(networkKey.length) : null;
+    keySwitchSeconds = oldNetworkKey == null ? 0 : keys.readLong();
+    design = sections.open(Sections.DESIGN).readEnum("design", Design.values());
+    FieldReader origin = sections.open(Sections.ORIGIN);
+    int latitude = origin.readSigned("latitude", 0, 90_000_000);
+    projection = new Projection(latitude, origin.readSigned("longitude", 0, 180_000_000));
+    zoneMap = ZoneMap.decode(sections);
+    keySchedule =
+        new KeySchedule(sections.open(Sections.KEY_SCHEDULE).readAll(KeyGeneration::decode));
+    for (FieldReader numbers = sections.open(Sections.REVOCATIONS); numbers.hasRemaining(); ) {
+      revokedCertificates.add(numbers.readUnsigned("certificate number", Integer.MAX_VALUE));
+    }
+    decodeSettings(sections.open(Sections.SETTINGS));
+    settingValues = Arrays.stream(Setting.values()).mapToDouble(s -> s.resolve(settings)).toArray();
+  }
+
+  private void decodeSettings(FieldReader reader) {
+    while (reader.hasRemaining()) {
+      String name = new String(reader.readLengthPrefixed(), UTF_8);
+      double value = ByteBuffer.wrap(reader.readBytes(Double.BYTES)).getDouble();
+      if (Double.isNaN(value)) {
+        throw reader.createError("a setting's value is NaN");
+      }
+      settings.put(name, value);
+    }
   }
 
   /** Returns the network of one zone and a well-known key, without privacy delays. */
@@ -110,17 +149,16 @@ public final class NetworkFile {
     }
   }
 
-  static NetworkFile signContent(byte[] signingKey, int serialNumber, NetworkContent content) {
+  static NetworkFile signContent(byte[] signingKey, int serialNumber, Sections sections) {
     FieldWriter writer =
-        encodeSignedPart(Ed25519.generatePublicKey(signingKey), serialNumber, content);
+        encodeSignedPart(Ed25519.generatePublicKey(signingKey), serialNumber, sections);
     writer.writeBytes(SignaturePurpose.NETWORK_FILE.sign(signingKey, writer.toByteArray()));
     return decode(writer.toByteArray());
   }
 
-  static FieldWriter encodeSignedPart(byte[] signerKey, int serialNumber, NetworkContent content) {
+  static FieldWriter encodeSignedPart(byte[] signerKey, int serialNumber, Sections sections) {
     FieldWriter writer = new FieldWriter().writeBytes(MAGIC).writeUnsigned(VERSION);
-    content.encode(writer.writeBytes(signerKey).writeUnsigned(serialNumber));
-    return writer;
+    return sections.encode(writer.writeBytes(signerKey).writeUnsigned(serialNumber));
   }
 
   public byte[] encode() {
@@ -175,7 +213,7 @@ public final class NetworkFile {
 
   /** Returns whether this is a file for relays only, which has no key records. */
   public boolean isRelayEdition() {
-    return content.relayEdition();
+    return sections.open(Sections.RELAY_EDITION).hasRemaining();
   }
 
   /**
@@ -192,12 +230,17 @@ public final class NetworkFile {
 
   /** Returns the keys that hide frames; the first starts handshakes. */
   public List<byte[]> getNetworkKeys(long nowSeconds) {
-    return content.keys().getValidKeys(nowSeconds);
+    if (oldNetworkKey == null) {
+      return Collections.singletonList(networkKey);
+    }
+    return nowSeconds < keySwitchSeconds
+        ? Arrays.asList(oldNetworkKey, networkKey)
+        : Arrays.asList(networkKey, oldNetworkKey);
   }
 
   /** Returns the generations of worker and zone keys. It is empty in a file of release 0.1.0. */
   public KeySchedule getKeySchedule() {
-    return content.keySchedule();
+    return keySchedule;
   }
 
   /** Returns whether every secret is derived from the network key, so that no phone enrolls. */
@@ -210,7 +253,7 @@ public final class NetworkFile {
   }
 
   public Design getDesign() {
-    return content.design();
+    return design;
   }
 
   public double get(Setting setting) {
@@ -222,24 +265,20 @@ public final class NetworkFile {
   }
 
   public ZoneMap getZoneMap() {
-    return content.zoneMap();
+    return zoneMap;
   }
 
   /** Returns the named sites. A file of release 0.1.0 has none. */
   public List<Village> getVillages() {
-    return content.zoneMap().getVillages();
+    return zoneMap.getVillages();
   }
 
   /** Returns the projection from latitude and longitude to this network's positions. */
   public Projection getProjection() {
-    return content.projection();
+    return projection;
   }
 
   public boolean isRevoked(int certificateNumber) {
-    return content.revokedCertificates().contains(certificateNumber);
-  }
-
-  NetworkContent getContent() {
-    return content;
+    return revokedCertificates.contains(certificateNumber);
   }
 }

@@ -15,53 +15,53 @@ import org.jspecify.annotations.Nullable;
 final class RelayEditions {
   private RelayEditions() {}
 
-  /** Returns the entry of each generation of {@code content}, by generation number. */
-  static SortedMap<Integer, byte[]> signEditions(
-      byte[] signingKey, int serialNumber, NetworkContent content, @Nullable NetworkFile previous) {
+  /** Adds to {@code sections} the entry of each generation of {@code schedule}. */
+  static void addEntries(
+      byte[] signingKey,
+      int serialNumber,
+      Sections sections,
+      KeySchedule schedule,
+      @Nullable NetworkFile previous) {
     SortedMap<Integer, byte[]> entries = new TreeMap<>();
-    for (KeyGeneration generation : content.keySchedule().getGenerations()) {
-      NetworkContent edition = content.toRelayEdition(generation);
-      byte[] old =
-          previous == null ? null : previous.getContent().editions().get(generation.getNumber());
+    for (KeyGeneration generation : schedule.getGenerations()) {
+      Sections edition = sections.toRelayEdition(generation);
+      byte[] old = previous == null ? null : findEntry(previous, generation);
       // Ed25519 is deterministic, so an equal signature means equal content.
       boolean unchanged =
-          old != null
-              && Arrays.equals(
-                  old, signEdition(signingKey, readSerialNumber(openEntry(old)), edition));
+          old != null && Arrays.equals(old, signEdition(signingKey, readSerial(old), edition));
       entries.put(
           generation.getNumber(), unchanged ? old : signEdition(signingKey, serialNumber, edition));
     }
-    return entries;
+    sections.put(Sections.EDITIONS, new FieldWriter().writeMap(entries));
   }
 
   /** Returns the edition of {@code generation}, or {@code file} if that has none. */
   static NetworkFile rebuildEdition(NetworkFile file, KeyGeneration generation) {
-    byte[] entry = file.getContent().editions().get(generation.getNumber());
+    byte[] entry = findEntry(file, generation);
     if (entry == null) {
       return file;
     }
-    FieldReader reader = openEntry(entry);
-    NetworkContent edition = file.getContent().toRelayEdition(generation);
+    Sections edition = file.sections.toRelayEdition(generation);
+    int signatureOffset = Math.max(0, entry.length - Ed25519.SIGNATURE_BYTES);
     return NetworkFile.decode(
-        NetworkFile.encodeSignedPart(file.getSignerKey(), readSerialNumber(reader), edition)
-            .writeBytes(reader.readBytes(Ed25519.SIGNATURE_BYTES))
+        NetworkFile.encodeSignedPart(file.getSignerKey(), readSerial(entry), edition)
+            .writeBytes(Arrays.copyOfRange(entry, signatureOffset, entry.length))
             .toByteArray());
   }
 
-  private static byte[] signEdition(byte[] signingKey, int serialNumber, NetworkContent edition) {
+  private static byte[] signEdition(byte[] signingKey, int serialNumber, Sections edition) {
     byte[] signerKey = Ed25519.generatePublicKey(signingKey);
     byte[] message = NetworkFile.encodeSignedPart(signerKey, serialNumber, edition).toByteArray();
-    return new FieldWriter()
-        .writeUnsigned(serialNumber)
-        .writeBytes(SignaturePurpose.NETWORK_FILE.sign(signingKey, message))
-        .toByteArray();
+    byte[] signature = SignaturePurpose.NETWORK_FILE.sign(signingKey, message);
+    return new FieldWriter().writeUnsigned(serialNumber).writeBytes(signature).toByteArray();
   }
 
-  private static FieldReader openEntry(byte[] entry) {
-    return new FieldReader("relay edition entry", entry);
+  private static byte @Nullable [] findEntry(NetworkFile file, KeyGeneration generation) {
+    FieldReader reader = file.sections.open(Sections.EDITIONS);
+    return reader.hasRemaining() ? reader.readMap("generation").get(generation.getNumber()) : null;
   }
 
-  private static int readSerialNumber(FieldReader reader) {
-    return reader.readUnsigned("serial number", Integer.MAX_VALUE);
+  private static int readSerial(byte[] entry) {
+    return new FieldReader("edition entry", entry).readUnsigned("serial number", Integer.MAX_VALUE);
   }
 }

@@ -3,6 +3,7 @@ package org.driftpost.core.network;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.driftpost.core.model.RefusedException;
 
@@ -53,9 +54,9 @@ public enum Setting {
   /** Scales every privacy delay. At 0 all keys derive from the network key, as in an ad hoc one. */
   PRIVACY_DELAY_SECONDS(4 * 3600, 0, 24 * 3600);
 
-  final double defaultValue;
-  final double minimum;
-  final double maximum;
+  private final double defaultValue;
+  private final double minimum;
+  private final double maximum;
 
   Setting(double defaultValue, double minimum, double maximum) {
     this.defaultValue = defaultValue;
@@ -80,6 +81,11 @@ public enum Setting {
   /** Returns the name in the network file and on the command line. */
   public String getName() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the override or the default. A later version may widen a range, so it is clamped. */
+  double resolve(Map<String, Double> overrides) {
+    return Math.max(minimum, Math.min(maximum, overrides.getOrDefault(getName(), defaultValue)));
   }
 
   /** Throws {@link RefusedException} if {@code value} is outside this setting's range. */

@@ -138,7 +138,7 @@ public final class ZoneMap {
     return isRetired(zone) ? neighbors[zone][0] : zone;
   }
 
-  byte[] encode() {
+  void encode(Sections sections) {
     FieldWriter writer = new FieldWriter().writeUnsigned(getZoneCount());
     Position previous = new Position(0, 0);
     for (int zone = 0; zone < getZoneCount(); zone++) {
@@ -155,22 +155,19 @@ public final class ZoneMap {
         writer.writeUnsigned(zone - 1 - neighbors[zone][i]).writeUnsigned(dailyTrips[zone][i]);
       }
     }
-    return writer.toByteArray();
+    sections.put(Sections.ZONES, writer);
+    FieldWriter names = new FieldWriter();
+    villages.forEach(village -> names.writeLengthPrefixed(village.name().getBytes(UTF_8)));
+    sections.put(Sections.NAMES, names);
+    FieldWriter gateways = new FieldWriter();
+    Arrays.stream(gatewayZones).forEach(gateways::writeUnsigned);
+    sections.put(Sections.GATEWAYS, gateways);
   }
 
-  byte[] encodeNames() {
-    FieldWriter writer = new FieldWriter();
-    villages.forEach(village -> writer.writeLengthPrefixed(village.name().getBytes(UTF_8)));
-    return writer.toByteArray();
-  }
-
-  byte[] encodeGateways() {
-    FieldWriter writer = new FieldWriter();
-    Arrays.stream(gatewayZones).forEach(writer::writeUnsigned);
-    return writer.toByteArray();
-  }
-
-  static ZoneMap decode(FieldReader reader, FieldReader names, FieldReader gateways) {
+  static ZoneMap decode(Sections sections) {
+    FieldReader reader = sections.open(Sections.ZONES);
+    FieldReader names = sections.open(Sections.NAMES);
+    FieldReader gateways = sections.open(Sections.GATEWAYS);
     int zoneCount = reader.readCount("zone count");
     if (zoneCount == 0 || zoneCount > MAX_ZONE_COUNT) {
       throw reader.createError("zone count is " + zoneCount);
@@ -185,7 +182,7 @@ public final class ZoneMap {
         xMetres = reader.readSigned("x coordinate", xMetres, MAX_COORDINATE_METRES);
         yMetres = reader.readSigned("y coordinate", yMetres, MAX_COORDINATE_METRES);
         zone.sites.add(new Position(xMetres, yMetres));
-        if (names.getRemainingBytes() > 0) {
+        if (names.hasRemaining()) {
           zone.siteNames.add(new String(names.readLengthPrefixed(), UTF_8));
         }
       }
@@ -194,7 +191,7 @@ public final class ZoneMap {
         Zone.connectZones(zones, id, neighbor, reader.readUnsigned("trips", Integer.MAX_VALUE));
       }
     }
-    while (gateways.getRemainingBytes() > 0) {
+    while (gateways.hasRemaining()) {
       zones.get(gateways.readUnsigned("gateway zone", zoneCount - 1)).hasGateway = true;
     }
     ZoneMap map = new ZoneMap(zones);

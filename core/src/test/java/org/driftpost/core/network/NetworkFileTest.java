@@ -1,5 +1,6 @@
 package org.driftpost.core.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -7,11 +8,9 @@ import static org.driftpost.core.network.NetworkFixtures.SIGNING_KEY;
 import static org.driftpost.core.network.NetworkFixtures.createBuilder;
 import static org.driftpost.core.network.NetworkFixtures.createRandomSites;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.junit.jupiter.api.Test;
@@ -46,27 +45,18 @@ class NetworkFileTest {
 
   @Test
   void unknownSectionsAndSettingsAreIgnored() {
-    NetworkContent content = createBuilder(List.of()).build().getContent();
-    NetworkContent extended =
-        new NetworkContent(
-            content.keys(),
-            content.design(),
-            content.projection(),
-            content.zoneMap(),
-            new TreeMap<>(Map.of("later_setting", 7.0, "initial_copies", 8.0)),
-            content.revokedCertificates(),
-            content.keySchedule(),
-            content.editions(),
-            false);
-    byte[] signed = NetworkFile.signContent(SIGNING_KEY, 1, extended).encode();
-    FieldWriter writer =
-        new FieldWriter()
-            .writeBytes(Arrays.copyOf(signed, signed.length - Ed25519.SIGNATURE_BYTES))
-            .writeUnsigned(99)
-            .writeLengthPrefixed(new byte[5]);
-    writer.writeBytes(SignaturePurpose.NETWORK_FILE.sign(SIGNING_KEY, writer.toByteArray()));
+    Sections sections =
+        Sections.decode(
+            new FieldReader("copy", file.sections.encode(new FieldWriter()).toByteArray()));
+    FieldWriter settings = new FieldWriter();
+    for (String name : List.of("later_setting", "initial_copies")) {
+      settings.writeLengthPrefixed(name.getBytes(UTF_8));
+      settings.writeBytes(ByteBuffer.allocate(Double.BYTES).putDouble(8).array());
+    }
+    sections.put(Sections.SETTINGS, settings);
+    sections.put(99, new FieldWriter().writeBytes(new byte[5]));
 
-    assertThat(NetworkFile.decode(writer.toByteArray()).getInt(Setting.INITIAL_COPIES))
+    assertThat(NetworkFile.signContent(SIGNING_KEY, 1, sections).getInt(Setting.INITIAL_COPIES))
         .isEqualTo(8);
   }
 
