@@ -4,13 +4,27 @@ import static org.driftpost.operator.map.HtmlPage.escape;
 import static org.driftpost.operator.map.HtmlPage.readResource;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.ZoneMap;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.triangulate.VoronoiDiagramBuilder;
 
 /**
  * A map with search and zoom, of which a page has at most one. A table cell with a village's name
@@ -21,10 +35,24 @@ public final class VillageMap {
   public record Site(
       String name, Position position, int workers, String styleClass, String remark) {}
 
+  private static final List<String> FILLS =
+      List.of(
+          "#cfe5f5", "#fde3c3", "#d5ecd0", "#e8daf0", "#fbf3be", "#f8d4d6", "#cdebe6", "#e4e0d8");
+
+  /** Coordinates are integers, so this is the resolution at the highest zoom. */
+  private static final double SIDE_UNITS = 100_000;
+
+  private static final double MAX_ROUTE_PIXELS = 6;
+
+  private static final Set<String> URGENT_CLASSES =
+      Set.of("weak", "silent", "warning", "band-0", "band-50");
+
   private final List<Site> sites;
   private final List<SiteRoute> routes;
   private final @Nullable ZoneMap zones;
   private final StringBuilder legend = new StringBuilder();
+  private final StringBuilder svg = new StringBuilder();
+  private final Envelope bounds = new Envelope();
 
   /** Creates a map without routes and zones. */
   public VillageMap(List<Site> sites) {
@@ -57,12 +85,134 @@ public final class VillageMap {
                 : site);
   }
 
+  /** Draws the map with north up. Call it once. */
   public String renderHtml() {
     return readResource("map.html")
-        .formatted(
-            readResource("map.css"),
-            legend,
-            ZoneDrawing.drawSvg(sites, routes, zones),
-            readResource("map.js"));
+        .formatted(readResource("map.css"), legend, drawSvg(), readResource("map.js"));
+  }
+
+  private String drawSvg() {
+    sites.forEach(site -> bounds.expandToInclude(toCoordinate(site)));
+    bounds.expandBy(Math.max(1000, bounds.maxExtent()) / 15);
+    append(
+        "<svg role='img' aria-label='Map' viewBox='0 0 %d %d' data-metres-per-unit='%s'>",
+        toMapX(bounds.getMaxX()), toMapY(bounds.getMinY()), bounds.maxExtent() / SIDE_UNITS);
+    if (zones != null) {
+      drawAreas(computeAreas(zones));
+    }
+    drawRoutes();
+    drawSites();
+    return svg.append("</svg>").toString();
+  }
+
+  /** Returns the union of the Voronoi cells of each zone. */
+  private List<Geometry> computeAreas(ZoneMap zoneMap) {
+    GeometryFactory factory = new GeometryFactory();
+    VoronoiDiagramBuilder builder = new VoronoiDiagramBuilder();
+    builder.setSites(sites.stream().map(ZoneDrawing::toCoordinate).toList());
+    builder.setClipEnvelope(bounds);
+    Geometry cells = builder.getDiagram(factory);
+    Map<Integer, List<Geometry>> cellsByZone = new TreeMap<>();
+    for (int index = 0; index < cells.getNumGeometries(); index++) {
+      Coordinate site = (Coordinate) cells.getGeometryN(index).getUserData();
+      cellsByZone
+          .computeIfAbsent(
+              zoneMap.findZone(new Position((int) site.x, (int) site.y)), zone -> new ArrayList<>())
+          .add(cells.getGeometryN(index));
+    }
+    return cellsByZone.values().stream().map(OverlayNGRobust::union).toList();
+  }
+
+  /** Each area takes the first fill that no earlier one near it has. */
+  private void drawAreas(List<Geometry> areas) {
+    int[] colors = new int[areas.size()];
+    for (int index = 0; index < areas.size(); index++) {
+      Geometry area = areas.get(index);
+      BitSet usedColors = new BitSet();
+      for (int other = 0; other < index; other++) {
+        if (area.intersects(areas.get(other))) {
+          usedColors.set(colors[other]);
+        }
+      }
+      colors[index] = usedColors.nextClearBit(0);
+      append("<path class='zone' fill='%s' d='", FILLS.get(colors[index] % FILLS.size()));
+      for (Object ring : LinearComponentExtracter.getLines(area)) {
+        svg.append('M');
+        Stream.of(((Geometry) ring).getCoordinates()).forEach(c -> svg.append(formatPoint(c)));
+      }
+      svg.append("'/>\n");
+    }
+  }
+
+  private void drawRoutes() {
+    int maxTrips = routes.stream().mapToInt(SiteRoute::dailyTrips).max().orElse(0);
+    for (SiteRoute route : routes) {
+      Site start = sites.get(route.first());
+      Site end = sites.get(route.second());
+      boolean added = route.dailyTrips() == 0;
+      append(
+          "<path class='route%s' stroke-width='%.1f' d='M%s%s'><title>%s to %s: %s</title></path>\n",
+          added ? " added" : "",
+          1
+              + (MAX_ROUTE_PIXELS - 1)
+                  * Math.sqrt(Math.max(0.0, route.dailyTrips() - 1) / Math.max(1, maxTrips)),
+          formatPoint(toCoordinate(start)),
+          formatPoint(toCoordinate(end)),
+          escape(start.name()),
+          escape(end.name()),
+          added ? "added from positions" : route.dailyTrips() + " trips a day");
+    }
+  }
+
+  /** The page's script drops a label that overlaps an earlier one, so urgent ones come first. */
+  private void drawSites() {
+    List<Site> ordered = new ArrayList<>(sites);
+    ordered.sort(
+        Comparator.comparing((Site site) -> !URGENT_CLASSES.contains(site.styleClass()))
+            .thenComparingInt(site -> -site.workers()));
+    for (int rank = ordered.size() - 1; rank >= 0; rank--) {
+      drawMarker(ordered.get(rank));
+    }
+    ordered.forEach(this::drawLabel);
+  }
+
+  private void drawMarker(Site site) {
+    append(
+        "<g class='site %s' transform='translate(%s)'><circle r='4'/><title>%s: %d workers%s</title></g>\n",
+        site.styleClass(),
+        formatPoint(toCoordinate(site)),
+        escape(site.name()),
+        site.workers(),
+        site.remark().isEmpty() ? "" : ", " + escape(site.remark()));
+  }
+
+  private void drawLabel(Site site) {
+    append(
+        "<g class='label' data-x='%1$d' data-y='%2$d' transform='translate(%1$d %2$d)'>",
+        toMapX(site.position().xMetres()), toMapY(site.position().yMetres()));
+    append(
+        "<text y='-10'>%s <tspan>%s</tspan></text></g>\n",
+        escape(site.name()), zones == null ? "" : zones.findZone(site.position()));
+  }
+
+  private static Coordinate toCoordinate(Site site) {
+    return new Coordinate(site.position().xMetres(), site.position().yMetres());
+  }
+
+  private String formatPoint(Coordinate point) {
+    return toMapX(point.x) + "," + toMapY(point.y) + " ";
+  }
+
+  private long toMapX(double xMetres) {
+    return Math.round((xMetres - bounds.getMinX()) * SIDE_UNITS / bounds.maxExtent());
+  }
+
+  private long toMapY(double yMetres) {
+    return Math.round((bounds.getMaxY() - yMetres) * SIDE_UNITS / bounds.maxExtent());
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the compile class path.
+  private void append(String format, Object... arguments) {
+    svg.append(String.format(Locale.ROOT, format, arguments));
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.driftpost.core.model.Position;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
@@ -44,21 +45,25 @@ public record Assumptions(
 
   private static final long MIN_STORAGE_BYTES = 100_000;
 
-  /** Up to this many trips a day, every traveller is simulated, since each one matters. */
-  private static final double UNSAMPLED_DAILY_TRIPS = 20;
-
   Assumptions withDoubleLoad() {
     return new Assumptions(hardware, 2 * dailyMessages, phoneStorageBytes, radio, quick, seed);
   }
 
   /** Returns the share of the workers and messages that are simulated. */
   private double computeSampleShare(Deployment deployment) {
-    return Math.min(1, (quick ? 500.0 : 3_000.0) / Math.max(1, deployment.layout().countWorkers()));
+    return Math.min(1, (quick ? 500.0 : 1_500.0) / Math.max(1, deployment.layout().countWorkers()));
   }
 
-  /** Most encounters repeat a recent one, and have little to pass under a sampled load. */
-  private int computeGapHours(Deployment deployment) {
-    return computeSampleShare(deployment) == 1 ? 0 : quick ? 6 : 2;
+  /**
+   * Returns the simulated trips a day of {@code route}. A trip's airtime is already reduced with
+   * the load, so only the busiest routes lose travellers.
+   */
+  private double sampleTrips(Deployment deployment, SiteRoute route, double tripFactor) {
+    List<RelayRow> rows = deployment.layout().getRows();
+    int workerCount = rows.get(route.first()).workers() + rows.get(route.second()).workers();
+    double trips = tripFactor * getDailyTrips(deployment.layout(), route);
+    double sampledTrips = computeSampleShare(deployment) * Math.min(trips, workerCount);
+    return Math.max(Math.min(trips, quick ? 20 : 50), sampledTrips);
   }
 
   long scaleStorage(long storageBytes, Deployment deployment) {
@@ -100,43 +105,24 @@ public record Assumptions(
     for (RelayRow row : layout.getRows()) {
       int phoneCount =
           Math.max(MapGenerator.MIN_PHONE_COUNT, (int) Math.round(phoneShare * row.workers()));
+      Position position = layout.getPositions().get(villages.size());
+      int district = districts[villages.size()];
       villages.add(
-          new MapSpec.MapVillage(
-              row.name(),
-              layout.getPositions().get(villages.size()),
-              phoneCount,
-              districts[villages.size()],
-              row.workers()));
+          new MapSpec.MapVillage(row.name(), position, phoneCount, district, row.workers()));
     }
     List<MapSpec.MapRoute> routes = new ArrayList<>();
     for (SiteRoute route : layout.connectSites()) {
-      int workerCount =
-          layout.getRows().get(route.first()).workers()
-              + layout.getRows().get(route.second()).workers();
-      double trips =
-          Math.min(
-              tripFactor * getDailyTrips(layout, route),
-              Math.max(UNSAMPLED_DAILY_TRIPS, workerCount));
-      routes.add(
-          new MapSpec.MapRoute(
-              route.first(),
-              route.second(),
-              Math.max(Math.min(trips, UNSAMPLED_DAILY_TRIPS), phoneShare * trips)));
+      double trips = sampleTrips(deployment, route, tripFactor);
+      routes.add(new MapSpec.MapRoute(route.first(), route.second(), trips));
     }
-    int messageCount =
-        (int)
-            Math.ceil(
-                dailyMessages
-                    * Math.max(1, deployment.layout().countWorkers())
-                    * computeSampleShare(deployment));
+
     return new MapSpec(
         villages,
         routes,
         deployment.listCourierStops(),
-        messageCount,
+        (int) Math.ceil(dailyMessages * Math.max(1, layout.countWorkers()) * phoneShare),
         scaleStorage(phoneStorageBytes, deployment),
-        scaleStorage(RELAY_STORAGE_BYTES, deployment),
-        3_600 * computeGapHours(deployment));
+        scaleStorage(RELAY_STORAGE_BYTES, deployment));
   }
 
   static double getDailyTrips(RelayLayout layout, SiteRoute route) {
@@ -177,9 +163,8 @@ public record Assumptions(
       sentences.add(
           String.format(
               Locale.ROOT,
-              "To save time, %.0f%% of the workers and messages are simulated, with storage and airtime reduced alike, and two phones meet at most once in %d hours.",
-              100 * computeSampleShare(deployment),
-              computeGapHours(deployment)));
+              "To save time, %.0f%% of the workers and messages are simulated, with storage and airtime reduced alike.",
+              100 * computeSampleShare(deployment)));
     }
     return sentences;
   }

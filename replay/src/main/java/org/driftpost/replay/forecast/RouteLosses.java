@@ -112,8 +112,8 @@ final class RouteLosses {
     for (int index = 0; index < routes.size(); index++) {
       SiteRoute route = routes.get(index);
       json.addObject()
-          .put("from", layout.getRows().get(route.first()).name())
-          .put("to", layout.getRows().get(route.second()).name())
+          .put("from", layout.getName(route.first()))
+          .put("to", layout.getName(route.second()))
           .put("daily_trips", Assumptions.getDailyTrips(layout, route))
           .put("listed", route.dailyTrips() > 0)
           .put("offered", offeredCount)

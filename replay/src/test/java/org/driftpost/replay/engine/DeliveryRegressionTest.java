@@ -85,7 +85,7 @@ class DeliveryRegressionTest {
             .mapToObj(index -> new MapSpec.MapRoute(index, index + 1, DAILY_TRIPS[index]))
             .toList();
     MapGenerator.generate(
-        new MapSpec(villages, routes, List.of(), 900, 150_000, 150_000, 0), 1, directory);
+        new MapSpec(villages, routes, List.of(), 900, 150_000, 150_000), 1, directory);
     Scenario scenario = Scenario.load(directory);
     return scenario.withGateways(
         scenario.listTownRelays().subList(1, 3), 500_000, Scenario.GATEWAY_DAILY_BYTES);

@@ -62,11 +62,8 @@ final class EncounterSampler {
     return faults;
   }
 
-  /**
-   * Writes the first {@code slotCount} slots. The encounters of one pair never overlap, and those
-   * of two phones are at least {@code minGapSeconds} apart.
-   */
-  void writeEncounters(ScenarioWriter out, int slotCount, int minGapSeconds) throws IOException {
+  /** Writes the first {@code slotCount} slots. The encounters of one pair never overlap. */
+  void writeEncounters(ScenarioWriter out, int slotCount) throws IOException {
     List<List<Resident>> occupants =
         Stream.<List<Resident>>generate(ArrayList::new).limit(region.venues.size() + 1L).toList();
     Map<Long, Integer> endSecondsByPair = new HashMap<>();
@@ -84,8 +81,7 @@ final class EncounterSampler {
       for (EncounterRow row : slotRows) {
         long pair = ChannelGraph.toPairKey(row.nodeA(), row.nodeB());
         if (endSecondsByPair.getOrDefault(pair, -1) < row.startSeconds()) {
-          endSecondsByPair.put(
-              pair, row.endSeconds() + (row.nodeB() < region.residents.size() ? minGapSeconds : 0));
+          endSecondsByPair.put(pair, row.endSeconds());
           rows.add(row);
         }
       }

@@ -61,7 +61,7 @@ public final class HighlandsGenerator {
       out.writeFaults(encounters.listFaults());
       channels.write(out);
       messages.write(out);
-      encounters.writeEncounters(out, SLOT_COUNT, 0);
+      encounters.writeEncounters(out, SLOT_COUNT);
       out.finish(
           new ScenarioSettings(
               variant.name().toLowerCase(Locale.ROOT),

@@ -85,7 +85,7 @@ public final class MapGenerator {
       out.writeFaults(encounters.listFaults());
       channels.write(out);
       messages.write(out);
-      encounters.writeEncounters(out, DURATION_DAYS * SLOTS_PER_DAY, map.minGapSeconds());
+      encounters.writeEncounters(out, DURATION_DAYS * SLOTS_PER_DAY);
       out.finish(
           new ScenarioSettings(
               "forecast",

@@ -8,7 +8,6 @@ import org.driftpost.core.model.Position;
  * the routes connect them all.
  *
  * @param courierStops for each courier, the villages that it drives through daily, and back
- * @param minGapSeconds the time for which two phones do not meet again
  */
 public record MapSpec(
     List<MapVillage> villages,
@@ -16,8 +15,7 @@ public record MapSpec(
     List<List<Integer>> courierStops,
     int dailyMessages,
     long phoneStorageBytes,
-    long relayStorageBytes,
-    int minGapSeconds) {
+    long relayStorageBytes) {
   /**
    * A village with a relay. {@code phoneCount} is at least {@link MapGenerator#MIN_PHONE_COUNT},
    * and is a sample of {@code workerCount} if that is larger.

@@ -51,8 +51,7 @@ class MapGeneratorTest {
             courierStops,
             100,
             1_000_000,
-            1_000_000,
-            0),
+            1_000_000),
         1,
         directory);
     Scenario scenario = Scenario.load(directory);
