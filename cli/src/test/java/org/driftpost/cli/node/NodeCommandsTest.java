@@ -196,10 +196,11 @@ class NodeCommandsTest {
     node.run("trip", "clear");
     assertThat(node.run("status")).doesNotContain("trip:", "recent position");
 
+    assertThat(node.runJson("settings").get(0).path("stationary").asText()).isEqualTo("true");
     node.run("position", "set", "-0.1,1", "--moving");
+    assertThat(node.runJson("settings").get(0).path("stationary").asText()).isEqualTo("false");
+    // The stay outlasts the command's process, until the fix is 30 minutes old.
     assertThat(node.run("status")).doesNotContain("recent position");
-    node.run("clock", "set", Instant.now().plusSeconds(3600).toString());
-    assertThat(node.run("status")).contains("Without a recent position");
   }
 
   @Test

@@ -109,7 +109,7 @@ public final class VillageMap {
   private List<Geometry> computeAreas(ZoneMap zoneMap) {
     GeometryFactory factory = new GeometryFactory();
     VoronoiDiagramBuilder builder = new VoronoiDiagramBuilder();
-    builder.setSites(sites.stream().map(ZoneDrawing::toCoordinate).toList());
+    builder.setSites(sites.stream().map(VillageMap::toCoordinate).toList());
     builder.setClipEnvelope(bounds);
     Geometry cells = builder.getDiagram(factory);
     Map<Integer, List<Geometry>> cellsByZone = new TreeMap<>();
