@@ -118,6 +118,29 @@ class RecoveryTest extends EndpointPairFixture {
   }
 
   @Test
+  void answerArrivesAfterTheRecoveryAddressesAreExhausted() {
+    for (int index = 0; index < 2 * SendChain.RECOVERY_INDEX_COUNT; index++) {
+      alice.restore(alice.storage);
+      alice.takeEnvelopes();
+    }
+    List<Long> heldAddresses = List.copyOf(alice.usedAddresses);
+    bob.restore(bob.storage);
+    alice.fetch(bob.takeEnvelopes());
+    alice.send("bob", "answered");
+    List<byte[]> envelopes = new ArrayList<>(alice.takeEnvelopes());
+    envelopes.removeIf(envelope -> heldAddresses.contains(Envelope.getAddress(envelope, 0)));
+
+    bob.fetch(envelopes);
+    bob.fetch(envelopes);
+
+    assertThat(bob.getMessenger().listInbox("alice", 10))
+        .anyMatch(
+            message ->
+                new String(message.text(), java.nio.charset.StandardCharsets.UTF_8)
+                    .equals("answered"));
+  }
+
+  @Test
   void restoreAvoidsTheRecoveryAddressesThatItsBackupUsed() {
     for (int index = 0; index < SendChain.RECOVERY_INDEX_COUNT; index++) {
       bob.restore(bob.storage);

@@ -60,11 +60,10 @@ final class AddressRanking {
     final boolean gaps;
     final float firstValue;
     final float decay;
+    int endIndex = SendChain.MAX_INDEX_COUNT;
     int count;
 
-    /**
-     * The rank of the latest address; {@link AddressList#addresses} links it to the previous one.
-     */
+    /** The rank of the latest address, whose value in the list is the rank of the previous one. */
     int lastRank;
 
     int index;
@@ -87,9 +86,7 @@ final class AddressRanking {
       index = gaps ? window.findGapBelow(index) : index + 1;
       float distance = 1 + decay * count;
       value = firstValue / (distance * distance * distance);
-      return index >= 0
-          && index
-              < (window.isReusable() ? SendChain.RECOVERY_INDEX_COUNT : SendChain.MAX_INDEX_COUNT);
+      return index >= 0 && index < endIndex;
     }
 
     /** The leading bits of a positive float are its logarithm, in steps of about 9%. */
@@ -170,8 +167,17 @@ final class AddressRanking {
           awaitsAnswer
               ? 1.0 / SendChain.RECOVERY_INDEX_COUNT
               : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
-      decay = 0;
-    } else if (isUnexpected(window)) {
+      addReusableCursor(window, 0, SendChain.RECOVERY_INDEX_COUNT, weight * probability);
+      if (awaitsAnswer && !isPair) {
+        addReusableCursor(
+            window,
+            SendChain.RECOVERY_INDEX_COUNT,
+            SendChain.ANSWER_INDEX_COUNT,
+            weight * RESET_PROBABILITY);
+      }
+      return;
+    }
+    if (isUnexpected(window)) {
       probability = !byTraffic && window.complete ? 1 : UNEXPECTED_PROBABILITY;
       decay = 1;
     } else if (!byTraffic) {
@@ -181,6 +187,12 @@ final class AddressRanking {
       probability *= ENDED_FACTOR;
     }
     cursors.add(new Cursor(window, false, knownCount, weight * probability, decay));
+  }
+
+  private void addReusableCursor(ReceiveWindow window, int firstIndex, int count, double value) {
+    Cursor cursor = new Cursor(window, false, firstIndex, value, 0);
+    cursor.endIndex = firstIndex + count;
+    cursors.add(cursor);
   }
 
   /**
@@ -245,7 +257,7 @@ final class AddressRanking {
   private static void appendMinimum(Cursor cursor, AddressList list) {
     int minCount =
         cursor.window.isReusable()
-            ? SendChain.RECOVERY_INDEX_COUNT
+            ? cursor.endIndex
             : cursor.count > 0 || isUnexpected(cursor.window) ? 1 : 2;
     for (boolean hasNext = true; hasNext && cursor.count < minCount; ) {
       hasNext = append(cursor, list);

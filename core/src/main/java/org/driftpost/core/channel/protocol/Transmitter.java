@@ -18,6 +18,7 @@ import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
@@ -212,11 +213,12 @@ public record Transmitter(
   private Sealed seal(
       Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
     boolean isRecovery = chain.equals(channel.session.recoverySendChain);
-    int space =
-        isRecovery ? chain.selectRecoverySpace(getSpace(chain, zone)) : getSpace(chain, zone);
-    int epoch = AddressSpace.getEpoch(space);
+    int space = getSpace(chain, zone);
     int index;
-    if (channel.session.drawsIndexes(chain)) {
+    if (isRecovery && packet.body[0] == Reset.Type.ANSWER.ordinal() && chain.isExhausted(space)) {
+      index = SendChain.RECOVERY_INDEX_COUNT + random.nextInt(SendChain.ANSWER_INDEX_COUNT);
+    } else if (channel.session.drawsIndexes(chain)) {
+      space = isRecovery ? chain.selectRecoverySpace(space) : space;
       index = chain.drawRecoveryIndex(space, random);
     } else {
       index = chain.getCount(space);
@@ -226,7 +228,7 @@ public record Transmitter(
     }
     int sizeClass =
         withOptions ? addOptions(channel, packet) : selectSizeClass(packet.getEncodedBytes());
-    byte[] epochKey = chain.keys.deriveEpochKey(epoch);
+    byte[] epochKey = chain.keys.deriveEpochKey(AddressSpace.getEpoch(space));
     long secret = computeSecret(epochKey, space, index);
     Transmission.Address address = new Transmission.Address(space, secret);
     byte[] envelope = encrypt(packet, sizeClass, epochKey, address.computeValue(), zone);

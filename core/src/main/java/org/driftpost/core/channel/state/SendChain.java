@@ -18,6 +18,9 @@ public final class SendChain {
   /** The addresses of one space of a recovery chain, which are all tested and never retired. */
   public static final int RECOVERY_INDEX_COUNT = 4;
 
+  /** The addresses after those, for answers, which only a node with a pending reset tests. */
+  public static final int ANSWER_INDEX_COUNT = 12;
+
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
   private static final int MAX_COUNTED_SPACES = 128;
 
@@ -62,7 +65,7 @@ public final class SendChain {
     return isExhausted(space) && !isExhausted(next) ? next : space;
   }
 
-  private boolean isExhausted(int recoverySpace) {
+  public boolean isExhausted(int recoverySpace) {
     return Integer.bitCount(getCount(recoverySpace)) == RECOVERY_INDEX_COUNT;
   }
 
