@@ -10,7 +10,12 @@ import java.util.Queue;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 import org.driftpost.core.Node;
+import org.driftpost.core.carry.Weight;
 import org.driftpost.core.encounter.Encounter;
+import org.driftpost.core.encounter.relay.BlockCipher;
+import org.driftpost.core.encounter.relay.BlockContent;
+import org.driftpost.core.encounter.relay.BlockPlaintexts;
+import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkKind;
@@ -44,11 +49,16 @@ final class EncounterFuzzTarget implements FuzzTarget {
   private static final long HANDSHAKE_SEED = 5;
   private static final int MAX_FRAME_COUNT = 20_000;
 
+  /** No record has this kind. Such a chunk is the plaintext of an index and its block. */
+  private static final byte PLAINTEXT_BLOCK = RecordKind.FIRST_EXTENSION - 1;
+
   private record Fixture(
       NetworkFile network, LinkProperties link, MemoryStorage target, MemoryStorage peer) {}
 
   private final List<Fixture> fixtures = new ArrayList<>();
   private final byte[] frame = new byte[LINK.mtuBytes()];
+  private final BlockCipher cipher;
+  private final byte[] blockChunk;
 
   EncounterFuzzTarget() {
     for (Design design : Design.values()) {
@@ -59,6 +69,12 @@ final class EncounterFuzzTarget implements FuzzTarget {
       }
     }
     NetworkFile enrolled = createBuilder().build();
+    TestNetwork peers = new TestNetwork(enrolled, NetworkFixtures.SIGNING_KEY, 2);
+    cipher = peers.createCipher(0);
+    BlockContent block = new BlockContent();
+    block.addEnvelope(peers.createEnvelope(0, peers.getZone(0)), Weight.encodeCoarse(1), false);
+    block.addVaccine(TestNetwork.getVaccine(peers.createEnvelope(0, peers.getZone(0))), 0);
+    blockChunk = RecordKind.createRecord(PLAINTEXT_BLOCK, BlockPlaintexts.getPlaintext(block));
     for (LinkProperties link : List.of(LINK, SLOW_LINK)) {
       addFixture(enrolled, link, Role.PHONE, Role.PHONE);
       addFixture(enrolled, link, Role.PHONE, Role.RELAY);
@@ -146,6 +162,8 @@ final class EncounterFuzzTarget implements FuzzTarget {
       Encounter accepted =
           target.acceptEncounter(fixture.link(), frame, encounter.pollTransmit(frame));
       exchangeFrames(accepted, encounter::pollTransmit, encounter::handleFrame);
+      records.replaceAll(
+          record -> record.length > 1 && record[0] == RecordKind.INDEXES ? blockChunk : record);
       seeds.add(FuzzTarget.joinChunks(records));
     }
     assertThat(seeds)
@@ -175,6 +193,9 @@ final class EncounterFuzzTarget implements FuzzTarget {
       if (chunk.length == 0) {
         clock.advanceSeconds(7);
         encounter.handleTimeout();
+      } else if (chunk[0] == PLAINTEXT_BLOCK) {
+        records.pending.addAll(
+            BlockPlaintexts.sealRecords(cipher, Arrays.copyOfRange(chunk, 1, chunk.length)));
       } else {
         records.pending.add(Arrays.copyOf(chunk, Math.min(chunk.length, Link.MAX_RECORD_BYTES)));
       }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.driftpost.core.channel.DirectFuzzTarget;
 import org.driftpost.core.channel.EnvelopeFuzzTarget;
 import org.driftpost.core.channel.InvitationFuzzTarget;
 import org.driftpost.core.link.LinkFuzzTarget;
@@ -21,6 +22,8 @@ public final class Fuzzer {
               LinkFuzzTarget::new,
               "cache",
               CacheFuzzTarget::new,
+              "direct",
+              DirectFuzzTarget::new,
               "encounter",
               EncounterFuzzTarget::new,
               "envelope",
