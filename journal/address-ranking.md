@@ -45,3 +45,18 @@ packet states the previous epoch's count, which closes that window. The ranking 
 With one index sequence per epoch, the envelopes sent to a zone that the recipient had left hid the re-sends
 behind them. Making the zone part of the address raised delivery from a resident to a mover from 76.8% to
 79.7% (`relocation`, scale 0.05, seed 1), and it lets a contact search use index 0 in every zone.
+
+## Speed of release 0.2.0
+
+Median thread CPU time on a shared AMD EPYC, with 25 messages for each contact:
+
+| Contacts | Rejecting an envelope | Listing all conversations | A conversation's page |
+|---|---|---|---|
+| 30 | 48 ns | 0.9 ms | 0.2 ms |
+| 4,000 | 37 ns | 16 ms | 1.2 ms |
+
+```
+mvn -q -Dquick -pl core test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "core/target/classes:core/target/test-classes:$(cat core/target/classpath)" \
+    org.driftpost.core.channel.MessengerBenchmark
+```

@@ -1,5 +1,7 @@
 # Rekeying after a restore
 
+This is the design of 0.2.0 (c1cafcf). [Generations](recovery-generations.md) replaced its handshake rules.
+
 ## Problem
 
 A restored node has forgotten which addresses it used and which handshakes it answered. It must reach fresh keys

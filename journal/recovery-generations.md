@@ -1,0 +1,32 @@
+# Recovery by generations
+
+## Problem
+
+Release 0.2.0 (c1cafcf) [rekeyed](rekeying.md) with a second Noise handshake. Its instances were random, so seven rules ordered them, and its addresses used
+a counter that a restore rolls back. A second restore on one day blocked the contact until midnight UTC. The random test allowed 17 days, which hid that.
+
+## Choice
+
+A restore takes a generation, `max(stored + 1, time)` with 16 random bits, and repeats one reset packet. Crossed resets combine their shares, so they need no
+tie-break, and a wrong clock costs a round trip. The [protocol](../docs/protocol/channels.md#recovery) has the rules.
+
+`models/recovery_model.py RESTORES REKEYS CLONES` enumerates every loss, repetition and order, and counts the round trips to converge from each state:
+
+| Arguments | States | Most round trips |
+|---|---|---|
+| 1 0 1 | 85 | 1.5 |
+| 1 1 0 | 1,205 | 1.5 |
+| 2 0 0 | 4,303 | 2.5 |
+
+## What the model missed
+
+It has no addresses. A carrier holds one envelope for each address, and a reset has no vaccine, because a replaced device must read it too. So a new reset at an
+address that a carrier already holds does not move. The fault simulator, which allows 8 round trips through the same carriers, found that:
+
+| Design | Of ten seeds with a stalled direct message |
+|---|---|
+| Four addresses a day, drawn at random | 10 stall |
+| A reset that no peer takes moves after a minute, and then to the next day's four | 2 |
+| Answers get 12 more, which only a node with a pending reset tests | 1, which also involves a block and a pair handshake |
+
+More addresses for every reset were rejected without a measurement: each costs every channel a test at every encounter.
