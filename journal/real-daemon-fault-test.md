@@ -100,3 +100,9 @@ The first run, of 93e8393 with 11 restores, had 126 violations:
 
 The second run, of 30cec95, had no violation, but only 5 restores. Not diagnosed: in a unit test with four unanswered restores of one
 sender, the newest message was not delivered when it was fetched before the others.
+
+## The run of release 0.2.0
+
+A run of commit 30cec95 on 15 one-core virtual machines (AMD EPYC, ext4; `plan --node-count 15 --seed 8 --fault-seconds 300 --calm-seconds 90`) had
+**no violation**, in 483 kills, 75 power losses, 58 full disks, 5 restores and 5,320 acknowledged sends. It has no groups, gateways or key rotations,
+and did not reach the known reuse of an address after a restore. As a control, a build of 0.1.0 without fsync had 996 violations.
