@@ -26,3 +26,12 @@ after a change of one row. An update therefore starts from the previous zones. A
 The first release only merged, so one wrong setting turned 173 zones into 20 for ever. Now the merge is also run inside each previous zone,
 which splits if every part reaches the minimum. With unchanged rows that repeats the original merges, so nothing moves. The operator's state
 keeps each relay's retired zone, and a split revives that ID, so contacts that never heard of the merge are right again.
+
+## Times of release 0.2.0
+
+Median wall time of three runs of `./driftpost`, on randomly placed relays of 20 to 259 workers. AMD EPYC, 32 shared cores, load average 20.
+
+| Relays | Zones | Network file | `network create` | `network update` | `relay provision --all` | `network health` |
+|---|---|---|---|---|---|---|
+| 300 | 220 | 14 KB | 1.0 s | 1.0 s | 1.6 s | 0.8 s |
+| 3,000 | 2,139 | 142 KB | 4.0 s | 4.3 s | 23 s | 4.0 s |
