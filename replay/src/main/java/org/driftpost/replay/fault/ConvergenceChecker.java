@@ -81,8 +81,12 @@ final class ConvergenceChecker {
   }
 
   private void checkRosters(GroupModel group) {
-    if (group.creator.findGroup(group) == null) {
+    Contact created = group.creator.findGroup(group);
+    if (created == null) {
       return;
+    }
+    if (created.state() == Contact.State.INTRODUCED) {
+      addPending("roster", "%s awaits the acceptance of its restored creator", group);
     }
     Set<String> roster = group.creator.getRoster(group);
     for (GroupModel.Entry entry : group.entries.values()) {

@@ -243,7 +243,11 @@ final class ConversationRun {
       // After one round trip, a change may still be on its way from a member to the others.
       if (pending.isEmpty() && (roundTrip > 1 || firstProbeIndex < Integer.MAX_VALUE)) {
         convergence.recordConvergence();
-        return;
+        // That may add expected channels, and with them members whose rosters must converge too.
+        pending = convergence.listPending(firstProbeIndex);
+        if (pending.isEmpty()) {
+          return;
+        }
       }
       if (roundTrip == DEADLINE_ROUND_TRIPS) {
         pending.forEach(violation -> context.log("%s", violation.getMessage()));
