@@ -23,10 +23,8 @@ tie-break, and a wrong clock costs a round trip. The [protocol](../docs/protocol
 It has no addresses. A carrier holds one envelope for each address, and a reset has no vaccine, because a replaced device must read it too. So a new reset at an
 address that a carrier already holds does not move. The fault simulator, which allows 8 round trips through the same carriers, found that:
 
-| Design | Of ten seeds with a stalled direct message |
-|---|---|
-| Four addresses a day, drawn at random | 10 stall |
-| A reset that no peer takes moves after a minute, and then to the next day's four | 2 |
-| Answers get 12 more, which only a node with a pending reset tests | 1, which also involves a block and a pair handshake |
+- With four addresses a day, drawn at random, channels stalled when both ends were restored (seeds 397, 618, 896, 1287 and 1465 at a14871c).
+- Those seeds passed once a reset that no peer takes moved after a minute, and then to the next day's four. Seed 1587 still stalled.
+- It passed once answers had 12 more addresses, which only a node with a pending reset tests.
 
 More addresses for every reset were rejected without a measurement: each costs every channel a test at every encounter.

@@ -42,6 +42,6 @@ class AddressBudgetTest {
     }
 
     assertThat(hub.deliveredIds).hasSize(contactCount);
-    assertThat(hub.endpoint.addresses.getRankingCount()).isLessThan(contactCount / 8);
+    assertThat(hub.endpoint.addresses.rankingCount).isLessThan(contactCount / 8);
   }
 }

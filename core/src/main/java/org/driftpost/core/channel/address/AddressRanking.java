@@ -195,10 +195,7 @@ final class AddressRanking {
     cursors.add(cursor);
   }
 
-  /**
-   * Returns whether only a wrong clock or a reused invitation can add an envelope to {@code
-   * window}.
-   */
+  /** Returns whether only a wrong clock or a reused invitation can add an envelope. */
   private static boolean isUnexpected(ReceiveWindow window) {
     ReceiveChain chain = window.chain;
     Session session = chain.channel.session;

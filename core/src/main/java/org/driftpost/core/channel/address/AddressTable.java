@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * its neighbours, a handshake adds its chains, and a delivery removes its address.
  */
 public final class AddressTable {
-  /** An address with its window and index. */
-  public record Match(long address, ReceiveWindow window, int index) {}
+  /** The window and index of an address. */
+  public record Match(ReceiveWindow window, int index) {}
 
   /** Divides the day, so that a new epoch always starts a new ranking. */
   private static final int RANKING_PERIOD_SECONDS = 6 * Durations.HOUR_SECONDS;
@@ -62,7 +62,7 @@ public final class AddressTable {
   private final IntArrayList rankedZones = new IntArrayList(0);
   private long rankingPeriod = -1;
   private final Set<Channel> unranked = new LinkedHashSet<>();
-  private int rankingCount;
+  public int rankingCount;
   private int rankingZones;
   private boolean outdated;
   private long directPeriod = -1;
@@ -288,7 +288,7 @@ public final class AddressTable {
     if (position < 0) {
       return null;
     }
-    Match match = new Match(address, list.windows[position], list.indexes[position]);
+    Match match = new Match(list.windows[position], list.indexes[position]);
     return match.window().isLive() && !match.window().isRetired(match.index()) ? match : null;
   }
 
@@ -311,11 +311,6 @@ public final class AddressTable {
     // A random start keeps a node that restarts often from testing the same part each time.
     frequentOffset = random.nextInt(ranked.size + 1);
     rareOffset = frequentOffset;
-  }
-
-  /** Returns how often all channels have been ranked. */
-  public int getRankingCount() {
-    return rankingCount;
   }
 
   private int getBudget(Role announcer) {

@@ -247,10 +247,10 @@ public final class ContactManager {
     } else if (channel.restriction != null
         && channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
       pairs.connect(channel, channel.restriction.staticKey(), channel.restriction.zone());
-    } else if (session.getState() == Session.State.SUPERSEDED) {
+    } else if (session.state == Session.State.SUPERSEDED) {
       handshaker.startGeneration(session);
       handshaker.startRecovery(session);
-    } else if (session.recovery.awaitsDecision() && channel.isOpen()) {
+    } else if (session.recovery.awaitsDecision && channel.isOpen()) {
       resets.confirmReset(session);
     } else {
       throw createNothingPending(channel);
@@ -269,7 +269,7 @@ public final class ContactManager {
       declineDevice(channel, channel.restriction);
       return;
     }
-    if (channel.referral == null && !channel.session.recovery.awaitsDecision()) {
+    if (channel.referral == null && !channel.session.recovery.awaitsDecision) {
       throw createNothingPending(channel);
     }
     store.requireSpace(0);
@@ -285,7 +285,7 @@ public final class ContactManager {
 
   /** Returns whether the contact exists only as a pending introduction. */
   static boolean isIntroduced(Channel channel) {
-    return channel.referral != null && channel.session.getState() == Session.State.NONE;
+    return channel.referral != null && channel.session.state == Session.State.NONE;
   }
 
   private void acceptReferral(Channel channel, Referral referral) {
@@ -310,7 +310,7 @@ public final class ContactManager {
     }
     channel.zones.startWithZones(zones.getOwnZones());
     // After a restore, the other side may still have a channel, and so ignore the introduction.
-    if (invitation.firstEpoch() == Invitation.PERMANENT || identity.getRestoreSeconds() != 0) {
+    if (invitation.firstEpoch() == Invitation.PERMANENT || identity.restoreSeconds != 0) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
@@ -401,7 +401,7 @@ public final class ContactManager {
               + invitation.zone()
               + ", which this node's network file lacks: it is for another network, or the file is out of date");
     }
-    if (!invitation.hasValidKey()) {
+    if (!Invitation.isValidKey(invitation.staticKey())) {
       throw Invitation.createRefusal("the invitation's key is invalid: it is a low-order point");
     }
     long hash = Fields.hash64(invitation.secret());

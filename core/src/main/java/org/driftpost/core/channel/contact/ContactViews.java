@@ -61,7 +61,7 @@ final class ContactViews {
         channel.introducerId,
         findProblem(channel),
         reporterId == 0 ? null : findName(reporterId, ""),
-        channel.session.recovery.getPeerRestoreNoticeSeconds(),
+        channel.session.recovery.peerRestoreNoticeSeconds,
         channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
         ContactManager.hasInvitation(channel),
         channel.replacedKeyHashes.length > 0 && !channel.removed,
@@ -108,7 +108,7 @@ final class ContactViews {
   }
 
   private static Contact.State getState(Channel channel) {
-    return switch (channel.session.getState()) {
+    return switch (channel.session.state) {
       case NONE ->
           channel.removed
               ? Contact.State.REMOVED
@@ -133,11 +133,11 @@ final class ContactViews {
       return Contact.Problem.RECONNECT_REQUESTED;
     }
     if (session.isStopped()) {
-      return session.getState() == Session.State.SUPERSEDED
+      return session.state == Session.State.SUPERSEDED
           ? Contact.Problem.SUPERSEDED
           : Contact.Problem.INVITATION_USED;
     }
-    if (session.recovery.awaitsDecision()) {
+    if (session.recovery.awaitsDecision) {
       return Contact.Problem.RESTORE_UNCONFIRMED;
     }
     return channel.isUnansweredSince(clock.getConfirmedSeconds() - UNANSWERED_SECONDS)

@@ -144,7 +144,7 @@ final class Conversations {
                 drafts.readDraft(channel)));
       }
     }
-    return new Conversation.Listing(channels.getRevision(), complete, conversations);
+    return new Conversation.Listing(channels.revision, complete, conversations);
   }
 
   Conversation.Page listItems(
@@ -238,8 +238,8 @@ final class Conversations {
           .entries
           .select(
               entry ->
-                  entry.getExpirySeconds() > previousSeconds
-                      && entry.getExpirySeconds() <= listedWallSeconds
+                  entry.expirySeconds > previousSeconds
+                      && entry.expirySeconds <= listedWallSeconds
                       && !entry.hasAnyFlag(OutboxEntry.FINISHED))
           .forEach(entry -> channels.markChanged(entry.getConversation()));
     }

@@ -90,7 +90,7 @@ public final class GroupSender {
   OutboxEntry createResend(OutboxEntry original) {
     Channel channel = channels.get(original.channel.id);
     OutboxEntry entry =
-        createMessage(channel, (int) (original.getExpirySeconds() - original.getCreatedSeconds()));
+        createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
     if (original.getState(clock.getWallSeconds()) == SentMessage.State.CANCELLED) {
       return entry;
     }
@@ -135,7 +135,7 @@ public final class GroupSender {
       for (entry.setMessageId(ListSender.computeMessageId(entry, text));
           !outbox.isIdAvailable(entry.messageId);
           entry.setMessageId(ListSender.computeMessageId(entry, text))) {
-        entry.setLifetime(entry.getCreatedSeconds() - 1, entry.getExpirySeconds() - 1);
+        entry.setLifetime(entry.createdSeconds - 1, entry.expirySeconds - 1);
       }
     }
     outbox.save(entry, text);
@@ -263,7 +263,7 @@ public final class GroupSender {
   }
 
   private long selectOrderKey(Channel team) {
-    long latestKey = TeamOrder.getKeyAfter(identity.getRestoreSeconds());
+    long latestKey = TeamOrder.getKeyAfter(identity.restoreSeconds);
     for (InboxEntry entry : inbox.entries.select(candidate -> team.equals(candidate.group))) {
       latestKey = Math.max(latestKey, entry.orderKey);
     }

@@ -171,11 +171,11 @@ public final class ListSender {
     Packet packet =
         new Packet(entry.hasAnyFlag(OutboxEntry.NOTICE) ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
     packet.stream = entry.stream;
-    packet.isRepeat = entry.isRepeat();
+    packet.isRepeat = entry.repeat;
     packet.sequence = entry.sequence;
-    packet.createdSeconds = entry.getCreatedSeconds();
+    packet.createdSeconds = entry.createdSeconds;
     packet.sealedSeconds = packet.createdSeconds;
-    packet.expirySeconds = entry.getExpirySeconds();
+    packet.expirySeconds = entry.expirySeconds;
     packet.body = text;
     return packet;
   }

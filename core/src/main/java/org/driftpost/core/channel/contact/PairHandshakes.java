@@ -68,7 +68,7 @@ public final class PairHandshakes implements PacketHandler {
   /** Starts the channel over, with a handshake that is due now. The caller saves the channel. */
   void connect(Channel channel, byte[] staticKey, int zone) {
     // A message 1 from before this time may belong to the channel that this node has lost.
-    long staleSeconds = Math.max(channel.zones.peerSeconds, identity.getRestoreSeconds());
+    long staleSeconds = Math.max(channel.zones.peerSeconds, identity.restoreSeconds);
     devices.resetSession(channel);
     channel.zones.ignorePacketsBefore(staleSeconds);
     channel.zones.startWithZones(zones.getOwnZones());
@@ -174,8 +174,7 @@ public final class PairHandshakes implements PacketHandler {
 
   private Invitation createInvitation(byte[] staticKey, int zone, byte[] initiatorKey) {
     byte[] secret =
-        Kdf.derive(
-            X25519.agree(identity.getPrivateKey(), staticKey), "driftpost pair", initiatorKey);
+        Kdf.derive(X25519.agree(identity.privateKey, staticKey), "driftpost pair", initiatorKey);
     return new Invitation(staticKey, secret, zone, Invitation.PERMANENT, 0);
   }
 }

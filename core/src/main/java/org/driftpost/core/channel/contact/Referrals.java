@@ -185,7 +185,7 @@ public final class Referrals {
   private boolean isValid(Invitation invitation, String name) {
     return ContactNames.isValid(name)
         && invitation.zone() != Zones.NONE
-        && invitation.hasValidKey()
+        && Invitation.isValidKey(invitation.staticKey())
         && !Arrays.equals(identity.getPublicKey(), invitation.staticKey());
   }
 

@@ -130,7 +130,7 @@ public final class StoredMessenger implements Messenger {
 
   @Override
   public long getRestoreSeconds() {
-    return identity.getRestoreSeconds();
+    return identity.restoreSeconds;
   }
 
   @Override
@@ -443,7 +443,7 @@ public final class StoredMessenger implements Messenger {
 
   @Override
   public int getRetentionDays() {
-    return identity.getRetentionDays();
+    return identity.retentionDays;
   }
 
   @Override

@@ -206,7 +206,7 @@ public final class TeamRosters {
   /** An entry that the creator does not know predates its restore, whatever the clocks said. */
   private boolean isUndoneByLostEntry(RosterEntry previous, RosterEntry entry) {
     return previous.kind() == RosterEntry.Kind.REMOVED
-        && Group.getVersionSeconds(previous.version()) >= identity.getRestoreSeconds()
+        && Group.getVersionSeconds(previous.version()) >= identity.restoreSeconds
         && !entry.isEnded()
         && entry.namedVersion() != previous.version();
   }
@@ -301,7 +301,7 @@ public final class TeamRosters {
   private byte[] deriveLeaveToken(Group team, byte[] otherKey, long version) {
     return Arrays.copyOf(
         Kdf.derive(
-            X25519.agree(identity.getPrivateKey(), otherKey),
+            X25519.agree(identity.privateKey, otherKey),
             "driftpost team leave",
             Pack.longToBigEndian(new long[] {team.id, version})),
         RosterEntry.LEAVE_TOKEN_BYTES);
@@ -309,7 +309,6 @@ public final class TeamRosters {
 
   /** Every backup of the creator has it, also one from before the team. */
   private byte[] derivePrivateKey(int tag) {
-    return Kdf.derive(
-        identity.getPrivateKey(), "driftpost team signature", Pack.intToBigEndian(tag));
+    return Kdf.derive(identity.privateKey, "driftpost team signature", Pack.intToBigEndian(tag));
   }
 }

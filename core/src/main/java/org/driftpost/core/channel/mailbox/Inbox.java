@@ -62,7 +62,7 @@ public final class Inbox {
       index(entry);
       if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
         entry.channel.pendingReceipts.add(entry);
-      } else if (entry.getExpirySeconds() > clock.getNowSeconds()) {
+      } else if (entry.expirySeconds > clock.getNowSeconds()) {
         Receipts.addSent(entry);
       }
     }
@@ -136,7 +136,8 @@ public final class Inbox {
         iterator.hasNext() && messages.size() < maxCount; ) {
       InboxEntry entry = iterator.next();
       if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)
-          && entry.getDeadlineSeconds() > clock.getNowSeconds()) {
+          && InboxEntry.getDeadlineSeconds(entry.createdSeconds, entry.expirySeconds)
+              > clock.getNowSeconds()) {
         messages.add(entry.readMessage(store));
         iterator.remove();
         markHandedOut(entry);
@@ -166,7 +167,7 @@ public final class Inbox {
     List<InboxEntry> selected = selectMessages(filter);
     for (InboxEntry entry : selected) {
       store.commitIfStagingIsFull();
-      delete(entry, isOfTeam(entry));
+      delete(entry, entry.getConversation().isTeam());
     }
     return !selected.isEmpty();
   }
@@ -245,7 +246,7 @@ public final class Inbox {
   }
 
   private boolean isTooEarly(InboxEntry entry) {
-    return entry.getCreatedSeconds() > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
+    return entry.createdSeconds > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
   }
 
   private void retireExpired() {
@@ -256,21 +257,16 @@ public final class Inbox {
     }
   }
 
-  /**
-   * A team's entry also keeps a resend of a deleted message from being shown, so it stays longer.
-   */
+  /** A team's entry stays longer, because it also hides a resend of a deleted message. */
   private void removeExpiredHidden(long storedBeforeSeconds) {
     entries
         .select(
             entry ->
                 entry.hasAnyFlag(InboxEntry.HIDDEN)
                     && isExpired(entry)
-                    && (!isOfTeam(entry) || entry.getStoredSeconds() < storedBeforeSeconds))
+                    && (!entry.getConversation().isTeam()
+                        || entry.getStoredSeconds() < storedBeforeSeconds))
         .forEach(this::remove);
-  }
-
-  private static boolean isOfTeam(InboxEntry entry) {
-    return entry.getConversation().isTeam();
   }
 
   private void markHandedOut(InboxEntry entry) {
@@ -300,7 +296,7 @@ public final class Inbox {
     if (entry.hasAnyFlag(InboxEntry.RECEIPT_PENDING)) {
       entry.channel.pendingReceipts.remove(entry);
     }
-    identity.raiseDeduplicationFloor(entry.getExpirySeconds());
+    identity.raiseDeduplicationFloor(entry.expirySeconds);
   }
 
   private void countPinnedBytes(InboxEntry entry, int sign) {
@@ -314,6 +310,6 @@ public final class Inbox {
   }
 
   private boolean isExpired(InboxEntry entry) {
-    return entry.getExpirySeconds() <= clock.getConfirmedSeconds();
+    return entry.expirySeconds <= clock.getConfirmedSeconds();
   }
 }

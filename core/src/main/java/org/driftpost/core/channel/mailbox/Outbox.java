@@ -194,7 +194,7 @@ public final class Outbox {
    */
   public void startOverIfUnsent(OutboxEntry entry) {
     Transmission transmission = entry.getTransmission();
-    if ((!transmission.loaded || transmission.getEnvelopeCount() == 0)
+    if ((!transmission.loaded || transmission.addresses.isEmpty())
         && !entry.hasAnyFlag(OutboxEntry.LEFT)) {
       if (!entry.channel.session.sendsOn(transmission.sessionId)) {
         withdrawEnvelopes(entry);
@@ -314,7 +314,7 @@ public final class Outbox {
       if (entry.getStoredSeconds() < storedBeforeSeconds || !entry.isListed()) {
         remove(entry);
         identity.requestErasure();
-      } else if (entry.getExpirySeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS
+      } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS
           < clock.getConfirmedWallSeconds()) {
         dropTransmission(entry);
       }
@@ -358,7 +358,7 @@ public final class Outbox {
     return isPending(entry)
         || (entry.isListed()
             && entry.isRefused()
-            && entry.getExpirySeconds() > clock.getConfirmedWallSeconds());
+            && entry.expirySeconds > clock.getConfirmedWallSeconds());
   }
 
   public SentMessage readMessage(OutboxEntry entry) {
@@ -368,8 +368,8 @@ public final class Outbox {
         entry.messageId,
         entry.channel.name,
         entry.readText(store),
-        entry.getCreatedSeconds(),
-        entry.getExpirySeconds(),
+        entry.createdSeconds,
+        entry.expirySeconds,
         state,
         entry.getListNumber(),
         entry.channel.id,
@@ -391,7 +391,7 @@ public final class Outbox {
     if (!clock.isTrusted()) {
       return QueuedReason.CLOCK_UNTRUSTED;
     }
-    if (session.getState() == Session.State.INVITED
+    if (session.state == Session.State.INVITED
         || (entry.progress != null
             && entry.progress.copies.isEmpty()
             && entry.getAddresses().isEmpty())) {
@@ -407,7 +407,7 @@ public final class Outbox {
   /** Vaccinates the message's other envelopes if copies have left, and else only withdraws them. */
   private void markDelivered(OutboxEntry entry, long vaccinatedAddress) {
     boolean vaccinates =
-        entry.getExpirySeconds() > clock.getNowSeconds()
+        entry.expirySeconds > clock.getNowSeconds()
             && (vaccinatedAddress != 0 || entry.hasAnyFlag(OutboxEntry.SENT));
     for (Transmission.Address address : entry.getAddresses()) {
       if (address.computeValue() == vaccinatedAddress) {

@@ -46,7 +46,7 @@ public record HandshakeHandler(
         && chain.channel.zones.peer == Zones.UNKNOWN) {
       return Outcome.REFUSED;
     }
-    if (session.getState() == Session.State.STALE) {
+    if (session.state == Session.State.STALE) {
       handshaker.startRecovery(session);
     }
     boolean applied =
@@ -135,7 +135,7 @@ public record HandshakeHandler(
 
   /** Ends the first handshake, because someone else has used its invitation. */
   public void rejectInvitation(Session session) {
-    if (session.getState() == Session.State.INITIATED) {
+    if (session.state == Session.State.INITIATED) {
       handshaker.stopSession(session, Session.State.REJECTED, outbox);
       session.receiveChains.clear();
       session.channel.pendingMessages.forEach(entry -> outbox.finish(entry, OutboxEntry.REFUSED));
@@ -149,7 +149,7 @@ public record HandshakeHandler(
     boolean applied =
         (pending != null && pending.sessionId == chain.sessionId)
             ? completeHandshake(session, pending, packet)
-            : (session.getState() == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
+            : (session.state == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
     if (applied) {
       receipts.requestReply(chain.channel);
     }

@@ -38,13 +38,13 @@ public record Handshaker(
 
   /** Listens for the holder of {@code invitation}. */
   public void awaitInitiation(Session session, Invitation invitation) {
-    session.awaitInitiation(identity.getPrivateKey(), invitation);
+    session.awaitInitiation(identity.privateKey, invitation);
     channels.markRekeyed(session.channel);
   }
 
-  /** Starts the first handshake, with an invitation that {@link Invitation#hasValidKey}. */
+  /** Starts the first handshake, with an invitation whose key is valid. */
   public void acceptInvitation(Session session, Invitation invitation) {
-    session.acceptInvitation(identity.getPrivateKey(), invitation);
+    session.acceptInvitation(identity.privateKey, invitation);
     Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch());
     byte[] secrets =
         org.bouncycastle.util.Arrays.concatenate(
@@ -69,12 +69,8 @@ public record Handshaker(
   public void importSecret(Session session, byte[] secret, boolean initiator, int epoch) {
     long sessionId = HandshakeKeys.getSessionId(Kdf.derive(secret, "driftpost import session"));
     HandshakeKeys.setRootKey(session, secret, initiator);
-    enterFinalState(
-        session,
-        Session.State.ESTABLISHED,
-        sessionId,
-        HandshakeKeys.splitSecret(session, secret),
-        epoch);
+    byte[][] keys = HandshakeKeys.splitSecret(session, secret);
+    enterFinalState(session, Session.State.ESTABLISHED, sessionId, keys, epoch);
   }
 
   /** Follows a restore, which may have rolled every counter back. */
@@ -94,10 +90,8 @@ public record Handshaker(
     // The contact lacks the root key until the first handshake has reached it.
     session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
     Reset reset = queueReset(session, Reset.Type.REQUEST, privateKey, getFirstEpoch());
-    enterEarlyState(
-        session,
-        HandshakeKeys.getSessionId(reset.publicKey()),
-        HandshakeKeys.createOwnResetChain(session, privateKey, reset.firstEpoch()));
+    KeyChain keys = HandshakeKeys.createOwnResetChain(session, privateKey, reset.firstEpoch());
+    enterEarlyState(session, HandshakeKeys.getSessionId(reset.publicKey()), keys);
   }
 
   /**
@@ -120,12 +114,9 @@ public record Handshaker(
     session.handshakes.clear();
     session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
     queueReset(session, Reset.Type.ANSWER, pending.initiatorSecrets, ownEpoch);
-    enterFinalState(
-        session,
-        Session.State.ANSWERED,
-        sessionId,
-        HandshakeKeys.splitSecret(session, secret),
-        Math.min(ownEpoch, peer.firstEpoch()));
+    byte[][] keys = HandshakeKeys.splitSecret(session, secret);
+    int firstEpoch = Math.min(ownEpoch, peer.firstEpoch());
+    enterFinalState(session, Session.State.ANSWERED, sessionId, keys, firstEpoch);
     identity.requestErasure();
     return true;
   }

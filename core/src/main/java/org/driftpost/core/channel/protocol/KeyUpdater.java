@@ -39,7 +39,7 @@ public record KeyUpdater(
   /** Returns whether the next packet should carry a share, even at the cost of a larger class. */
   boolean isShareDue(Session session) {
     KeyUpdate update = session.keyUpdate;
-    return session.getState() == Session.State.ESTABLISHED
+    return session.state == Session.State.ESTABLISHED
         && clock.getNowSeconds()
             >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
   }
@@ -57,7 +57,7 @@ public record KeyUpdater(
   /** Handles an authentic packet on a final chain. */
   void handlePacket(ReceiveChain chain, Packet packet) {
     Session session = chain.channel.session;
-    if (session.getState() != Session.State.ESTABLISHED || chain.sessionId != session.id) {
+    if (session.state != Session.State.ESTABLISHED || chain.sessionId != session.id) {
       return;
     }
     if (chain.updateCount == session.updateCount + 1) {

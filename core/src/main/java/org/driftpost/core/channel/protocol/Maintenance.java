@@ -100,7 +100,7 @@ public final class Maintenance {
         channel.group.save(store, channel);
         channels.markRekeyed(channel);
       }
-      if (session.rootKey != null && session.getState() != Session.State.REJECTED) {
+      if (session.rootKey != null && session.state != Session.State.REJECTED) {
         recoverSession(session);
       }
 
@@ -147,7 +147,7 @@ public final class Maintenance {
   /** Stages the removal of the messages past the retention, and of what only labelled them. */
   public void removeOldMessages() {
     long limitSeconds =
-        clock.getConfirmedSeconds() - (long) identity.getRetentionDays() * Epochs.EPOCH_SECONDS;
+        clock.getConfirmedSeconds() - (long) identity.retentionDays * Epochs.EPOCH_SECONDS;
     inbox.removeOld(limitSeconds);
     outbox.removeOld(limitSeconds);
     forgetUnusedChannels();
@@ -188,7 +188,7 @@ public final class Maintenance {
       channels.save(channel);
       return true;
     }
-    if (session.getState() == Session.State.ESTABLISHED
+    if (session.state == Session.State.ESTABLISHED
         && (session.recoveryKeys.hasUpdated() || !session.recovery.ownId.equals(ResetId.NONE))
         && channel.isUnansweredSince(clock.getConfirmedSeconds() - MAX_UNANSWERED_SECONDS)) {
       recoverSession(session);

@@ -90,8 +90,7 @@ public record MessageComposer(
       entry.repeatMessage(original);
     }
     long messageId =
-        transmitter.submit(
-            entry, text, (int) (original.getExpirySeconds() - original.getCreatedSeconds()));
+        transmitter.submit(entry, text, (int) (original.expirySeconds - original.createdSeconds));
     // Making space may have removed the original.
     if (original.recordId >= 0) {
       outbox.finish(original, OutboxEntry.RESENT);
@@ -159,7 +158,7 @@ public record MessageComposer(
     if (channel.group != null) {
       throw createBlocked(channel, "it is a group");
     }
-    switch (channel.session.getState()) {
+    switch (channel.session.state) {
       case NONE -> throw createBlocked(channel, "accept its introduction first");
       case SUPERSEDED ->
           throw createBlocked(

@@ -104,7 +104,7 @@ public record MessageHandler(
     boolean leftAfterRestore = channel.session.isOwnInstance(packet.recipientInstance);
     return packet.expirySeconds <= identity.deduplicationFloorSeconds
         || (!leftAfterRestore
-            && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity.getRestoreSeconds());
+            && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity.restoreSeconds);
   }
 
   private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet) {

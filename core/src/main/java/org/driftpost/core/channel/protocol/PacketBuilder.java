@@ -26,7 +26,7 @@ public record PacketBuilder(
     packet.senderZones = zones.getOwnZones();
     packet.recipientZonesDigest = Zones.getDigest(channel.zones.peer);
     packet.replyRequested =
-        channel.zones.isUpdatePending() || channel.session.getState() == Session.State.ANSWERED;
+        channel.zones.isUpdatePending() || channel.session.state == Session.State.ANSWERED;
     return packet;
   }
 
@@ -46,16 +46,16 @@ public record PacketBuilder(
             message.hasAnyFlag(OutboxEntry.NOTICE) ? Packet.Kind.NOTICE : Packet.Kind.MESSAGE);
     packet.body = text;
     packet.messageId = entry.messageId;
-    packet.createdSeconds = entry.getCreatedSeconds();
-    packet.expirySeconds = entry.getExpirySeconds();
+    packet.createdSeconds = entry.createdSeconds;
+    packet.expirySeconds = entry.expirySeconds;
     if (!message.channel.isTeam()) {
       packet.stream = message.stream;
-      packet.isRepeat = message.isRepeat();
+      packet.isRepeat = message.repeat;
       packet.sequence = message.channel.sendOrder.getWireSequence(message.stream, message.sequence);
     }
     // Before a handshake completes, the two sides may have different root keys.
     packet.hasExplicitId =
-        session.getState() == Session.State.INITIATED
+        session.state == Session.State.INITIATED
             || packet.messageId
                 != HandshakeKeys.deriveMessageId(
                     session, true, packet.stream, packet.sequence, packet.createdSeconds);

@@ -73,12 +73,9 @@ public final class Receiver {
   /** Returns whether the envelope was authentic, new and handled. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
     AddressTable.Match match = addresses.find(Envelope.getAddress(buffer, offset));
-    return match != null
-        && Envelope.isCurrentVersion(buffer[offset])
-        && acceptMatch(match, buffer, offset);
-  }
-
-  private boolean acceptMatch(AddressTable.Match match, byte[] buffer, int offset) {
+    if (match == null || !Envelope.isCurrentVersion(buffer[offset])) {
+      return false;
+    }
     ReceiveWindow window = match.window();
     int bodyOffset = offset + Envelope.HEADER_BYTES;
     int endOffset = offset + Envelope.getLength(buffer[offset]);
@@ -168,7 +165,7 @@ public final class Receiver {
   private void applyOptions(ReceiveChain chain, Packet packet) {
     Session session = chain.channel.session;
     if (chain.kind == ReceiveChain.Kind.FINAL) {
-      if (session.getState() == Session.State.ANSWERED && session.id == chain.sessionId) {
+      if (session.state == Session.State.ANSWERED && session.id == chain.sessionId) {
         session.confirmAnswer();
         session.recovery.confirmGeneration(clock.getConfirmedSeconds());
       }

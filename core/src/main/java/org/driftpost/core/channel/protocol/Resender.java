@@ -43,7 +43,7 @@ public record Resender(
               && !Zones.coversAll(transmission.zones, channel.zones.peer);
       boolean overdue = !hasOtherKeys && !moved && getOverdueSeconds(entry, channel) <= nowSeconds;
       if (hasOtherKeys || moved || overdue) {
-        boolean sealedBefore = transmission.getEnvelopeCount() > 0;
+        boolean sealedBefore = !transmission.addresses.isEmpty();
         transmission.addTimeouts(overdue ? 1 : 0);
         if (!transmitter.sendMessage(
             entry, entry.readText(store), moved ? transmission.zones : Zones.UNKNOWN)) {
@@ -74,6 +74,6 @@ public record Resender(
             + (timeouts.getReceiptTimeoutSeconds(recipient) << transmission.timeoutCount);
     long arrivalSeconds =
         Math.max(dueSeconds, clock.getNowSeconds()) + timeouts.getDelaySeconds(recipient);
-    return arrivalSeconds < entry.getExpirySeconds() ? dueSeconds : Epochs.NEVER;
+    return arrivalSeconds < entry.expirySeconds ? dueSeconds : Epochs.NEVER;
   }
 }

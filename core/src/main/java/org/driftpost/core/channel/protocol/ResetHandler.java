@@ -106,7 +106,7 @@ public record ResetHandler(
   private void acceptReset(Session session, Reset reset, int keyIndex) {
     Channel channel = session.channel;
     Recovery recovery = session.recovery;
-    if (session.getState() == Session.State.ANSWERED
+    if (session.state == Session.State.ANSWERED
         && reset.id().generation() > recovery.peerId.generation()) {
       // If two devices could complete one share, the replaced one would never hear of the other.
       handshaker.startRecovery(session);

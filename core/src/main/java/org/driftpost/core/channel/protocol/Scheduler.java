@@ -105,7 +105,7 @@ public final class Scheduler {
     long retrySeconds = clock.getNowSeconds() + RETRY_SECONDS;
     if (isDue(getDueSeconds(channel))
         || zoneUpdater.isOutdated(channel, ownZones)
-        || channel.session.getState() == Session.State.STALE) {
+        || channel.session.state == Session.State.STALE) {
       store.commitIfStagingIsFull();
       if (!store.reserveSpace(0)) {
         // Direct delivery needs no new envelope, so it must not wait for the retry.
@@ -147,7 +147,7 @@ public final class Scheduler {
   private boolean repeatHandshakes(Session session) {
     PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
     boolean changed = false;
-    if (session.getState() == Session.State.STALE
+    if (session.state == Session.State.STALE
         || (reply != null && reply.sendCount >= MAX_REPLY_COUNT && isDue(reply.dueSeconds))) {
       handshaker.startRecovery(session);
       changed = true;

@@ -128,16 +128,6 @@ public record Transmitter(
     return sendEmptyPackets(channel, zones.getDestinations(channel), true, Priority.CONTROL);
   }
 
-  /** As {@link #sendReceipt}, at a message's priority: every later message depends on it. */
-  boolean sendNewHome(Channel channel) {
-    return sendEmptyPackets(channel, zones.getDestinations(channel), true, Priority.ORDINARY);
-  }
-
-  /** Sends only this node's zones, because the contact is in at most one of {@code candidates}. */
-  void sendSearch(Channel channel, int[] candidates) {
-    sendEmptyPackets(channel, candidates, false, Priority.CONTROL);
-  }
-
   /** Wraps a Noise message or a reset at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
     return sendHandshakePackets(
@@ -182,7 +172,8 @@ public record Transmitter(
     return true;
   }
 
-  private boolean sendEmptyPackets(
+  /** Sends packets without a message. Without options, they state only this node's zones. */
+  boolean sendEmptyPackets(
       Channel channel, int[] destinations, boolean withOptions, Priority priority) {
     SendChain chain = channel.session.sendChain;
     if (chain == null || !canSend(chain, destinations)) {

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.protocol;
 
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.mailbox.Timeouts;
+import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.ZoneResolver;
@@ -48,8 +49,8 @@ public record ZoneUpdater(
       state.startUpdate(timeouts.drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR));
       if (hasMoved(channel, ownZones)) {
         // If both sides have moved, each one's updates go to a zone that the other has left.
-        transmitter.sendSearch(
-            channel, zones.findNearby(Zones.getHome(state.peer), SEARCH_ZONE_COUNT));
+        int[] candidates = zones.findNearby(Zones.getHome(state.peer), SEARCH_ZONE_COUNT);
+        transmitter.sendEmptyPackets(channel, candidates, false, Priority.CONTROL);
       }
     }
     state.announceZones(ownZones, Epochs.getEpoch(clock.getNowSeconds()));
@@ -64,8 +65,10 @@ public record ZoneUpdater(
       return true;
     }
     boolean onTrip = Zones.getTrip(state.announced) != Zones.NONE;
+    // Every later message depends on a new home.
+    Priority priority = onTrip ? Priority.CONTROL : Priority.ORDINARY;
     if (!justSent
-        && !(onTrip ? transmitter.sendReceipt(channel) : transmitter.sendNewHome(channel))) {
+        && !transmitter.sendEmptyPackets(channel, zones.getDestinations(channel), true, priority)) {
       return false;
     }
     state.countUpdate(

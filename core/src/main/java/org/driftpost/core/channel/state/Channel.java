@@ -70,7 +70,7 @@ public final class Channel {
   /** Whether the record has an earlier version, which the next maintenance replaces. */
   boolean needsMigration;
 
-  /** The {@link Channels#getRevision} of the latest change that the owner can see. */
+  /** The {@link Channels#revision} of the latest change that the owner can see. */
   public long revision;
 
   /** Outbox entries that await a receipt, oldest first. Finished ones are removed lazily. */

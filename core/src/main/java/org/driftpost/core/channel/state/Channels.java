@@ -49,7 +49,7 @@ public final class Channels {
   public long nextDueSeconds;
 
   /** Starts at random, so that a revision from before a restart is recognized as unknown. */
-  private long revision;
+  public long revision;
 
   /** The changes before this revision cannot be listed. */
   private long oldestRevision;
@@ -297,10 +297,6 @@ public final class Channels {
   public void markChanged(Channel channel) {
     channel.revision = ++revision;
     listener.onMessengerChanged();
-  }
-
-  public long getRevision() {
-    return revision;
   }
 
   public boolean canListChangesSince(long earlierRevision) {

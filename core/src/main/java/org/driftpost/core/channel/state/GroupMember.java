@@ -100,7 +100,7 @@ public final class GroupMember {
       return false;
     }
     int previousMark = sessionMark;
-    sessionMark = (Arrays.hashCode(session.rootKey) + session.recovery.getPeerInstance()) * 2 + 1;
+    sessionMark = (Arrays.hashCode(session.rootKey) + session.recovery.peerInstance) * 2 + 1;
     return previousMark != 0 && previousMark != sessionMark;
   }
 

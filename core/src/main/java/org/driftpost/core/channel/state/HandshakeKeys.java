@@ -90,18 +90,14 @@ public final class HandshakeKeys {
 
   /** Returns the chain on which this node sends until its reset is answered. */
   public static KeyChain createOwnResetChain(Session session, byte[] privateKey, int firstEpoch) {
-    return createResetChain(
-        session.recoveryKeys.getCurrentKey(session.getRootKey()),
-        agreeWithPeer(session, privateKey),
-        firstEpoch);
+    byte[] recoveryKey = session.recoveryKeys.getCurrentKey(session.getRootKey());
+    return createResetChain(recoveryKey, agreeWithPeer(session, privateKey), firstEpoch);
   }
 
   /** Returns the early chain of the contact's {@code reset}. */
   public static KeyChain createPeerResetChain(Session session, byte[] recoveryKey, Reset reset) {
-    return createResetChain(
-        recoveryKey,
-        X25519.agree(StaticKeys.getPrivateKey(session), reset.publicKey()),
-        reset.firstEpoch());
+    byte[] agreed = X25519.agree(StaticKeys.getPrivateKey(session), reset.publicKey());
+    return createResetChain(recoveryKey, agreed, reset.firstEpoch());
   }
 
   /** Returns a triple Diffie-Hellman secret, which both static keys authenticate. */

@@ -23,19 +23,19 @@ public final class Identity {
 
   private final ChannelStore store;
   private int recordId = -1;
-  private byte[] privateKey = new byte[0];
+  public byte[] privateKey = new byte[0];
   private byte @Nullable [] publicKey;
 
   /** A message that expires at or before this time may have left the deduplication record. */
   public long deduplicationFloorSeconds;
 
   /** When the latest restore took effect, or 0. */
-  private long restoreSeconds;
+  public long restoreSeconds;
 
   /** The highest number of an inbox or outbox entry so far. */
   private long lastListNumber;
 
-  private int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
+  public int retentionDays = Messenger.DEFAULT_RETENTION_DAYS;
 
   /** When the latest urgent messages were written, unsigned; 0 for none. */
   private int[] urgentSeconds = new int[Messenger.MAX_URGENT_PER_DAY];
@@ -64,10 +64,6 @@ public final class Identity {
     }
     restorePending = !create;
     saveBody();
-  }
-
-  public byte[] getPrivateKey() {
-    return privateKey;
   }
 
   public byte[] getPublicKey() {
@@ -107,10 +103,6 @@ public final class Identity {
     store.records.setState(recordId, encodeState());
   }
 
-  public long getRestoreSeconds() {
-    return restoreSeconds;
-  }
-
   /** Skips every list number that the state before the restore can have used. */
   public void startRestore(long nowSeconds) {
     restoreSeconds = nowSeconds;
@@ -148,10 +140,6 @@ public final class Identity {
     if (listNumber == lastListNumber) {
       saveBodyIfPossible();
     }
-  }
-
-  public int getRetentionDays() {
-    return retentionDays;
   }
 
   public void setRetentionDays(int days) {

@@ -57,10 +57,6 @@ public final class InboxEntry extends MessageEntry {
     return expirySeconds - Math.min(MAX_EXPIRY_MARGIN_SECONDS, marginSeconds);
   }
 
-  public long getDeadlineSeconds() {
-    return getDeadlineSeconds(getCreatedSeconds(), getExpirySeconds());
-  }
-
   @Override
   public boolean isListed() {
     return recordId >= 0 && !hasAnyFlag(HIDDEN | HELD);
@@ -124,9 +120,9 @@ public final class InboxEntry extends MessageEntry {
         messageId,
         conversation.name,
         readText(store),
-        getCreatedSeconds(),
+        createdSeconds,
         getStoredSeconds(),
-        getExpirySeconds(),
+        expirySeconds,
         getListNumber(),
         conversation.id,
         orderKey,

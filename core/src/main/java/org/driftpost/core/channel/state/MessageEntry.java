@@ -57,14 +57,6 @@ public abstract class MessageEntry {
     store.records.setState(recordId, state);
   }
 
-  public final long getCreatedSeconds() {
-    return createdSeconds;
-  }
-
-  public final long getExpirySeconds() {
-    return expirySeconds;
-  }
-
   public final void setLifetime(long newCreatedSeconds, long newExpirySeconds) {
     createdSeconds = newCreatedSeconds;
     expirySeconds = newExpirySeconds;

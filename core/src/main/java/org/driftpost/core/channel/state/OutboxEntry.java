@@ -75,11 +75,6 @@ public final class OutboxEntry extends MessageEntry {
     this.urgent = urgent;
   }
 
-  /** Returns whether the message has the position of an earlier one that it repeats. */
-  public boolean isRepeat() {
-    return repeat;
-  }
-
   /** Takes the position of {@code original}, by which the recipient detects a duplicate. */
   public void repeatMessage(OutboxEntry original) {
     copyPosition(original);
@@ -96,7 +91,7 @@ public final class OutboxEntry extends MessageEntry {
     OutboxEntry copy = createNotice(member);
     copy.parent = this;
     copy.messageId = messageId;
-    copy.setLifetime(getCreatedSeconds(), getExpirySeconds());
+    copy.setLifetime(createdSeconds, expirySeconds);
     copy.getTransmission().groupLink = new Transmission.GroupLink(messageId, true, 0);
     return copy;
   }
@@ -112,7 +107,7 @@ public final class OutboxEntry extends MessageEntry {
   }
 
   public boolean isPending(long nowSeconds) {
-    return transmission != null && getExpirySeconds() > nowSeconds;
+    return transmission != null && expirySeconds > nowSeconds;
   }
 
   /** Call it only for a pending entry. */
@@ -132,7 +127,7 @@ public final class OutboxEntry extends MessageEntry {
 
   @Override
   public long getStoredSeconds() {
-    return getCreatedSeconds();
+    return createdSeconds;
   }
 
   /** Returns whether a recipient refused the message, and it has not been sent again. */
@@ -147,7 +142,7 @@ public final class OutboxEntry extends MessageEntry {
           ? SentMessage.State.DELIVERED
           : hasAnyFlag(REFUSED) ? SentMessage.State.REFUSED : SentMessage.State.CANCELLED;
     }
-    if (getExpirySeconds() <= wallSeconds) {
+    if (expirySeconds <= wallSeconds) {
       return SentMessage.State.UNCONFIRMED;
     }
     return hasAnyFlag(LEFT) ? SentMessage.State.SENT : SentMessage.State.QUEUED;
@@ -156,7 +151,7 @@ public final class OutboxEntry extends MessageEntry {
   /** The name serves only if the channel's record is lost. */
   public void encode(ByteBuffer output, byte[] text) {
     output.put((byte) VERSION).putLong(channel.id).putLong(messageId).putLong(idempotencyHash);
-    output.putInt((int) getExpirySeconds()).putInt((int) getCreatedSeconds());
+    output.putInt((int) expirySeconds).putInt((int) createdSeconds);
     Fields.putString(output, channel.name);
     Fields.putVariable(output, text);
     Fields.putVarints(output, stream, sequence, progress == null ? 0 : 1);

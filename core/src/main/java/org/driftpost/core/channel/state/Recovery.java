@@ -45,16 +45,7 @@ public final class Recovery {
   private byte[] unverifiedReset = NO_RESET;
 
   public int unverifiedZones;
-  private boolean awaitsDecision;
-
-  public int getPeerInstance() {
-    return peerInstance;
-  }
-
-  /** Returns when this node last learned of a restore of the contact, or 0. */
-  public long getPeerRestoreNoticeSeconds() {
-    return peerRestoreNoticeSeconds;
-  }
+  public boolean awaitsDecision;
 
   public void markOriginal() {
     original = true;
@@ -120,10 +111,6 @@ public final class Recovery {
     peerRestoreSeconds = Generations.getSeconds(id.generation());
     peerRestoreNoticeSeconds = nowSeconds;
     return true;
-  }
-
-  public boolean awaitsDecision() {
-    return awaitsDecision;
   }
 
   public void requestDecision(byte[] reset, int senderZones) {

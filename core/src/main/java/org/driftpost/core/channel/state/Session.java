@@ -61,7 +61,7 @@ public final class Session {
   private static final int HAS_USED_INVITATION = 2;
 
   public final Channel channel;
-  State state = State.NONE;
+  public State state = State.NONE;
 
   /** This node's static private key; null on an imported channel, which derives its own. */
   public byte @Nullable [] staticPrivateKey;
@@ -107,10 +107,6 @@ public final class Session {
 
   Session(Channel channel) {
     this.channel = channel;
-  }
-
-  public State getState() {
-    return state;
   }
 
   /** Returns whether the session has ended until the owner acts. */
@@ -288,7 +284,7 @@ public final class Session {
    * generation. Without a restore, that is the start of the session.
    */
   public int getPeerInstance() {
-    return recovery.getPeerInstance() != 0 ? recovery.getPeerInstance() : getFirstInstance();
+    return recovery.peerInstance != 0 ? recovery.peerInstance : getFirstInstance();
   }
 
   /**

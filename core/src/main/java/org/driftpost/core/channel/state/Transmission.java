@@ -52,10 +52,6 @@ public final class Transmission {
   /** Whether it comes from the disk, whose flag for a copy that has left may lag. Not stored. */
   public boolean loaded;
 
-  public int getEnvelopeCount() {
-    return addresses.size();
-  }
-
   /** Returns a transmission without envelopes, which still knows whether it comes from the disk. */
   public Transmission restart() {
     Transmission next = new Transmission();

@@ -55,10 +55,6 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
     }
   }
 
-  public boolean hasValidKey() {
-    return isValidKey(staticKey);
-  }
-
   public void encode(ByteBuffer output) {
     output.put((byte) VERSION).put(staticKey).put(secret);
     output.putShort((short) zone).putShort((short) firstEpoch).putInt(networkId);
