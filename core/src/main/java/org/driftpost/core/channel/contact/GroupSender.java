@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
@@ -153,8 +152,7 @@ public final class GroupSender {
       new ArrayList<>(progress.copies.values()).forEach(outbox::remove);
       return;
     }
-    if (group.announceOnly
-        && (entry.getTransmission().sessionId == 0 || coversCutOffDevice(entry))) {
+    if (group.announceOnly && entry.getTransmission().sessionId == 0) {
       lists.seal(entry);
     }
     boolean changed = progress.awaitsRoster && addLearnedRecipients(entry);
@@ -218,15 +216,6 @@ public final class GroupSender {
       }
       transmitter.enqueue(copy, text);
     }
-  }
-
-  /** A device that is cut off must get no message that has not left. */
-  private boolean coversCutOffDevice(OutboxEntry entry) {
-    List<GroupMember> members = entry.channel.getGroup().members;
-    return !entry.hasAnyFlag(OutboxEntry.LEFT)
-        && Arrays.stream(entry.getProgress().listOutstanding())
-            .filter(entry.getProgress()::isCovered)
-            .anyMatch(index -> notices.findRecipient(entry.channel, members.get(index)) == null);
   }
 
   /**

@@ -90,7 +90,7 @@ public final class ListOwner {
         uncover(channel, member);
         repeatNotices(list, member);
       }
-      if (list.takeQuestion(member)) {
+      if (list.takeQuestion(member, GroupNotices.INVITATION, clock.getNowSeconds())) {
         // A notice without a key is answered with a status.
         notices.repeat(list, member, GroupNotices.INVITATION);
       }
@@ -227,9 +227,17 @@ public final class ListOwner {
     }
   }
 
+  /** Each message that has not left is sealed again, so that the old key does not open it. */
   private void dropKey(Channel channel) {
     Group list = channel.getGroup();
     list.sendChain = null;
+    for (OutboxEntry entry : channel.pendingMessages) {
+      if (outbox.isPending(entry)
+          && !entry.hasAnyFlag(OutboxEntry.LEFT)
+          && entry.getTransmission().getEnvelopeCount() > 0) {
+        outbox.forgetEnvelopes(entry);
+      }
+    }
     for (GroupMember member : list.members) {
       Channel contact = channels.find(member.contactId);
       if (contact != null && member.isDue(list.getKeyItem())) {

@@ -69,7 +69,7 @@ public final class TeamSync {
           && team.isActive()) {
         notices.repeat(team, member, GroupNotices.HEADER);
       }
-      if (team.takeQuestion(member)) {
+      if (team.takeQuestion(member, GroupNotices.INVENTORY, clock.getNowSeconds())) {
         notices.repeat(team, member, GroupNotices.INVENTORY);
       }
     }

@@ -11,6 +11,7 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.crypto.Sha256;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +171,7 @@ public final class Group {
     catchUpSeconds = announceOnly && !isOwned() ? 0 : nowSeconds;
     for (GroupMember member : members) {
       member.answered = false;
-      member.asked = false;
+      member.askedSeconds = 0;
     }
   }
 
@@ -179,11 +180,21 @@ public final class Group {
     return catchUpSeconds != 0;
   }
 
-  /** Returns true once for each member that a restored node must ask what it has missed. */
-  public boolean takeQuestion(GroupMember member) {
+  /**
+   * Returns whether a restored node must now send {@code item} to ask the member what it has
+   * missed. It asks again after a receipt without an answer, which the member's own restore may
+   * have lost.
+   */
+  public boolean takeQuestion(GroupMember member, int item, long nowSeconds) {
     boolean due =
-        isCatchingUp() && isActive() && member.isPeer() && !member.answered && !member.asked;
-    member.asked |= due;
+        isCatchingUp()
+            && isActive()
+            && member.isPeer()
+            && !member.answered
+            && (member.askedSeconds == 0
+                || (!member.isDue(item)
+                    && Math.abs(nowSeconds - member.askedSeconds) >= Durations.HOUR_SECONDS));
+    member.askedSeconds = due ? nowSeconds : member.askedSeconds;
     return due;
   }
 

@@ -41,8 +41,8 @@ public final class GroupMember {
   /** Whether it has told this node what it knows, since this node's latest restore. */
   public boolean answered;
 
-  /** Whether this node has asked it for that. Not stored. */
-  boolean asked;
+  /** When this node last asked it for that, or 0. Not stored. */
+  long askedSeconds;
 
   private @Nullable RosterEntry entry;
   private long entryHash;
