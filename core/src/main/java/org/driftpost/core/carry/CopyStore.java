@@ -165,16 +165,16 @@ public final class CopyStore {
     }
   }
 
-  /** Stages that another device has the authored envelope; returns whether that is news. */
+  /** Stages that another device has the authored envelope; returns whether it was unsent. */
   public boolean markSent(long address) {
     CopyIndex index = getCopies(Label.PRIVATE);
     int slot = index.find(address);
-    boolean news = slot != CopyIndex.ABSENT && isUnsent(index, slot);
-    if (news) {
+    boolean changed = slot != CopyIndex.ABSENT && isUnsent(index, slot);
+    if (changed) {
       counted.markSent(index.getLocation(slot));
       index.setFlag(slot, CopyIndex.UNSENT, false);
     }
-    return news;
+    return changed;
   }
 
   /** Returns the addresses of the counted copies that {@code filter} accepts, oldest first. */

@@ -2,7 +2,7 @@ package org.driftpost.core.encounter;
 
 import org.driftpost.core.carry.CopyIndex;
 
-/** What the node does with the items that its encounters bring, and with news of its own. */
+/** What the node does with the items that its encounters bring. */
 public interface CopyReceiver {
   /** Stages the delivery of the envelope if it is for this node. */
   void deliverIfOwn(byte[] buffer, int offset);

@@ -17,7 +17,7 @@ public interface EncounterHost {
   /** Applies what time has made due. New own envelopes are durable before they can leave. */
   void runDueTasks();
 
-  /** Returns whether the stay in which the open encounters began has lapsed for want of a fix. */
+  /** Returns whether the stay in which the open encounters began has lapsed without a fix. */
   boolean hasStayLapsed();
 
   /** Returns whether a storage error has ended the encounters. */

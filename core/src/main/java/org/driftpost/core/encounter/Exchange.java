@@ -125,7 +125,7 @@ final class Exchange implements Link.Handler {
       } else {
         int changeCount = receiver.getChangeCount();
         dispatchRecord(kind, body);
-        // What this peer has brought is news to the node's other encounters, but not to this one.
+        // What this peer has brought is a change for the node's other encounters, not for this one.
         seenChangeCount += kind == RecordKind.DIRECT ? 0 : receiver.getChangeCount() - changeCount;
       }
     } catch (BufferUnderflowException e) {

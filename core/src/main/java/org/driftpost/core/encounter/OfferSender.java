@@ -19,17 +19,13 @@ import org.driftpost.core.policy.OfferQueue;
 import org.driftpost.core.policy.Selection;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The giver's side of a round: offers copies, and sends those that are wanted. Both directions
- * share the link, so each side states the level of its next copy, and the less valuable one waits.
- */
+/** The giver's side of a round: offers copies, and sends those that are wanted. */
 final class OfferSender {
   /** The next offer goes out while the wanted copies last this long, to keep the link busy. */
   private static final float PIPELINE_SECONDS = 1;
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  private static final int YIELD_LEVELS = 1;
 
   private final CopyStore copies;
   private final CopyReceiver receiver;
@@ -48,8 +44,6 @@ final class OfferSender {
   private boolean padding;
   private int nextOfferCount;
   private long remainingBytes;
-  private int statedLevel = OfferQueue.LEVEL_COUNT;
-  private int peerLevel = OfferQueue.LEVEL_COUNT;
 
   OfferSender(
       CopyStore copies,
@@ -73,15 +67,15 @@ final class OfferSender {
   }
 
   boolean isComplete() {
-    return openPositions == null && getLevel() == OfferQueue.LEVEL_COUNT && !needsOffer();
+    return openPositions == null && !hasWantedCopy() && !needsOffer();
   }
 
   private boolean needsOffer() {
     return padding || (remainingBytes > 0 && queue.needsOffer(pipelineCount));
   }
 
-  private int getLevel() {
-    return remainingBytes > 0 ? queue.getWantedLevel() : OfferQueue.LEVEL_COUNT;
+  private boolean hasWantedCopy() {
+ return remainingBytes > 0 && queue.peekWanted() != OfferQueue.NONE;
   }
 
   byte @Nullable [] pollOffer() {
@@ -141,31 +135,19 @@ final class OfferSender {
     }
   }
 
-  void handlePriority(int level) {
-    peerLevel = level;
-  }
 
-  /** Returns this side's new level, or else the next record of handoffs or of cache copies. */
+  /** Returns the next record of handoffs or of cache copies. */
   byte @Nullable [] pollCopies() {
-    if (statedLevel != getLevel()) {
-      statedLevel = getLevel();
-      return new byte[] {RecordKind.PRIORITY, (byte) statedLevel};
-    }
     boolean progressing = true;
     while (progressing && !cached.isFull() && !counted.isFull()) {
-      int level = getLevel();
-      progressing =
-          level < OfferQueue.LEVEL_COUNT
-              && level < peerLevel + YIELD_LEVELS
-              && addCopy(queue.peekWanted());
+      progressing = hasWantedCopy() && addCopy(queue.peekWanted());
     }
     byte[] batch = counted.poll();
     if (batch != null) {
       giver.handleBatchSent();
       return batch;
     }
-    byte[] record = cached.poll();
-    return record != null || statedLevel == getLevel() ? record : pollCopies();
+    return cached.poll();
   }
 
   /** Returns false if the copy must wait for an open handoff to end. */

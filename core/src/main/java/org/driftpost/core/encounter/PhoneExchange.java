@@ -48,7 +48,6 @@ final class PhoneExchange implements Round {
     switch (kind) {
       case RecordKind.OFFER -> handleOffer(Offer.decode(body));
       case RecordKind.OFFER_ANSWER -> offers.handleAnswer(body);
-      case RecordKind.PRIORITY -> offers.handlePriority(body.get());
       case RecordKind.COPIES -> handleCopies(Batch.decodeCopies(body));
       case RecordKind.BATCH -> handoffs.handleBatch(Batch.decodeHandoffs(body), forwarding);
       case RecordKind.VACCINES -> handleVaccines(body);

@@ -18,7 +18,7 @@ public final class OfferQueue {
   public static final int NONE = -1;
 
   /** Level 0 is for flooded copies. Each further level halves the value. */
-  public static final int LEVEL_COUNT = 32;
+  private static final int LEVEL_COUNT = 32;
 
   private static final int LEVEL_SHIFT = 8;
 
@@ -155,11 +155,6 @@ public final class OfferQueue {
     }
   }
 
-  /** Returns the level of {@link #peekWanted}, or {@link #LEVEL_COUNT} if there is none. */
-  public int getWantedLevel() {
-    int position = peekWanted();
-    return position == NONE ? LEVEL_COUNT : findStratum(position) / CLASS_COUNT;
-  }
 
   private int getFirstStratum() {
     boolean flooding = floodBytes < Math.max(floodAllowanceBytes, ordinaryBytes / FLOOD_DIVISOR);

@@ -1,5 +1,7 @@
 package org.driftpost.core.encounter;
 
+import java.util.Random;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -41,32 +43,26 @@ class PhoneRoundTest {
     assertThat(first.node.getCounters().get(Counter.OFFER_BYTES)).isLessThan(40_000L / 4);
   }
 
+  /**
+   * At this weight an offer pays while the peer lacks over 1 copy in 60, so about 30 held entries in
+   * a row end a stratum. That is rare if the peer lacks 1 in 5, and usual at 1 in 500.
+   */
   @Test
-  void peerGetsTheTwentiethThatItLacksOfALargeStore() {
-    List<byte[]> common = createEnvelopes(57_000);
-    List<byte[]> lacked = createEnvelopes(3000);
-    for (int i = 0; i < 100; i++) {
-      store(first, common.subList(570 * i, 570 * (i + 1)), 0.02f);
-      store(first, lacked.subList(30 * i, 30 * (i + 1)), 0.02f);
-    }
-    store(second, common, 0.02f);
+  void peerGetsTheFifthThatItLacksOfAStoreBeyondTheSample() {
+    List<byte[]> lacked = storeWithDifference(20_000, 5000);
 
     meet(60);
 
-    assertThat(countHeld(second, lacked)).isGreaterThan(2400);
+    assertThat(countHeld(second, lacked)).isGreaterThan(4750);
   }
 
   @Test
-  void moreValuableDirectionGetsAShortLink() {
-    List<byte[]> rare = createEnvelopes(3000);
-    List<byte[]> common = createEnvelopes(3000);
-    store(first, rare, 1);
-    store(second, common, 0.02f);
+  void differenceThatCostsMoreToFindThanItIsWorthEndsTheOffers() {
+    storeWithDifference(50_000, 100);
 
-    meet(10);
+    meet(60);
 
-    assertThat(countHeld(second, rare)).isGreaterThan(1200);
-    assertThat(countHeld(first, common)).isLessThan(150);
+    assertThat(first.node.getCounters().get(Counter.OFFER_BYTES)).isLessThan(50_000L / 4);
   }
 
   @Test
@@ -95,7 +91,7 @@ class PhoneRoundTest {
 
     assertThat(query.zones()).isEmpty();
     assertThat(first.receiveTexts()).hasSize(1);
-    assertThat(second.node.getCounters().get(Counter.REQUEST_BYTES)).isPositive();
+    assertThat(first.node.getCounters().get(Counter.REQUEST_BYTES)).isPositive();
   }
 
   @ParameterizedTest
@@ -167,6 +163,17 @@ class PhoneRoundTest {
 
   private void store(TestDevice phone, List<byte[]> envelopes, float weight) {
     network.createPeer(0, 0).ignoreOffers().sendCopies(envelopes, weight).visit(phone);
+  }
+
+  /** Returns the envelopes that only {@code first} gets, evenly spread over its store. */
+  private List<byte[]> storeWithDifference(int commonCount, int lackedCount) {
+    List<byte[]> all = createEnvelopes(commonCount + lackedCount);
+    store(first, all, 0.02f);
+    // Each round ages some recent copies, and only older ones start a pass over the whole store.
+    store(first, List.of(), 0);
+    Collections.shuffle(all, new Random(1));
+    store(second, all.subList(lackedCount, all.size()), 0.02f);
+    return all.subList(0, lackedCount);
   }
 
   private void meet(int seconds) {

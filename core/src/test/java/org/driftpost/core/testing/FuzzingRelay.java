@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import org.driftpost.core.encounter.LinkAdapter;
 import org.driftpost.core.encounter.relay.BlockFormat;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;

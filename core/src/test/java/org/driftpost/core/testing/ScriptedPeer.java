@@ -12,7 +12,6 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.carry.Weight;
 import org.driftpost.core.crypto.AddressPrf;
-import org.driftpost.core.encounter.LinkAdapter;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import org.driftpost.core.carry.Weight;
-import org.driftpost.core.encounter.LinkAdapter;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.encounter.relay.BlockContent;

@@ -1,7 +1,7 @@
 package org.driftpost.daemon.serial;
 
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.encounter.LinkAdapter;
+import org.driftpost.core.testing.LinkAdapter;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;

@@ -7,7 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.driftpost.core.encounter.LinkAdapter;
+import org.driftpost.core.testing.LinkAdapter;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.host.loop.DaemonLog;

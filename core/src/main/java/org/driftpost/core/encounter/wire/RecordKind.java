@@ -32,7 +32,6 @@ public final class RecordKind {
 
   public static final byte SIGNATURE = 32;
   public static final byte QUERY = 33;
-  public static final byte PRIORITY = 34;
 
   /** Extension i has the kind {@code FIRST_EXTENSION + i}. Unknown kinds are ignored. */
   public static final byte FIRST_EXTENSION = 64;

@@ -1,5 +1,6 @@
-package org.driftpost.core.encounter;
+package org.driftpost.core.testing;
 
+import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.Link;
 import org.jspecify.annotations.Nullable;
 
