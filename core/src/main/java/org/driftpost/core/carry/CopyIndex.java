@@ -86,7 +86,7 @@ public final class CopyIndex {
   private int size;
   private long urgentBytes;
 
-  /** Never read: it keeps the compiler from removing the loads of {@link #prefetch}. */
+  /** Never read: it keeps the compiler from removing the loads of {@link #findPrefixes}. */
   @SuppressWarnings("unused")
   private long prefetchedSum;
 
@@ -118,11 +118,6 @@ public final class CopyIndex {
 
   public long getAddress(int slot) {
     return addresses[slot];
-  }
-
-  /** Returns the addresses by slot, for bulk hashing. The caller must not change the array. */
-  public long[] getAddresses() {
-    return addresses;
   }
 
   public int getWeightCode(int slot) {
@@ -181,7 +176,10 @@ public final class CopyIndex {
 
   /** Sets or clears flags other than {@link #COUNTED} and {@link #AUTHORED}. */
   public void setFlag(int slot, int flag, boolean value) {
-    markUnsavedIf(slot, (getFlags(slot) & flag) != (value ? flag : 0));
+    if ((getFlags(slot) & flag) == (value ? flag : 0)) {
+      return;
+    }
+    unsavedSlots.set(slot);
     int bits = flag << LENGTH_BITS;
     chargeUrgency(slot, -1);
     flagsAndLengths[slot] = (char) ((flagsAndLengths[slot] & ~bits) | (value ? bits : 0));
@@ -217,47 +215,44 @@ public final class CopyIndex {
     return (int) (address >>> Integer.SIZE);
   }
 
-  /** Returns the slot of an address that starts with {@code prefix}, or {@link #ABSENT}. */
-  public int findPrefix(int prefix) {
+  /**
+   * Returns for each prefix the slot of an address that starts with it, or {@link #ABSENT}, and
+   * loads that copy's attributes. Each loop's cache misses are independent, so the processor
+   * overlaps them, while one lookup at a time waits for each.
+   */
+  public int[] findPrefixes(int[] prefixes) {
+    int[] slots = new int[prefixes.length];
+    long sum = 0;
+    for (int prefix : prefixes) {
+      sum += table[getHomeIndex((long) prefix << Integer.SIZE)];
+    }
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = findPrefix(prefixes[i], false);
+    }
+    for (int i = 0; i < slots.length; i++) {
+      int slot = slots[i];
+      if (slot != ABSENT) {
+        sum += (long) weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
+        if (getPrefix(addresses[slot]) != prefixes[i]) {
+          slots[i] = findPrefix(prefixes[i], true);
+        }
+      }
+    }
+    prefetchedSum = sum;
+    return slots;
+  }
+
+  /** Unless {@code exact}, it compares only the tag, and reads no address. */
+  private int findPrefix(int prefix, boolean exact) {
     long address = (long) prefix << Integer.SIZE;
     int tag = getTag(address);
     for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
       int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag && getPrefix(addresses[slot]) == prefix) {
+      if ((table[i] & ~SLOT_MASK) == tag && (!exact || getPrefix(addresses[slot]) == prefix)) {
         return slot;
       }
     }
     return ABSENT;
-  }
-
-  /**
-   * Loads what {@link #findPrefix} and a change of the copy will read. Each loop's cache misses are
-   * independent, so the processor overlaps them, while one lookup at a time waits for each.
-   */
-  public void prefetch(int[] prefixes) {
-    int[] slots = new int[prefixes.length];
-    for (int i = 0; i < slots.length; i++) {
-      slots[i] = table[getHomeIndex((long) prefixes[i] << Integer.SIZE)];
-    }
-    int count = 0;
-    for (int k = 0; k < slots.length; k++) {
-      long address = (long) prefixes[k] << Integer.SIZE;
-      int tag = getTag(address);
-      int entry = slots[k];
-      for (int i = getHomeIndex(address); entry != 0 && (entry & ~SLOT_MASK) != tag; ) {
-        i = getNextIndex(i);
-        entry = table[i];
-      }
-      slots[count] = (entry & SLOT_MASK) - 1;
-      count += entry == 0 ? 0 : 1;
-    }
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      int slot = slots[i];
-      sum += addresses[slot] + weights[slot] + zones[slot];
-      sum += expiriesAndHints[slot] + (long) flagsAndLengths[slot];
-    }
-    prefetchedSum = sum;
   }
 
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */
@@ -305,7 +300,7 @@ public final class CopyIndex {
 
   /** Passes the slot of each {@link #URGENT} copy to {@code action}, which must move none. */
   public void forEachUrgent(IntConsumer action) {
-    // Setting any flag of an urgent copy inserts its address again.
+    // Changing any flag of an urgent copy inserts its address again.
     new ArrayList<>(urgentAddresses).forEach(address -> action.accept(find(address)));
   }
 

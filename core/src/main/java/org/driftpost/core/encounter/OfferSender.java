@@ -26,7 +26,6 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-
   private final CopyStore copies;
   private final CopyReceiver receiver;
   private final HandoffGiver giver;
@@ -75,7 +74,7 @@ final class OfferSender {
   }
 
   private boolean hasWantedCopy() {
- return remainingBytes > 0 && queue.peekWanted() != OfferQueue.NONE;
+    return remainingBytes > 0 && queue.peekWanted() != OfferQueue.NONE;
   }
 
   byte @Nullable [] pollOffer() {
@@ -134,7 +133,6 @@ final class OfferSender {
       queue = forwarding.selectOffered(true).continueFrom(queue);
     }
   }
-
 
   /** Returns the next record of handoffs or of cache copies. */
   byte @Nullable [] pollCopies() {

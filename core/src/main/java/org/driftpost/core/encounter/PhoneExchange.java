@@ -59,32 +59,26 @@ final class PhoneExchange implements Round {
     if (answer != null) {
       throw new MalformedDataException("offer before the answer to the previous one");
     }
-    for (Label label : forwarding.getDisclosure().labels()) {
-      copies.getVaccines(label).prefetch(offer.prefixes());
-      copies.getCopies(label).prefetch(offer.prefixes());
-    }
     byte[] codes = new byte[offer.prefixes().length];
-    for (int i = 0; i < codes.length; i++) {
-      codes[i] = (byte) answerEntry(offer.prefixes()[i], offer.shares()[i]);
+    vaccines.addOffered(offer, codes);
+    for (Label label : forwarding.getDisclosure().labels()) {
+      mergeHeld(copies.getCopies(label), offer, codes);
     }
     answer = Offer.encodeAnswers(codes);
   }
 
-  /** Answers from the labels that the link can see, and takes the weight of a held envelope. */
-  private int answerEntry(int prefix, byte share) {
-    if (vaccines.addOffered(prefix)) {
-      return Offer.VACCINATED;
-    }
-    for (Label label : forwarding.getDisclosure().labels()) {
-      CopyIndex index = copies.getCopies(label);
-      int slot = index.findPrefix(prefix);
-      if (slot != CopyIndex.ABSENT) {
-        boolean atRelay = forwarding.getShare(index, slot).atRelay();
-        forwarding.mergeOffer(index, slot, Share.decode(share));
-        return atRelay ? Offer.HELD_AT_RELAY : Offer.HELD;
+  /**
+   * Answers the entries that are still wanted and that {@code index} holds, and takes their weight.
+   */
+  private void mergeHeld(CopyIndex index, Offer offer, byte[] codes) {
+    int[] slots = index.findPrefixes(offer.prefixes());
+    for (int i = 0; i < slots.length; i++) {
+      if (slots[i] != CopyIndex.ABSENT && codes[i] == Offer.WANTED) {
+        codes[i] =
+            forwarding.getShare(index, slots[i]).atRelay() ? Offer.HELD_AT_RELAY : Offer.HELD;
+        forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
       }
     }
-    return Offer.WANTED;
   }
 
   private void handleCopies(Batch batch) {

@@ -7,6 +7,7 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Vaccine;
@@ -33,16 +34,17 @@ final class VaccineSender {
     maxCount = forwarding.getPayloadBudgetBytes() / BUDGET_DIVISOR / Vaccine.BYTES;
   }
 
-  /** Queues the vaccine for an offered envelope, and returns whether there is one. */
-  boolean addOffered(int prefix) {
+  /** Queues the vaccines for the offered envelopes, and marks those in {@code answers}. */
+  void addOffered(Offer offer, byte[] answers) {
     for (Label label : forwarding.getDisclosure().labels()) {
       CopyIndex index = copies.getVaccines(label);
-      int slot = index.findPrefix(prefix);
-      if (slot != CopyIndex.ABSENT && addVaccine(index, slot)) {
-        return true;
+      int[] slots = index.findPrefixes(offer.prefixes());
+      for (int i = 0; i < slots.length; i++) {
+        if (slots[i] != CopyIndex.ABSENT && addVaccine(index, slots[i])) {
+          answers[i] = Offer.VACCINATED;
+        }
       }
     }
-    return false;
   }
 
   void addAnnounced(ValueTable table, AddressPrf salt) {

@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Weight;
@@ -66,6 +67,11 @@ public final class OfferQueue {
   private final int[] offeredCounts = new int[STRATUM_COUNT];
   private final float[] usefulCounts = new float[STRATUM_COUNT];
   private final BitSet wanted = new BitSet();
+  private final int[] wantedCountsByLevel = new int[LEVEL_COUNT];
+
+  /** The strata that have candidates, ascending. */
+  private final int[] strata;
+
   private int olderWantedCount;
   private long floodBytes;
   private long ordinaryBytes;
@@ -75,6 +81,7 @@ public final class OfferQueue {
     this.floodAllowanceBytes = floodAllowanceBytes;
     selection = builder.candidates.build(MAX_CANDIDATE_COUNT);
     starts = builder.candidates.getRankStarts(STRATUM_COUNT, selection.getSize());
+    strata = IntStream.range(0, STRATUM_COUNT).filter(i -> starts[i] < starts[i + 1]).toArray();
     sampled = builder.sampled;
     rotation = (int) (seed >>> (Integer.SIZE + 1));
   }
@@ -101,12 +108,11 @@ public final class OfferQueue {
     if (stratum == NONE) {
       return false;
     }
-    int end = starts[(stratum / CLASS_COUNT + 1) * CLASS_COUNT];
-    int position = peekWanted();
-    for (int i = 1; i < count && position != NONE && position < end; i++) {
-      position = wanted.nextSetBit(position + 1);
+    int wantedCount = 0;
+    for (int level = getFirstStratum() / CLASS_COUNT; level <= stratum / CLASS_COUNT; level++) {
+      wantedCount += wantedCountsByLevel[level];
     }
-    return position == NONE || position >= end;
+    return wantedCount < count;
   }
 
   /**
@@ -130,14 +136,15 @@ public final class OfferQueue {
   }
 
   public void handleWanted(int position) {
-    int stratum = findStratum(position);
+    int stratum = selection.getRank(position);
     usefulCounts[stratum]++;
     olderWantedCount += stratum % CLASS_COUNT >= FIRST_OLDER_CLASS ? 1 : 0;
     wanted.set(position);
+    wantedCountsByLevel[stratum / CLASS_COUNT]++;
   }
 
   public void handleVaccinated(int position) {
-    usefulCounts[findStratum(position)] += VACCINE_USEFULNESS;
+    usefulCounts[selection.getRank(position)] += VACCINE_USEFULNESS;
   }
 
   /** Returns the position of the most valuable wanted copy that may leave now, or none. */
@@ -148,13 +155,13 @@ public final class OfferQueue {
   /** Records that the wanted copy has taken {@code length} bytes of the link. */
   public void handleSent(int position, int length) {
     wanted.clear(position);
+    wantedCountsByLevel[selection.getRank(position) / CLASS_COUNT]--;
     if (position < starts[CLASS_COUNT]) {
       floodBytes += length;
     } else {
       ordinaryBytes += length;
     }
   }
-
 
   private int getFirstStratum() {
     boolean flooding = floodBytes < Math.max(floodAllowanceBytes, ordinaryBytes / FLOOD_DIVISOR);
@@ -165,8 +172,10 @@ public final class OfferQueue {
   private int findBestStratum(boolean free) {
     int best = NONE;
     float bestScore = 0;
-    for (int stratum = getFirstStratum(); stratum < STRATUM_COUNT; stratum++) {
-      if (offeredCounts[stratum] < starts[stratum + 1] - starts[stratum]) {
+    int firstStratum = getFirstStratum();
+    for (int stratum : strata) {
+      if (stratum >= firstStratum
+          && offeredCounts[stratum] < starts[stratum + 1] - starts[stratum]) {
         int level = stratum / CLASS_COUNT;
         float value = Weight.decode(Weight.CODE_LIMIT - (level << LEVEL_SHIFT));
         float lacked = (usefulCounts[stratum] + PRIOR_USEFUL_COUNT) / (offeredCounts[stratum] + 1);
@@ -180,19 +189,6 @@ public final class OfferQueue {
       }
     }
     return best;
-  }
-
-  private int findStratum(int position) {
-    int low = 0;
-    for (int high = STRATUM_COUNT; high - low > 1; ) {
-      int middle = (low + high) >>> 1;
-      if (starts[middle] <= position) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   /** Collects the candidates. Their slots must not move before {@link #build}. */

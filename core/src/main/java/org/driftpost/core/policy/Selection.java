@@ -45,6 +45,10 @@ public final class Selection {
     return addresses;
   }
 
+  int getRank(int position) {
+    return keys[position] >>> RANK_SHIFT;
+  }
+
   public Label getLabel(int position) {
     return (keys[position] & PRIVATE_BIT) == 0 ? Label.LOCAL : Label.PRIVATE;
   }

@@ -1,11 +1,11 @@
 package org.driftpost.core.encounter;
 
-import java.util.Random;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.envelope.Envelope;
@@ -44,8 +44,8 @@ class PhoneRoundTest {
   }
 
   /**
-   * At this weight an offer pays while the peer lacks over 1 copy in 60, so about 30 held entries in
-   * a row end a stratum. That is rare if the peer lacks 1 in 5, and usual at 1 in 500.
+   * At this weight an offer pays while the peer lacks over 1 copy in 60, so about 30 held entries
+   * in a row end a stratum. That is rare if the peer lacks 1 in 5, and usual at 1 in 500.
    */
   @Test
   void peerGetsTheFifthThatItLacksOfAStoreBeyondTheSample() {

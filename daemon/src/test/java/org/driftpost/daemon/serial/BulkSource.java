@@ -1,12 +1,12 @@
 package org.driftpost.daemon.serial;
 
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.testing.LinkAdapter;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.testing.LinkAdapter;
 
 /** In place of a node: sends a fixed number of records on each real link, to load the channel. */
 final class BulkSource implements EncounterSource {
