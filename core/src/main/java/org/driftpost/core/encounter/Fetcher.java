@@ -27,6 +27,7 @@ final class Fetcher {
   private final PeerAnnouncement peerAnnouncement = new PeerAnnouncement();
   private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
   private @Nullable Announcer announcer;
+  private byte @Nullable [] query;
   private boolean queryReceived;
 
   Fetcher(
@@ -45,8 +46,7 @@ final class Fetcher {
     replies = new ReplySender(copies, receiver);
     int queryCount = forwarding.getListing().queryCount();
     if (queryCount > 0) {
-      requests.add(
-          search.createQuery(forwarding.getDisclosure(), queryCount, link.ownSalt()).encode());
+      query = search.createQuery(forwarding.getDisclosure(), queryCount, link.ownSalt()).encode();
     } else {
       startAnnouncement();
     }
@@ -115,7 +115,13 @@ final class Fetcher {
     receiver.deliverIfOwn(body.array(), body.position());
   }
 
-  /** Returns the next query, request or reply. */
+  byte @Nullable [] pollQuery() {
+    byte[] record = query;
+    query = null;
+    return record;
+  }
+
+  /** Returns the next request or reply. */
   byte @Nullable [] pollUrgent() {
     return requests.isEmpty() ? replies.pollRecord() : requests.remove();
   }

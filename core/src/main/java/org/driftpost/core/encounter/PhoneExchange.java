@@ -75,7 +75,8 @@ final class PhoneExchange implements Round {
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT && codes[i] == Offer.WANTED) {
         codes[i] =
-            forwarding.getShare(index, slots[i]).atRelay() ? Offer.HELD_AT_RELAY : Offer.HELD;
+            (byte)
+                (forwarding.getShare(index, slots[i]).atRelay() ? Offer.HELD_AT_RELAY : Offer.HELD);
         forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
       }
     }
@@ -109,9 +110,16 @@ final class PhoneExchange implements Round {
     return record != null ? record : fetcher.pollUrgent();
   }
 
-  /** Pages share the airtime evenly with offers, copies and vaccines. */
+  /**
+   * The query follows the side protocols, which it would starve on a slow link. Pages share the
+   * airtime evenly with offers, copies and vaccines.
+   */
   @Override
   public byte @Nullable [] pollBulk() {
+    byte[] query = fetcher.pollQuery();
+    if (query != null) {
+      return query;
+    }
     byte[] record = announcementLeadBytes < 0 ? fetcher.pollPage() : null;
     record = record != null ? record : pollReplication();
     record = record != null ? record : fetcher.pollPage();

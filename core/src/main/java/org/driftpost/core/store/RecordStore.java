@@ -47,14 +47,14 @@ public final class RecordStore {
     reader = log.createReader();
   }
 
-  /** Creates a store with a salt of 0, for records that no stranger supplies. */
+  /** Creates a store with a salt of 0, for records that no peer supplies. */
   public static RecordStore create(Storage storage, long capacityBytes, NodeListener listener) {
     return create(storage, capacityBytes, 0, listener);
   }
 
   /**
    * Creates a store in storage that holds none. It exists once its first commit returns. A random
-   * {@code salt} keeps strangers from composing a body that recovery could take for a log entry.
+   * {@code salt} keeps peers from composing a body that recovery could take for a log entry.
    */
   public static RecordStore create(
       Storage storage, long capacityBytes, int salt, NodeListener listener) {

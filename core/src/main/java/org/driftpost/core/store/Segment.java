@@ -73,7 +73,7 @@ final class Segment {
 
   /**
    * Returns the value that is XORed into the checksum of the entry at {@code position}. Without it,
-   * recovery could take a stale block, or part of a stranger's envelope, for an entry.
+   * recovery could take a stale block, or part of a peer's envelope, for an entry.
    */
   int getChecksumMask(int position) {
     return salt + (int) sequence * 0x9e3779b1 + position * 0x85ebca6b;

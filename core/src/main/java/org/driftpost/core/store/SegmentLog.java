@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed half of a store: its files and their index. The first I/O error rolls back the
- * commit in progress, and fails the log for good.
+ * commit in progress, and fails the log permanently.
  */
 final class SegmentLog {
   final SpaceBudget budget;

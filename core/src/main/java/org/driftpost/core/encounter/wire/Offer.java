@@ -12,12 +12,12 @@ public record Offer(int[] prefixes, byte[] shares) {
   public static final int ENTRY_BYTES = Integer.BYTES + 1;
 
   // The answers, 2 bits for each entry.
-  public static final byte WANTED = 0;
-  public static final byte HELD = 1;
-  public static final byte HELD_AT_RELAY = 2;
+  public static final int WANTED = 0;
+  public static final int HELD = 1;
+  public static final int HELD_AT_RELAY = 2;
 
   /** The peer has a vaccine, which follows. */
-  public static final byte VACCINATED = 3;
+  public static final int VACCINATED = 3;
 
   private static final int ANSWERS_PER_BYTE = 4;
 
