@@ -14,7 +14,7 @@ A node's encounters run one after the other. On the third day of `highlands` at 
 | Relay, radio | 3.4 ms | 45 |
 | Relay, Wi-Fi | 23 to 36 ms, two thirds on the phone | 125 |
 
-The busiest relay at scale 0.5 has 12,138 Wi-Fi encounters a week, and buses tie the towns together. `harnesses/PlacementModel.java` runs the real
+The busiest relay at scale 0.5 has 12,138 Wi-Fi encounters a week, and buses tie the towns together. `harnesses/PlacementModel.java` (in commit c1cafcf) runs the real
 placement with such costs, and gives the longest chain of dependent encounters and the busiest worker's time, at scale 0.5:
 
 | Workers of 8 cores | Placement | Chain | Busiest worker | Relay encounters across workers | Moves |

@@ -46,6 +46,7 @@ public final class Coordinator {
   private final List<NodeSpec> nodes;
   private final long buildChecksum;
   private final long runId;
+  private final long[] storedBytes;
   private long cpuNanos;
 
   private Coordinator(
@@ -59,6 +60,7 @@ public final class Coordinator {
     this.options = options;
     this.progress = progress;
     nodes = NodeSpec.listAll(scenario, settings);
+    storedBytes = new long[nodes.size()];
     buildChecksum = Checksums.computeBuildChecksum();
     runId =
         Checksums.computeRunId(
@@ -118,7 +120,8 @@ public final class Coordinator {
             + members.size()
             + " workers from "
             + (checkpoint.period() == 0 ? "the start" : "checkpoint " + checkpoint.period()));
-    try (PeriodPlanner planner = new PeriodPlanner(scenario, settings, members, checkpoint)) {
+    try (PeriodPlanner planner =
+        new PeriodPlanner(scenario, settings, members, checkpoint, storedBytes)) {
       return attempt.run(
           createAssignments(members, planner.getFirstWorkerByNode(), checkpoint), planner);
     }

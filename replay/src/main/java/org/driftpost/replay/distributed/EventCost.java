@@ -27,7 +27,7 @@ enum EventCost {
   /** The shutdown and the boot of a node at the start of a period. */
   static final int RESTART_COST = 5;
 
-  /** Sending a megabyte of a snapshot takes about 10 ms, and a store is seldom full. */
+  /** Sending a megabyte of a snapshot takes about 10 ms. */
   private static final int MOVE_COST_PER_MEGABYTE = 6;
 
   /** Between two phones, both are the cost of a side. */
@@ -55,9 +55,9 @@ enum EventCost {
     return radio ? PHONE_RADIO : PHONE_WIFI;
   }
 
-  /** Returns what each of two workers pays to move a node with a store of {@code storageBytes}. */
-  static long computeMoveCost(long storageBytes) {
-    return RESTART_COST + 1 + MOVE_COST_PER_MEGABYTE * storageBytes / 1_000_000;
+  /** Returns what each of two workers pays to move a node whose files take {@code storedBytes}. */
+  static long computeMoveCost(long storedBytes) {
+    return RESTART_COST + 1 + MOVE_COST_PER_MEGABYTE * storedBytes / 1_000_000;
   }
 
   int getSideCost(boolean relay) {

@@ -14,6 +14,8 @@ enum MessageType {
   /** Coordinator, without response: the nodes that move at the start of the next period. */
   START_PERIOD(false),
   GET_STATUS(false),
+  /** Coordinator: return the size of each hosted node's files. */
+  GET_STORE_SIZES(false),
   /** Coordinator: delete the snapshots that a newer complete checkpoint has replaced. */
   PRUNE_SNAPSHOTS(true),
   /** Coordinator: return the next page of node logs; an empty page is the last. */

@@ -50,6 +50,8 @@ final class Messages {
    */
   record Moves(int period, Map<Integer, Integer> targetByNode, List<NodeSpec> arrivals) {}
 
+  record StoreSizes(Map<Integer, Long> bytesByNode) {}
+
   /**
    * Why an attempt stopped on a worker.
    *

@@ -1,9 +1,11 @@
 package org.driftpost.replay.distributed;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.scenario.Scenario;
@@ -28,14 +30,20 @@ final class PeriodPlanner implements AutoCloseable {
   private final Placement placement;
   private final int firstPeriod;
   private final int[] firstPlan;
+  private final long[] storedBytes;
   private List<Messages.Status> statuses = List.of();
 
-  /** Places the nodes for the period that starts at {@code checkpoint}. */
+  /**
+   * Places the nodes for the period that starts at {@code checkpoint}. The planner updates {@code
+   * storedBytes}, so that the next attempt starts with the latest sizes.
+   */
   PeriodPlanner(
       Scenario scenario,
       RunSettings settings,
       List<WorkerPool.PooledWorker> members,
-      Checkpoint checkpoint) {
+      Checkpoint checkpoint,
+      long[] storedBytes) {
+    this.storedBytes = storedBytes;
     this.scenario = scenario;
     this.settings = settings;
     firstPeriod = checkpoint.period();
@@ -47,7 +55,8 @@ final class PeriodPlanner implements AutoCloseable {
     if (firstPeriod > 0) {
       placement.startFrom(checkpoint.findHolders(scenario.getNodeCount()));
     }
-    firstPlan = placement.readPeriod(firstPeriod).createPlan(speeds.getSpeeds());
+    placement.readPeriod(firstPeriod);
+    firstPlan = placement.createPlan(speeds.getSpeeds(), storedBytes);
   }
 
   int[] getFirstWorkerByNode() {
@@ -75,9 +84,10 @@ final class PeriodPlanner implements AutoCloseable {
         sentCost += cost;
         long backlogCost =
             Math.max((long) (BACKLOG_SHARE * cost), MIN_BACKLOG_COST * connections.size());
-        Placement.Period next = placement.readPeriod(period + 1);
+        placement.readPeriod(period + 1);
         measureSpeedsAt(sentCost - backlogCost);
-        int[] nextPlan = next.createPlan(speeds.getSpeeds());
+        fetchStoreSizes();
+        int[] nextPlan = placement.createPlan(speeds.getSpeeds(), storedBytes);
         sendMoves(period + 1, plan, nextPlan);
         plan = nextPlan;
       }
@@ -97,6 +107,22 @@ final class PeriodPlanner implements AutoCloseable {
     }
     if (!statuses.isEmpty()) {
       speeds.update(statuses);
+    }
+  }
+
+  private void fetchStoreSizes() throws InterruptedException {
+    List<CompletableFuture<byte[]>> responses =
+        connections.stream()
+            .map(connection -> connection.call(MessageType.GET_STORE_SIZES, Connection.EMPTY))
+            .toList();
+    try {
+      for (CompletableFuture<byte[]> response : responses) {
+        Messages.decode(RpcTransport.getResult(response), Messages.StoreSizes.class)
+            .bytesByNode()
+            .forEach((node, bytes) -> storedBytes[node] = bytes);
+      }
+    } catch (IOException expected) {
+      // The next status request fails too, and ends the attempt.
     }
   }
 

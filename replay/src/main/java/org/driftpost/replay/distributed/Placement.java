@@ -34,88 +34,15 @@ final class Placement implements AutoCloseable {
   /** Where the last plan leaves each node. */
   private int @Nullable [] lastWorkerByNode;
 
-  /** The graph of one period. */
-  final class Period {
-    private final WeightedGraph graph;
-
-    private Period(long startSeconds) {
-      int nodeCount = scenario.getNodeCount();
-      WeightedGraph.Builder builder = new WeightedGraph.Builder(workerCount + nodeCount);
-
-      for (int node = 0; node < nodeCount; node++) {
-        // The weight of the boot is below that of a move, so an idle node stays where it is.
-        builder.addVertexWeight(workerCount + node, EventCost.RESTART_COST);
-        if (lastWorkerByNode != null) {
-          builder.addEdge(
-              workerCount + node,
-              lastWorkerByNode[node],
-              EventCost.computeMoveCost(scenario.getNode(node).storageBytes()));
-        }
-      }
-      Event.EncounterSlice event = nextEvent != null ? nextEvent : events.read();
-      while (event != null && event.timeSeconds() < startSeconds + periodSeconds) {
-        if (event.timeSeconds() >= startSeconds) {
-          addEvent(event, builder);
-        }
-        event = events.read();
-      }
-      nextEvent = event;
-      graph = builder.build();
-    }
-
-    /** Returns each node's worker, with loads in proportion to {@code speeds}. Called once. */
-    int[] createPlan(double[] speeds) {
-      int[] lastWorkers = lastWorkerByNode;
-      IntArrayList parts = IntArrayList.from(IntStream.range(0, workerCount).toArray());
-      parts.add(lastWorkers != null ? lastWorkers : splitByHome(speeds));
-      int[] workers = parts.toArray();
-      if (workerCount > 1) {
-        Partitioner.improve(graph, workers, speeds, lastWorkers == null ? FIRST_CYCLE_COUNT : 1);
-      }
-      lastWorkerByNode = Arrays.copyOfRange(workers, workerCount, workers.length);
-      return lastWorkerByNode;
-    }
-
-    private void addEvent(Event.EncounterSlice slice, WeightedGraph.Builder builder) {
-      int first = workerCount + slice.node();
-      int second = workerCount + slice.peer();
-      boolean visit =
-          scenario.getNearestRelay(slice.node()) != scenario.getNearestRelay(slice.peer());
-      EventCost cost = EventCost.classify(slice, scenario::isRelay);
-      builder.addVertexWeight(first, cost.getSideCost(scenario.isRelay(slice.node())));
-      builder.addVertexWeight(second, cost.getSideCost(scenario.isRelay(slice.peer())));
-      builder.addEdge(first, second, cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0));
-    }
-
-    /** Orders the nodes by area and village, and cuts that order in proportion to the speeds. */
-    private int[] splitByHome(double[] speeds) {
-      int nodeCount = scenario.getNodeCount();
-      long[] weights =
-          Arrays.copyOfRange(graph.vertexWeights, workerCount, workerCount + nodeCount);
-
-      Comparator<Integer> byHome =
-          Comparator.<Integer>comparingInt(node -> scenario.getNode(node).area())
-              .thenComparingInt(scenario::getNearestRelay);
-      double weightPerSpeed = Arrays.stream(weights).sum() / Arrays.stream(speeds).sum();
-      int[] workers = new int[nodeCount];
-      int worker = 0;
-      double remainingWeight = speeds[0] * weightPerSpeed;
-      for (int node : IntStream.range(0, nodeCount).boxed().sorted(byHome).toList()) {
-        if (remainingWeight <= 0 && worker < workerCount - 1) {
-          remainingWeight += speeds[++worker] * weightPerSpeed;
-        }
-        workers[node] = worker;
-        remainingWeight -= weights[node];
-      }
-      return workers;
-    }
-  }
+  /** The encounters that have been read and have no plan yet. */
+  private WeightedGraph.Builder builder;
 
   Placement(Scenario scenario, RunSettings settings, int workerCount) {
     this.scenario = scenario;
     this.workerCount = workerCount;
     periodSeconds = settings.periodSeconds();
     events = ScenarioEvents.openEncounters(scenario, settings);
+    builder = new WeightedGraph.Builder(workerCount + scenario.getNodeCount());
   }
 
   /** Makes the first plan start from where the nodes' snapshots are. */
@@ -123,9 +50,89 @@ final class Placement implements AutoCloseable {
     lastWorkerByNode = workerByNode;
   }
 
-  /** Reads {@code period}. The period before it has its plan, unless this is the first call. */
-  Period readPeriod(int period) {
-    return new Period((long) period * periodSeconds);
+  /** Reads the encounters of {@code period}, for the next call of {@link #createPlan}. */
+  void readPeriod(int period) {
+    long startSeconds = (long) period * periodSeconds;
+    Event.EncounterSlice event = nextEvent != null ? nextEvent : events.read();
+    while (event != null && event.timeSeconds() < startSeconds + periodSeconds) {
+      if (event.timeSeconds() >= startSeconds) {
+        addEncounter(event);
+      }
+      event = events.read();
+    }
+    nextEvent = event;
+  }
+
+  /**
+   * Returns each node's worker, with loads in proportion to {@code speeds}.
+   *
+   * @param storedBytes by node, the size of its files, or 0 if that is unknown
+   */
+  int[] createPlan(double[] speeds, long[] storedBytes) {
+    addStores(storedBytes);
+    WeightedGraph graph = builder.build();
+    builder = new WeightedGraph.Builder(graph.getVertexCount());
+    int[] lastWorkers = lastWorkerByNode;
+    IntArrayList parts = IntArrayList.from(IntStream.range(0, workerCount).toArray());
+    parts.add(lastWorkers != null ? lastWorkers : splitByHome(graph, speeds));
+    int[] workers = parts.toArray();
+    if (workerCount > 1) {
+      Partitioner.improve(graph, workers, speeds, lastWorkers == null ? FIRST_CYCLE_COUNT : 1);
+    }
+    lastWorkerByNode = Arrays.copyOfRange(workers, workerCount, workers.length);
+    return lastWorkerByNode;
+  }
+
+  /**
+   * Gives the stores as much weight as the encounters. Travellers have the largest stores and meet
+   * each other, so by encounters alone they share one worker and exhaust its memory.
+   */
+  private void addStores(long[] storedBytes) {
+    double weightPerByte =
+        (double) builder.sumVertexWeights() / Math.max(1, Arrays.stream(storedBytes).sum());
+    for (int node = 0; node < storedBytes.length; node++) {
+      builder.addVertexWeight(
+          workerCount + node, EventCost.RESTART_COST + (long) (weightPerByte * storedBytes[node]));
+      if (lastWorkerByNode != null) {
+        builder.addEdge(
+            workerCount + node,
+            lastWorkerByNode[node],
+            EventCost.computeMoveCost(storedBytes[node]));
+      }
+    }
+  }
+
+  private void addEncounter(Event.EncounterSlice slice) {
+    int first = workerCount + slice.node();
+    int second = workerCount + slice.peer();
+    boolean visit =
+        scenario.getNearestRelay(slice.node()) != scenario.getNearestRelay(slice.peer());
+    EventCost cost = EventCost.classify(slice, scenario::isRelay);
+    builder.addVertexWeight(first, cost.getSideCost(scenario.isRelay(slice.node())));
+    builder.addVertexWeight(second, cost.getSideCost(scenario.isRelay(slice.peer())));
+    builder.addEdge(first, second, cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0));
+  }
+
+  /** Orders the nodes by area and village, and cuts that order in proportion to the speeds. */
+  private int[] splitByHome(WeightedGraph graph, double[] speeds) {
+    int nodeCount = scenario.getNodeCount();
+    long[] weights = Arrays.copyOfRange(graph.vertexWeights, workerCount, workerCount + nodeCount);
+
+    Comparator<Integer> byHome =
+        Comparator.<Integer>comparingInt(node -> scenario.getNode(node).area())
+            .thenComparingInt(scenario::getNearestRelay);
+    double weightPerSpeed = Arrays.stream(weights).sum() / Arrays.stream(speeds).sum();
+    int[] workers = new int[nodeCount];
+    int worker = 0;
+    double remainingWeight = speeds[0] * weightPerSpeed;
+    for (int node : IntStream.range(0, nodeCount).boxed().sorted(byHome).toList()) {
+      if (remainingWeight <= 0 && worker < workerCount - 1) {
+        remainingWeight += speeds[++worker] * weightPerSpeed;
+      }
+      workers[node] = worker;
+      remainingWeight -= weights[node];
+    }
+    return workers;
   }
 
   @Override

@@ -30,6 +30,10 @@ final class WeightedGraph {
       vertexWeights.buffer[vertex] += weight;
     }
 
+    long sumVertexWeights() {
+      return vertexWeights.stream().sum();
+    }
+
     void addEdge(int first, int second, long weight) {
       if (first != second) {
         endpoints.add(first, second);

@@ -54,6 +54,9 @@ public final class Worker implements AutoCloseable {
       case GET_STATUS -> {
         return Messages.encode(getAttempt(connection).getStatus());
       }
+      case GET_STORE_SIZES -> {
+        return Messages.encode(getAttempt(connection).getStoreSizes());
+      }
       case GET_LOGS -> {
         return getAttempt(connection).takeLogPage();
       }

@@ -101,6 +101,10 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
         failure.get());
   }
 
+  Messages.StoreSizes getStoreSizes() {
+    return new Messages.StoreSizes(shard.estimateStoredBytes());
+  }
+
   /** Returns the next node logs, and no bytes after the last. */
   byte[] takeLogPage() throws IOException {
     Iterator<NodeLog> logs = remainingLogs;

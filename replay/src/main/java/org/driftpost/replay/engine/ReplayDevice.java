@@ -297,6 +297,10 @@ final class ReplayDevice {
     linkRandom = random;
   }
 
+  long getStoredBytes() {
+    return disk.getUsedBytes();
+  }
+
   void sampleStorage() {
     log.get(Table.STORAGE).add(disk.getUsedBytes());
   }

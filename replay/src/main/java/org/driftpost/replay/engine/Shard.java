@@ -1,10 +1,12 @@
 package org.driftpost.replay.engine;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.driftpost.core.model.Role;
 import org.driftpost.replay.disk.ChunkPool;
 import org.jspecify.annotations.Nullable;
@@ -156,6 +158,13 @@ public final class Shard implements AutoCloseable {
   /** Returns the time that was spent with a task, as a mean over the threads. Thread-safe. */
   public long getBusyNanos() {
     return runner.getBusyNanos();
+  }
+
+  /** Returns the size of each hosted node's files. Any thread may call it, and get stale values. */
+  public Map<Integer, Long> estimateStoredBytes() {
+    return Arrays.stream(devicesByNode)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toMap(ReplayDevice::getIndex, ReplayDevice::getStoredBytes));
   }
 
   /** Returns the logs of the hosted nodes, which are complete after {@link #finish}. */

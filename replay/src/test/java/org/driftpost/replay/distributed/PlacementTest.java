@@ -25,12 +25,14 @@ class PlacementTest {
   private static final int EAST_RELAY = PHONE_COUNT + 1;
   private static final double[] EQUAL_SPEEDS = {1, 1};
 
+  private final long[] storedBytes = new long[EAST_RELAY + 1];
+
   @TempDir Path directory;
 
   @Test
   void teamsStayWholeAndSharesFollowTheSpeeds() throws IOException {
     try (Placement placement = createPlacement()) {
-      int[] workers = placement.readPeriod(0).createPlan(new double[] {1, 3});
+      int[] workers = createPlan(placement, 0, new double[] {1, 3});
 
       for (int phone = 0; phone < PHONE_COUNT; phone++) {
         assertThat(workers[phone]).as("phone " + phone).isEqualTo(workers[phone % TEAM_COUNT]);
@@ -42,15 +44,35 @@ class PlacementTest {
   @Test
   void onlyAsManyNodesMoveAsTheSpeedsRequire() throws IOException {
     try (Placement placement = createPlacement()) {
-      int[] first = placement.readPeriod(0).createPlan(EQUAL_SPEEDS);
-      int[] second = placement.readPeriod(1).createPlan(EQUAL_SPEEDS);
-      int[] third = placement.readPeriod(2).createPlan(new double[] {1, 2});
+      int[] first = createPlan(placement, 0, EQUAL_SPEEDS);
+      int[] second = createPlan(placement, 1, EQUAL_SPEEDS);
+      int[] third = createPlan(placement, 2, new double[] {1, 2});
 
       assertThat(second).isEqualTo(first);
       assertThat(IntStream.range(0, PHONE_COUNT).filter(phone -> third[phone] != second[phone]))
           .hasSize(PHONE_COUNT / 6)
           .allMatch(phone -> third[phone] == 1);
     }
+  }
+
+  @Test
+  void teamsWithLargeStoresAreSpreadOverTheWorkers() throws IOException {
+    try (Placement placement = createPlacement()) {
+      int[] first = createPlan(placement, 0, EQUAL_SPEEDS);
+      int[] largeStorePhones =
+          IntStream.range(0, PHONE_COUNT).filter(phone -> first[phone] == 0).toArray();
+      Arrays.stream(largeStorePhones).forEach(phone -> storedBytes[phone] = 1_000_000);
+
+      int[] second = createPlan(placement, 1, EQUAL_SPEEDS);
+
+      assertThat(Arrays.stream(largeStorePhones).filter(phone -> second[phone] == 1))
+          .hasSizeGreaterThanOrEqualTo(largeStorePhones.length / 3);
+    }
+  }
+
+  private int[] createPlan(Placement placement, int period, double[] speeds) {
+    placement.readPeriod(period);
+    return placement.createPlan(speeds, storedBytes);
   }
 
   /** Even teams live in the west. */
