@@ -234,7 +234,7 @@ public final class ListOwner {
     for (OutboxEntry entry : channel.pendingMessages) {
       if (outbox.isPending(entry)
           && !entry.hasAnyFlag(OutboxEntry.LEFT)
-          && entry.getTransmission().getEnvelopeCount() > 0) {
+          && entry.getTransmission().addresses.size() > 0) {
         outbox.forgetEnvelopes(entry);
       }
     }
