@@ -35,6 +35,24 @@ class MapGeneratorTest {
         .hasSize(1);
   }
 
+  @Test
+  void travellersOutsideTheSampleSendNoMessages() throws IOException {
+    List<MapSpec.MapVillage> villages =
+        List.of(
+            new MapSpec.MapVillage("a", new Position(0, 0), 30, 0, 600),
+            new MapSpec.MapVillage("b", new Position(5_000, 0), 30, 0, 600));
+    List<MapSpec.MapRoute> routes = List.of(new MapSpec.MapRoute(0, 1, 28));
+    MapGenerator.generate(
+        new MapSpec(villages, routes, List.of(), 500, 1_000_000, 1_000_000), 1, directory);
+
+    Scenario scenario = Scenario.load(directory);
+    // The route needs 20 travellers, of whom a sample of 5% has about one.
+    assertThat(scenario.getNodeCount() - 62).isBetween(16, 20);
+    assertThat(ScenarioFiles.readAll(scenario.openMessages()))
+        .isNotEmpty()
+        .allMatch(row -> row.sender() < 60);
+  }
+
   /** Three villages lie in a row, with 20 trips a day on the first route and none on the second. */
   private int[] countTrips(List<List<Integer>> courierStops) throws IOException {
     List<MapSpec.MapVillage> villages =
