@@ -45,3 +45,10 @@ use it only after a restore or when they are repeated.
 - A restored list owner first waited for members to notice the restore by themselves. One that learned of the list only afterwards never did, and messages waited for a day. It now asks each.
 - Sealing a list's message again after a device was cut off left the old envelopes in the store, where the old device could still fetch them.
 - A notice counted as pending by the confirmed clock, which lags after days without power, so nothing was sent again for three more days.
+- A queued list message was sealed again only if it still covered the replaced phone, but the replacement had already uncovered that member, so the old phone read it. Dropping the key now
+  withdraws every envelope that has not left, and the separate test is gone.
+- A restored node asked each member once. A member that acknowledged the question and then restored never answered, and messages waited for the timeout.
+- A cancellation marked its position as arrived. A sender that restored a backup from before it sent the message again, which was acknowledged as a repeat of a deleted message and never shown.
+  A recipient now keeps its last 16 cancelled positions.
+- Unblocking gives a channel a new root key, so a backup from before it sent resets that nobody listened for. Keeping the old recovery chain fails when the blocker, which erased it, must listen. A pair handshake
+  after a timeout would make a slow contact confirm an ordinary restore. The probe costs one envelope a day for each silent contact.

@@ -170,7 +170,8 @@ public final class Endpoint {
     MessageComposer composer = new MessageComposer(store, clock, identity, outbox, transmitter);
     ContactDevices devices = new ContactDevices(receipts, channels, groupChannels, outbox);
     PairHandshakes pairs =
-        new PairHandshakes(store, identity, zones, channels, handshaker, handshakes, devices);
+        new PairHandshakes(
+            store, clock, transmitter, identity, zones, channels, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(
             store,

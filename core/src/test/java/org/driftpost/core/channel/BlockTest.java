@@ -73,6 +73,28 @@ class BlockTest extends GroupFixture {
     assertRefused("nothing_pending", () -> cai.getMessenger().unblockContact(benId));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupFromBeforeAnUnblockReconnects(boolean restoresBlocker) {
+    connect(ben, "ben", cai, "cai");
+    TestEndpoint restored = restoresBlocker ? cai : ben;
+    var backup = restored.storage.copy();
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    exchangeAll(1);
+    cai.getMessenger().unblockContact(benId);
+    exchangeAll(3);
+    inFlight.clear();
+    restore(restored, backup);
+    exchangeAll(6);
+    ben.send("cai", "question");
+    cai.send("ben", "answer");
+    exchangeAll(2);
+
+    assertThat(describeInbox(cai)).containsExactly("ben: question");
+    assertThat(describeInbox(ben)).containsExactly("cai: answer");
+  }
+
   @Test
   void contactsConnectWhicheverOfTwoIntroductionsEachSawLast() {
     alice.getMessenger().introduceContacts("ben", "cai");

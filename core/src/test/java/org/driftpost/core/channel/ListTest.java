@@ -221,6 +221,32 @@ class ListTest extends GroupFixture {
     assertThat(describeConversation(ben, "group")).containsExactly("back");
   }
 
+  @Test
+  void replacedDeviceCannotOpenAQueuedMessage() {
+    createGroup(true, "ben", "carol");
+    alice.send("group", "queued");
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(2);
+    assertThat(describeInbox(ben)).isEmpty();
+    assertThat(describeInbox(carol)).containsExactly("group: queued");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"group", "ben"})
+  void resendIsShownAfterACancellationThatARestoreUndid(String conversation) {
+    createGroup(true, "ben");
+    long id = alice.send(conversation, "text");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().cancelMessage(id);
+    exchangeAll(2);
+    clock.advanceSeconds(96 * HOUR_SECONDS);
+    restore(alice, backup);
+    exchangeAll(4);
+    alice.getMessenger().resendMessage(id);
+    exchangeAll(4);
+    assertThat(describeInbox(ben)).singleElement().asString().endsWith(": text");
+  }
+
   /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
   private void acknowledgeNotices(Set<Long> recipientIds) {
     for (Channel contact : alice.endpoint.channels.getAll()) {

@@ -224,7 +224,7 @@ class OrderTest extends EndpointPairFixture {
     BitSet arrived = new BitSet();
     for (int step = 0; step < 200; step++) {
       int sequence = 1 + random.nextInt(80);
-      order.markArrived(0, sequence);
+      order.markDelivered(0, sequence);
       arrived.set(sequence);
       assertThat(order.countMissing(0, Long.MAX_VALUE))
           .isEqualTo(arrived.length() - 1 - arrived.cardinality());

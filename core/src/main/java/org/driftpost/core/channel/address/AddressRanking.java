@@ -126,8 +126,7 @@ final class AddressRanking {
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (ReceiveChain chain : chains) {
       // A sender that has used today's recovery addresses goes on to tomorrow's.
-      int endEpoch =
-          chain.kind == ReceiveChain.Kind.RECOVERY ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
+      int endEpoch = chain.kind.isPermanent() ? Epochs.getEpoch(untilSeconds) + 1 : lastEpoch;
       for (int epoch = firstEpoch; epoch <= endEpoch; epoch++) {
         IntArrayList receivingZones = zones.getReceivingZones(chain.channel, epoch);
         for (int index = 0; index < receivingZones.size(); index++) {

@@ -1,9 +1,11 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.PacketHandler;
+import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
@@ -12,15 +14,19 @@ import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
 import org.driftpost.core.channel.state.ZoneResolver;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.model.Durations;
+import org.driftpost.core.time.NodeClock;
 
 /**
  * Connects two devices that know each other's static keys, with no invitation. Each side that lacks
@@ -31,7 +37,12 @@ public final class PairHandshakes implements PacketHandler {
   /** After this many unconfirmed replies, the message 1 may have been an abandoned one. */
   private static final int MAX_REPLY_COUNT = 3;
 
+  /** A recovery that is unanswered this long may use a root key that the contact has dropped. */
+  private static final int PROBE_DELAY_SECONDS = 2 * Durations.HOUR_SECONDS;
+
   private final ChannelStore store;
+  private final NodeClock clock;
+  private final Transmitter transmitter;
   private final Identity identity;
   private final ZoneResolver zones;
   private final Channels channels;
@@ -41,6 +52,8 @@ public final class PairHandshakes implements PacketHandler {
 
   public PairHandshakes(
       ChannelStore store,
+      NodeClock clock,
+      Transmitter transmitter,
       Identity identity,
       ZoneResolver zones,
       Channels channels,
@@ -48,6 +61,8 @@ public final class PairHandshakes implements PacketHandler {
       HandshakeHandler handshakes,
       ContactDevices devices) {
     this.store = store;
+    this.clock = clock;
+    this.transmitter = transmitter;
     this.identity = identity;
     this.zones = zones;
     this.channels = channels;
@@ -99,7 +114,27 @@ public final class PairHandshakes implements PacketHandler {
         }
         channels.save(channel);
       }
+      if (key != null && channel.isOpen()) {
+        sendProbe(channel, key);
+      }
     }
+  }
+
+  /** Once a day, tells a contact that has not answered a reset which root key this node has. */
+  private void sendProbe(Channel channel, byte[] key) {
+    PendingHandshake reset = channel.session.findHandshake(ReceiveChain.Kind.RECOVERY);
+    if (reset != null
+        && channel.isUnansweredSince(clock.getNowSeconds() - PROBE_DELAY_SECONDS)
+        && identity.restoreSeconds <= clock.getNowSeconds() - PROBE_DELAY_SECONDS
+        && reset.takeProbe(Epochs.getEpoch(clock.getNowSeconds()))) {
+      store.commitIfStagingIsFull();
+      SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
+      transmitter.sendToSender(channel, chain, channel.zones.peer, createProbe(channel.session));
+    }
+  }
+
+  private static byte[] createProbe(Session session) {
+    return Arrays.copyOf(Kdf.derive(session.getRootKey(), "driftpost pair probe"), Long.BYTES);
   }
 
   @Override
@@ -107,7 +142,11 @@ public final class PairHandshakes implements PacketHandler {
     Channel channel = chain.channel;
     Session session = channel.session;
     int zone = Zones.getHome(packet.senderZones);
-    if (packet.kind != Packet.Kind.HANDSHAKE || zone == Zones.NONE) {
+    boolean isProbe = packet.body.length == Long.BYTES;
+    if (packet.kind != Packet.Kind.HANDSHAKE
+        || zone == Zones.NONE
+        || (isProbe
+            && (session.rootKey == null || Arrays.equals(packet.body, createProbe(session))))) {
       return Outcome.REFUSED;
     }
     byte[] key = Objects.requireNonNull(session.peerStaticKey);
@@ -122,12 +161,16 @@ public final class PairHandshakes implements PacketHandler {
       return Outcome.REFUSED;
     } else if (own != null
         && isConnecting(channel)
-        && StaticKeys.isLower(identity.getPublicKey(), key)) {
+        && (isProbe || StaticKeys.isLower(identity.getPublicKey(), key))) {
       // Of two crossed handshakes, that of the lower key goes on.
       channel.zones.setPeerZones(packet.senderZones);
       handshaker.queueHandshake(session, own);
     } else if (session.recoveryKeys.acceptsRoot()) {
-      return answer(channel, key, packet);
+      // Before its restore, this node may have answered the message with another ephemeral key.
+      if (!isProbe && packet.sealedSeconds > identity.restoreSeconds) {
+        return answer(channel, key, packet);
+      }
+      connect(channel, key, zone);
     } else if (channel.restriction == null
         || (channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)
             && channel.restriction.sourceId() != sessionId)) {

@@ -120,16 +120,16 @@ public final class Referrals {
     if (group.membership == Contact.Membership.LEFT) {
       if (channel.removed) {
         channels.reinstate(channel, defaultName);
-        if (channel.isTeam()) {
-          // The removal erased the roster.
-          int index = group.findIndex(sender.id);
-          GroupMember member = index < 0 ? group.addMember(sender.id) : group.members.get(index);
-          member.setActive(true);
-          member.addDueItem(GroupNotices.INVENTORY);
-        }
       }
       channel.setIntroducer(sender.id, sender.name);
       channel.setReferral(new Referral(sender.id, new byte[0]));
+    }
+    if (channel.isTeam() && membership == Contact.Membership.ACTIVE) {
+      // This node got no entries while it was outside the team, and may have erased the roster.
+      int index = group.findIndex(sender.id);
+      GroupMember member = index < 0 ? group.addMember(sender.id) : group.members.get(index);
+      member.setActive(member.isActive() || member.getEntry() == null);
+      member.addDueItem(GroupNotices.INVENTORY);
     }
     group.membership = membership;
     channels.save(channel);

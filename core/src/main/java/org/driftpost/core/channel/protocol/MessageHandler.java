@@ -45,7 +45,11 @@ public record MessageHandler(
         return Outcome.DEFERRED;
       }
     }
-    conversation.receiveOrder.markArrived(packet.stream, packet.sequence);
+    if (packet.kind == Packet.Kind.MESSAGE) {
+      conversation.receiveOrder.markDelivered(packet.stream, packet.sequence);
+    } else {
+      conversation.receiveOrder.markCancelled(packet.stream, packet.sequence);
+    }
     receipts.requestAcknowledgment(entry);
     return Outcome.APPLIED;
   }
@@ -124,7 +128,7 @@ public record MessageHandler(
   private void markWritten(Channel channel, Packet packet) {
     if (packet.kind == Packet.Kind.NOTICE) {
       // A cancellation only takes a number, also if it is late or may be a duplicate.
-      channel.receiveOrder.markArrived(packet.stream, packet.sequence);
+      channel.receiveOrder.markCancelled(packet.stream, packet.sequence);
     } else {
       channel.receiveOrder.markWritten(packet.stream, packet.sequence);
     }

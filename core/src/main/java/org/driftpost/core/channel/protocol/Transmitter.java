@@ -11,7 +11,6 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
-import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.state.ZoneResolver;
@@ -147,7 +146,7 @@ public record Transmitter(
   }
 
   /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
-  void sendToSender(Channel channel, SendChain chain, int senderZones, byte[] body) {
+  public void sendToSender(Channel channel, SendChain chain, int senderZones, byte[] body) {
     if (Zones.getHome(senderZones) != Zones.NONE) {
       sendHandshakePackets(channel, chain, new int[] {Zones.getHome(senderZones)}, body);
     }
@@ -164,9 +163,10 @@ public record Transmitter(
       // A recovery address may still hold an earlier reset.
       carrier.removeOwnEnvelope(Envelope.getAddress(envelope, 0));
       carrier.addOwnEnvelope(envelope, Priority.ORDINARY);
-      PendingHandshake reset = channel.session.findHandshake(ReceiveChain.Kind.RECOVERY);
-      if (reset != null && Arrays.equals(reset.message, body)) {
-        unsentResets.addEnvelope(Envelope.getAddress(envelope, 0), channel.session, reset);
+      for (PendingHandshake handshake : channel.session.handshakes) {
+        if (channel.session.drawsIndexes(chain) && Arrays.equals(handshake.message, body)) {
+          unsentResets.addEnvelope(Envelope.getAddress(envelope, 0), channel.session, handshake);
+        }
       }
     }
     return true;
@@ -209,7 +209,7 @@ public record Transmitter(
     if (isRecovery && packet.body[0] == Reset.Type.ANSWER.ordinal() && chain.isExhausted(space)) {
       index = SendChain.RECOVERY_INDEX_COUNT + random.nextInt(SendChain.ANSWER_INDEX_COUNT);
     } else if (channel.session.drawsIndexes(chain)) {
-      space = isRecovery ? chain.selectRecoverySpace(space) : space;
+      space = chain.selectRecoverySpace(space);
       index = chain.drawRecoveryIndex(space, random);
     } else {
       index = chain.getCount(space);

@@ -9,9 +9,9 @@ import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.time.NodeClock;
 
 /**
- * Moves a reset that no peer takes to another address. A carrier holds one envelope for each
- * address, and may have a lost disk's reset there. Nothing here is stored: after a restart, the
- * ordinary repeat moves it.
+ * Moves a reset or a pair handshake that no peer takes to another address. A carrier holds one
+ * envelope for each address, and may have a lost disk's reset there. Nothing here is stored: after
+ * a restart, the ordinary repeat moves it.
  */
 public final class UnsentResets {
   /** Leaves an encounter the time to take the envelope. */

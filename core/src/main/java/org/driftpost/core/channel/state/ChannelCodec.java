@@ -124,6 +124,7 @@ final class ChannelCodec {
     Fields.putIntList(output, channel.pendingRefusals);
     output.putInt((int) channel.unansweredSinceSeconds);
     DeviceRestriction.encode(channel.restriction, output);
+    Fields.putLongList(output, channel.receiveOrder.cancelledKeys);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -144,6 +145,9 @@ final class ChannelCodec {
     channel.replacedKeyHashes = Fields.getLongList(input);
     channel.pendingRefusals = Fields.getIntList(input);
     channel.unansweredSinceSeconds = Fields.getSeconds(input);
-    channel.restriction = version == 2 ? null : DeviceRestriction.decode(input);
+    if (version > 2) {
+      channel.restriction = DeviceRestriction.decode(input);
+      channel.receiveOrder.cancelledKeys = Fields.getLongList(input);
+    }
   }
 }

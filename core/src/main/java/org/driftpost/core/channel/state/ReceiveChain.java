@@ -36,7 +36,7 @@ public final class ReceiveChain {
     }
 
     /** Returns whether the chain outlives every handshake. */
-    boolean isPermanent() {
+    public boolean isPermanent() {
       return this == RECOVERY || this == PAIR;
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class ReceiveOrder {
   private static final int MAX_STREAM_COUNT = 8;
 
   private static final int MAX_RANGE_COUNT = 48;
+  private static final int MAX_CANCELLED_COUNT = 16;
 
   /** Stored order keys never change, so unused ranks are left for streams that are learned late. */
   private static final int RANK_STEP = 1 << MAX_STREAM_COUNT;
@@ -41,6 +43,9 @@ public final class ReceiveOrder {
 
   /** Maps the first order key of each run of missing messages to the last. */
   final NavigableMap<Long, Long> missing = new TreeMap<>();
+
+  /** The latest keys that a cancellation took. A restored sender may still send their messages. */
+  long[] cancelledKeys = Fields.NO_LONGS;
 
   /** The gaps before this key are not shown, because the messages around them are gone. */
   private long firstShownKey;
@@ -72,7 +77,7 @@ public final class ReceiveOrder {
     }
   }
 
-  public void markArrived(long stream, int sequence) {
+  private void markArrived(long stream, int sequence) {
     markWritten(stream, sequence);
     long key = getOrderKey(stream, sequence);
     Map.Entry<Long, Long> range = findRange(key);
@@ -83,10 +88,33 @@ public final class ReceiveOrder {
     }
   }
 
+  public void markCancelled(long stream, int sequence) {
+    if (sequence != 0 && !hasArrived(stream, sequence)) {
+      cancelledKeys =
+          LongStream.concat(
+                  LongStream.of(getOrderKey(stream, sequence)), LongStream.of(cancelledKeys))
+              .distinct()
+              .limit(MAX_CANCELLED_COUNT)
+              .toArray();
+    }
+    markArrived(stream, sequence);
+  }
+
+  public void markDelivered(long stream, int sequence) {
+    markArrived(stream, sequence);
+    if (cancelledKeys.length > 0) {
+      long key = getOrderKey(stream, sequence);
+      cancelledKeys = LongStream.of(cancelledKeys).filter(other -> other != key).toArray();
+    }
+  }
+
   /** Returns false if the message is known not to have arrived. */
   public boolean hasArrived(long stream, int sequence) {
     Stream known = streams.get(findOrAddStream(stream));
-    return sequence <= known.lastSequence() && findRange(known.getKey(sequence)) == null;
+    long key = known.getKey(sequence);
+    return sequence <= known.lastSequence()
+        && findRange(key) == null
+        && !org.bouncycastle.util.Arrays.contains(cancelledKeys, key);
   }
 
   /** Returns how many messages between two order keys, both exclusive, are shown as missing. */
