@@ -98,18 +98,20 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     checkOptions();
     Map<Setting, Double> overrides = parseOverrides();
-    Scenario scenario = Scenario.load(scenarioDirectory);
-    Files.createDirectories(outputDirectory);
-    if (load != 1) {
-      scenario = LoadScaler.scale(scenario, load, seed, outputDirectory.resolve("scenario"));
-    }
-    scenario = conditions.applyLinks(scenario);
+    Scenario scenario = loadScenario(scenarioDirectory, "scenario");
     RunSettings settings = createSettings(scenario, seed);
     Map<String, Object> fields = createReportFields(overrides);
     ReplayResult result = runReplay(scenario, settings, fields);
     String summary = ReportWriter.write(scenario, result, fields, outputDirectory);
     spec.commandLine().getOut().println(summary.stripTrailing());
     return result.getViolationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private Scenario loadScenario(Path directory, String scaledName) throws IOException {
+    Scenario scenario = Scenario.load(directory);
+    Path scaledDirectory = Files.createDirectories(outputDirectory).resolve(scaledName);
+    return conditions.applyLinks(
+        load == 1 ? scenario : LoadScaler.scale(scenario, load, seed, scaledDirectory));
   }
 
   private RunSettings createSettings(Scenario scenario, long runSeed) {
@@ -123,15 +125,12 @@ public final class ReplayCommand implements Callable<Integer> {
     if (adversary.fittingDirectory == null) {
       return null;
     }
-    Scenario scenario = Scenario.load(adversary.fittingDirectory);
-    if (Files.isSameFile(scenario.getDirectory(), scenarioDirectory)) {
+    Scenario scenario = loadScenario(adversary.fittingDirectory, "fit-scenario");
+    if (Files.isSameFile(adversary.fittingDirectory, scenarioDirectory)) {
       throw new ParameterException(
           spec.commandLine(), "--adversary-fit must name another scenario than the scored one");
     }
-    if (load != 1) {
-      scenario = LoadScaler.scale(scenario, load, seed, outputDirectory.resolve("fit-scenario"));
-    }
-    scenario = conditions.applyLinks(scenario);
+
     // Another seed, so that the two runs share no keys or addresses.
     return new AdversaryReplay.Input(scenario, createSettings(scenario, seed + 1));
   }

@@ -1,7 +1,8 @@
 package org.driftpost.replay.distributed;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -138,7 +139,7 @@ final class Attempt implements AutoCloseable {
     return call(worker, MessageType.GET_LOGS, Connection.EMPTY)
         .thenCompose(
             page -> {
-              for (ByteBuffer source = ByteBuffer.wrap(page); source.hasRemaining(); ) {
+              for (ByteBuf source = Unpooled.wrappedBuffer(page); source.isReadable(); ) {
                 logs.add(NodeLog.read(source));
               }
               return page.length == 0

@@ -26,6 +26,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Serves requests. An exception becomes the caller's. */
   interface RpcHandler {
+    RpcHandler REFUSING =
+        (connection, type, payload) -> {
+          throw new IOException("unexpected request " + type);
+        };
+
     byte[] handleRequest(Connection connection, MessageType type, byte[] payload)
         throws IOException;
   }

@@ -2,13 +2,13 @@ package org.driftpost.replay.distributed;
 
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.engine.NodeLog;
@@ -121,7 +121,7 @@ public final class Coordinator {
             + " workers from "
             + (checkpoint.period() == 0 ? "the start" : "checkpoint " + checkpoint.period()));
     try (PeriodPlanner planner =
-        new PeriodPlanner(scenario, settings, members, checkpoint, storedBytes)) {
+        new PeriodPlanner(scenario, settings, nodes, members, checkpoint, storedBytes)) {
       return attempt.run(
           createAssignments(members, planner.getFirstWorkerByNode(), checkpoint), planner);
     }
@@ -130,25 +130,27 @@ public final class Coordinator {
   private IntFunction<Messages.Assignment> createAssignments(
       List<WorkerPool.PooledWorker> members, int[] workerByNode, Checkpoint checkpoint) {
     List<WorkerAddress> addresses = members.stream().map(WorkerPool.PooledWorker::address).toList();
-    List<List<NodeSpec>> shares = new ArrayList<>();
-    members.forEach(member -> shares.add(new ArrayList<>()));
-    nodes.forEach(node -> shares.get(workerByNode[node.index()]).add(node));
+
     int[] relays = IntStream.range(0, nodes.size()).filter(scenario::isRelay).toArray();
     int[] sourceByNode = checkpoint.findHolders(nodes.size());
     long attemptId = new SecureRandom().nextLong();
-    return worker ->
-        new Messages.Assignment(
-            runId,
-            attemptId,
-            settings,
-            addresses,
-            worker,
-            relays,
-            shares.get(worker),
-            checkpoint.period(),
-            shares.get(worker).stream().mapToInt(node -> sourceByNode[node.index()]).toArray(),
-            options.checkpoints(),
-            options.timeoutMillis());
+    return worker -> {
+      List<NodeSpec> share =
+          nodes.stream().filter(node -> workerByNode[node.index()] == worker).toList();
+      return new Messages.Assignment(
+          runId,
+          attemptId,
+          settings,
+          addresses,
+          worker,
+          relays,
+          share,
+          checkpoint.period(),
+          share.stream()
+              .collect(Collectors.toMap(NodeSpec::index, node -> sourceByNode[node.index()])),
+          options.checkpoints(),
+          options.timeoutMillis());
+    };
   }
 
   private DistributedResult createOutcome(
@@ -157,14 +159,14 @@ public final class Coordinator {
     figures.put("workers", attempt.getStatuses().size());
     figures.put("attempts", attemptCount);
     figures.put("last_attempt_s", (System.nanoTime() - attemptStartNanos) / 1e9);
-    double remoteCount = sumStatuses(attempt, Messages.Status::remoteSideCount) / 2.0;
-    long localCount = sumStatuses(attempt, Messages.Status::localEncounterCount);
+    double remoteCount = (double) sumStatuses(attempt, Messages.Status::remoteSideCount);
+    long localCount = sumStatuses(attempt, Messages.Status::localSideCount);
     figures.put("remote_encounter_share", remoteCount / Math.max(1, remoteCount + localCount));
     figures.put("turn_batches", sumStatuses(attempt, Messages.Status::batchCount));
     figures.put("node_moves", sumStatuses(attempt, Messages.Status::arrivalCount));
-    figures.put(
-        "mean_worker_busy_s",
-        sumStatuses(attempt, Messages.Status::busyNanos) / 1e9 / attempt.getStatuses().size());
+    long busyNanos =
+        sumStatuses(attempt, Messages.Status::busyNanos) / attempt.getStatuses().size();
+    figures.put("mean_worker_busy_s", busyNanos / 1e9);
     figures.put(
         "busiest_worker_cpu_s",
         attempt.getStatuses().stream().mapToLong(Messages.Status::cpuNanos).max().orElse(0) / 1e9);
@@ -174,8 +176,7 @@ public final class Coordinator {
             TimeUnit.NANOSECONDS.toMillis(
                 cpuNanos + sumStatuses(attempt, Messages.Status::cpuNanos)),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-            TimeUnit.NANOSECONDS.toMillis(
-                sumStatuses(attempt, Messages.Status::busyNanos) / attempt.getStatuses().size())));
+            TimeUnit.NANOSECONDS.toMillis(busyNanos)));
     attempt.pruneSnapshots(Integer.MAX_VALUE).join();
     return new DistributedResult(result, figures);
   }

@@ -1,7 +1,8 @@
 package org.driftpost.replay.distributed;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.RunSettings;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the trace once and sends each worker the events of its nodes, in batches. Workers buffer
- * what they cannot run yet, which is a few percent of their nodes' state.
+ * what they cannot run yet, which is a few percent of their nodes' state. In a batch, each event
+ * follows the worker that has its other node.
  */
 final class EventFeeder implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 15;
@@ -19,15 +21,13 @@ final class EventFeeder implements AutoCloseable {
   private final Scenario scenario;
   private final ScenarioEvents events;
   private final List<Connection> connections;
-  private final byte[][] batches;
-  private final ByteBuffer[] writers;
+  private final List<ByteBuf> batches;
   private @Nullable Event nextEvent;
 
   EventFeeder(Scenario scenario, RunSettings settings, List<Connection> connections) {
     this.scenario = scenario;
     this.connections = connections;
-    batches = new byte[connections.size()][BATCH_BYTES];
-    writers = Arrays.stream(batches).map(ByteBuffer::wrap).toArray(ByteBuffer[]::new);
+    batches = connections.stream().map(connection -> Unpooled.buffer()).toList();
     events = new ScenarioEvents(scenario, settings);
   }
 
@@ -66,30 +66,27 @@ final class EventFeeder implements AutoCloseable {
 
   private int route(Event event, int[] workerByNode) {
     int worker = workerByNode[event.node()];
-    int otherWorker = worker;
-    if (event instanceof Event.EncounterSlice slice) {
-      otherWorker = workerByNode[slice.peer()];
-    }
-    EventCodec.write(event, otherWorker, getWriter(worker));
+    int otherWorker =
+        event instanceof Event.EncounterSlice slice ? workerByNode[slice.peer()] : worker;
+    append(worker, event, otherWorker);
     if (otherWorker != worker) {
-      EventCodec.write(event, worker, getWriter(otherWorker));
+      append(otherWorker, event, worker);
     }
     return EventCost.classify(event, scenario::isRelay).getTotalCost(otherWorker != worker);
   }
 
-  /** Returns the batch of {@code worker}, with free space for one event. */
-  private ByteBuffer getWriter(int worker) {
-    if (writers[worker].remaining() < EventCodec.MAX_EVENT_BYTES) {
+  private void append(int worker, Event event, int otherWorker) {
+    EventCodec.write(event, batches.get(worker).writeInt(otherWorker));
+    if (batches.get(worker).isReadable(BATCH_BYTES)) {
       flush(worker);
     }
-    return writers[worker];
   }
 
   private void flush(int worker) {
-    if (writers[worker].position() > 0) {
-      byte[] batch = Arrays.copyOf(batches[worker], writers[worker].position());
-      connections.get(worker).send(MessageType.EVENTS, batch);
-      writers[worker].clear();
+    ByteBuf batch = batches.get(worker);
+    if (batch.isReadable()) {
+      connections.get(worker).send(MessageType.EVENTS, ByteBufUtil.getBytes(batch));
+      batch.clear();
     }
   }
 }

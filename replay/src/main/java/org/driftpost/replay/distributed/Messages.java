@@ -39,7 +39,7 @@ final class Messages {
       int[] relays,
       List<NodeSpec> nodes,
       int period,
-      int[] snapshotSources,
+      Map<Integer, Integer> snapshotSources,
       boolean checkpoints,
       int timeoutMillis) {}
 
@@ -68,7 +68,7 @@ final class Messages {
    */
   record Status(
       int progressSeconds,
-      long localEncounterCount,
+      long localSideCount,
       long remoteSideCount,
       long finishedCost,
       long batchCount,

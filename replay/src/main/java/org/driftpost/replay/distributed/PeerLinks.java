@@ -1,8 +1,10 @@
 package org.driftpost.replay.distributed;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,20 +25,7 @@ final class PeerLinks implements AutoCloseable {
   /** The work of a worker's threads together for which a turn may wait in a batch. */
   private static final long BATCH_WORK_NANOS = 10_000_000;
 
-  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
-
-  private record QueuedTurn(long encounterId, Turn turn) {}
-
-  private static final class TurnBatch {
-    final int worker;
-    final List<QueuedTurn> turns = new ArrayList<>();
-    long dueNanos;
-
-    TurnBatch(int worker, long dueNanos) {
-      this.worker = worker;
-      this.dueNanos = dueNanos;
-    }
-  }
+  private record TurnBatch(int worker, ByteBuf payload, long dueNanos) {}
 
   private final RpcTransport transport;
   private final Messages.Assignment assignment;
@@ -45,7 +34,7 @@ final class PeerLinks implements AutoCloseable {
   private final Consumer<Messages.Failure> failureListener;
   private final Map<Integer, CompletableFuture<Connection>> connections = new HashMap<>();
   private final Map<Integer, Connection> acceptedConnections = new ConcurrentHashMap<>();
-  private final List<TurnBatch> batches = new ArrayList<>();
+  private final Map<Integer, TurnBatch> batches = new LinkedHashMap<>();
   private long batchCount;
   private boolean closed;
 
@@ -65,45 +54,36 @@ final class PeerLinks implements AutoCloseable {
 
   /** Passes the turns of a {@link MessageType#TURNS} payload to {@code shard}. */
   void deliverTurns(Connection connection, byte[] payload, Shard shard) {
-    ByteBuffer source = ByteBuffer.wrap(payload);
+    ByteBuf source = Unpooled.wrappedBuffer(payload);
     // A worker that was cut off may still send the turns of an earlier attempt.
-    if (source.getLong() != assignment.attemptId()) {
+    if (source.readLong() != assignment.attemptId()) {
       return;
     }
-    int sender = source.getInt();
+    int sender = source.readInt();
     if (sender < assignment.workerIndex()) {
       // The sender watches this connection, and reports its loss.
       acceptedConnections.putIfAbsent(sender, connection);
     }
-    while (source.hasRemaining()) {
-      shard.deliverTurn(source.getLong(), Turn.read(source));
+    while (source.isReadable()) {
+      shard.deliverTurn(source.readLong(), Turn.read(source));
     }
   }
 
   /** An {@code urgent} turn makes its batch due at once. */
   synchronized void queueTurn(int worker, long encounterId, Turn turn, boolean urgent) {
-    TurnBatch batch = getBatch(worker);
-    batch.turns.add(new QueuedTurn(encounterId, turn));
+    TurnBatch batch = batches.computeIfAbsent(worker, this::createBatch);
+    turn.write(batch.payload.writeLong(encounterId));
     if (urgent) {
-      batch.dueNanos = System.nanoTime();
+      batches.put(worker, new TurnBatch(worker, batch.payload, System.nanoTime()));
     }
   }
 
   /** Sends the batches that are due, or all of them if the worker is {@code idle}. */
   void flushTurns(boolean idle) {
-    List<TurnBatch> dueBatches = new ArrayList<>();
-    synchronized (this) {
-      long nowNanos = System.nanoTime();
-      for (int index = batches.size() - 1; index >= 0; index--) {
-        if (idle || nowNanos - batches.get(index).dueNanos >= 0) {
-          dueBatches.add(batches.remove(index));
-          batchCount++;
-        }
-      }
-    }
+
     // An encounter has one turn in flight, so the order of the batches does not matter.
-    for (TurnBatch batch : dueBatches) {
-      byte[] payload = encodeTurns(batch.turns);
+    for (TurnBatch batch : takeDueBatches(idle)) {
+      byte[] payload = ByteBufUtil.getBytes(batch.payload);
       Connection accepted = acceptedConnections.get(batch.worker);
       if (accepted != null) {
         accepted.send(MessageType.TURNS, payload);
@@ -128,29 +108,19 @@ final class PeerLinks implements AutoCloseable {
             });
   }
 
-  private TurnBatch getBatch(int worker) {
-    for (TurnBatch batch : batches) {
-      if (batch.worker == worker) {
-        return batch;
-      }
-    }
-    TurnBatch created = new TurnBatch(worker, System.nanoTime() + batchDelayNanos);
-    batches.add(created);
-    return created;
+  private TurnBatch createBatch(int worker) {
+    ByteBuf header =
+        Unpooled.buffer().writeLong(assignment.attemptId()).writeInt(assignment.workerIndex());
+    return new TurnBatch(worker, header, System.nanoTime() + batchDelayNanos);
   }
 
-  private byte[] encodeTurns(List<QueuedTurn> turns) {
-    int length = HEADER_BYTES;
-    for (QueuedTurn queued : turns) {
-      length += Long.BYTES + queued.turn().getEncodedBytes();
-    }
-    byte[] payload = new byte[length];
-    ByteBuffer target = ByteBuffer.wrap(payload);
-    target.putLong(assignment.attemptId()).putInt(assignment.workerIndex());
-    for (QueuedTurn queued : turns) {
-      queued.turn().write(target.putLong(queued.encounterId()));
-    }
-    return payload;
+  private synchronized List<TurnBatch> takeDueBatches(boolean all) {
+    long nowNanos = System.nanoTime();
+    List<TurnBatch> dueBatches =
+        batches.values().stream().filter(batch -> all || nowNanos - batch.dueNanos >= 0).toList();
+    dueBatches.forEach(batch -> batches.remove(batch.worker));
+    batchCount += dueBatches.size();
+    return dueBatches;
   }
 
   private synchronized CompletableFuture<Connection> getConnection(int worker) {

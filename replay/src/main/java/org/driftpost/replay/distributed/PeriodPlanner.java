@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.RunSettings;
@@ -25,6 +24,7 @@ final class PeriodPlanner implements AutoCloseable {
 
   private final Scenario scenario;
   private final RunSettings settings;
+  private final List<NodeSpec> nodes;
   private final List<Connection> connections;
   private final SpeedEstimator speeds;
   private final Placement placement;
@@ -40,12 +40,14 @@ final class PeriodPlanner implements AutoCloseable {
   PeriodPlanner(
       Scenario scenario,
       RunSettings settings,
+      List<NodeSpec> nodes,
       List<WorkerPool.PooledWorker> members,
       Checkpoint checkpoint,
       long[] storedBytes) {
     this.storedBytes = storedBytes;
     this.scenario = scenario;
     this.settings = settings;
+    this.nodes = nodes;
     firstPeriod = checkpoint.period();
     connections = members.stream().map(WorkerPool.PooledWorker::connection).toList();
     speeds =
@@ -127,21 +129,15 @@ final class PeriodPlanner implements AutoCloseable {
   }
 
   private void sendMoves(int period, int[] oldWorkerByNode, int[] newWorkerByNode) {
-    List<Map<Integer, Integer>> departures = new ArrayList<>();
-    List<List<NodeSpec>> arrivals = new ArrayList<>();
     for (int worker = 0; worker < connections.size(); worker++) {
-      departures.add(new HashMap<>());
-      arrivals.add(new ArrayList<>());
-    }
-    for (int node = 0; node < newWorkerByNode.length; node++) {
-      if (newWorkerByNode[node] != oldWorkerByNode[node]) {
-        departures.get(oldWorkerByNode[node]).put(node, newWorkerByNode[node]);
-        arrivals.get(newWorkerByNode[node]).add(NodeSpec.createForSnapshot(node, scenario));
+      Messages.Moves moves = new Messages.Moves(period, new HashMap<>(), new ArrayList<>());
+      for (int node = 0; node < nodes.size(); node++) {
+        if (oldWorkerByNode[node] == worker && newWorkerByNode[node] != worker) {
+          moves.targetByNode().put(node, newWorkerByNode[node]);
+        } else if (oldWorkerByNode[node] != worker && newWorkerByNode[node] == worker) {
+          moves.arrivals().add(nodes.get(node));
+        }
       }
-    }
-    for (int worker = 0; worker < connections.size(); worker++) {
-      Messages.Moves moves =
-          new Messages.Moves(period, departures.get(worker), arrivals.get(worker));
       connections.get(worker).send(MessageType.START_PERIOD, Messages.encode(moves));
     }
   }

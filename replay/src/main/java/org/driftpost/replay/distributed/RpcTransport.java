@@ -101,16 +101,6 @@ final class RpcTransport implements AutoCloseable {
     return command -> loop.schedule(command, 0, TimeUnit.NANOSECONDS);
   }
 
-  /** Connects to a worker, and refuses its requests. */
-  CompletableFuture<Connection> connect(
-      WorkerAddress address, int connectTimeoutMillis, int timeoutMillis) {
-    Connection.RpcHandler refusingHandler =
-        (connection, type, payload) -> {
-          throw new IOException("unexpected request " + type);
-        };
-    return connect(address, connectTimeoutMillis, timeoutMillis, refusingHandler);
-  }
-
   /** Connects to a worker. The connection closes if the worker is silent for the timeout. */
   CompletableFuture<Connection> connect(
       WorkerAddress address,

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.driftpost.replay.engine.Snapshot;
@@ -33,7 +34,6 @@ final class SnapshotTransfers implements SnapshotHost {
   private final Messages.Assignment assignment;
   private final SnapshotStore store;
   private final PeerLinks peers;
-  private final int[] sourceByNode;
 
   /** By node, a move that only the sender or only the receiver has reached. */
   private final Map<Integer, CompletableFuture<byte[]>> openMoves = new ConcurrentHashMap<>();
@@ -48,10 +48,6 @@ final class SnapshotTransfers implements SnapshotHost {
     this.assignment = assignment;
     this.store = store;
     this.peers = peers;
-    sourceByNode = new int[assignment.settings().nodeCount()];
-    for (int index = 0; index < assignment.nodes().size(); index++) {
-      sourceByNode[assignment.nodes().get(index).index()] = assignment.snapshotSources()[index];
-    }
   }
 
   /** Returns the newest period whose snapshots are all stored and replicated. */
@@ -124,11 +120,10 @@ final class SnapshotTransfers implements SnapshotHost {
   @Override
   public CompletableFuture<byte[]> fetchSnapshot(int node) {
     SnapshotStore.Key key = new SnapshotStore.Key(assignment.period(), node);
-    if (sourceByNode[node] != assignment.workerIndex()) {
+    int source = Objects.requireNonNull(assignment.snapshotSources().get(node));
+    if (source != assignment.workerIndex()) {
       return reserveTransfer()
-          .thenCompose(
-              unused ->
-                  peers.call(sourceByNode[node], MessageType.GET_SNAPSHOT, Messages.encode(key)))
+          .thenCompose(unused -> peers.call(source, MessageType.GET_SNAPSHOT, Messages.encode(key)))
           .whenComplete((snapshot, failure) -> releaseTransfer());
     }
     try {

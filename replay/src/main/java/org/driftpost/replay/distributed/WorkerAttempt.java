@@ -1,8 +1,9 @@
 package org.driftpost.replay.distributed;
 
-import java.io.ByteArrayOutputStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.concurrent.BlockingQueue;
@@ -37,13 +38,13 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   private final BitSet relays = new BitSet();
   private final Thread feeder = new Thread(this::runShard, "replay-feeder");
   private final BlockingQueue<FeedMessage> inputs = new LinkedBlockingQueue<>();
-  private final LongAdder localEncounterCount = new LongAdder();
+  private final LongAdder localSideCount = new LongAdder();
   private final LongAdder remoteSideCount = new LongAdder();
   private final LongAdder finishedCost = new LongAdder();
   private final LongAdder arrivalCount = new LongAdder();
   private final AtomicReference<Messages.@Nullable Failure> failure = new AtomicReference<>();
   private final long startCpuNanos = ProcessCpu.getNanos();
-  private volatile int remoteProgressSeconds;
+  private volatile int progressSeconds;
   private volatile @Nullable Iterator<NodeLog> remainingLogs;
 
   WorkerAttempt(
@@ -88,8 +89,8 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
       recordFailure(new Messages.Failure(shardFailure.toString(), -1));
     }
     return new Messages.Status(
-        Math.max(shard.getProgressSeconds(), remoteProgressSeconds),
-        localEncounterCount.sum(),
+        Math.max(shard.getProgressSeconds(), progressSeconds),
+        localSideCount.sum(),
         remoteSideCount.sum(),
         finishedCost.sum(),
         peers.getBatchCount(),
@@ -111,11 +112,11 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     if (logs == null) {
       throw new IOException("the attempt has not finished");
     }
-    ByteArrayOutputStream page = new ByteArrayOutputStream();
-    while (logs.hasNext() && page.size() < LOG_PAGE_BYTES) {
-      page.write(logs.next().encode());
+    ByteBuf page = Unpooled.buffer();
+    while (logs.hasNext() && page.readableBytes() < LOG_PAGE_BYTES) {
+      logs.next().write(page);
     }
-    return page.toByteArray();
+    return ByteBufUtil.getBytes(page);
   }
 
   @Override
@@ -124,8 +125,8 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   }
 
   /**
-   * A relay has its encounters one after the other, so their turns are the critical path. A fast
-   * link's turns fill packets by themselves.
+   * A relay's next batch of visits waits for the last one, so their turns are the critical path. A
+   * fast link's turns fill packets by themselves.
    */
   @Override
   public void sendTurn(int worker, Event.EncounterSlice slice, Turn turn) {
@@ -142,17 +143,11 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   }
 
   @Override
-  public void recordEncounter(Event.EncounterSlice slice) {
-    finishedCost.add(EventCost.classify(slice, relays::get).getTotalCost(false));
-    localEncounterCount.increment();
-  }
-
-  @Override
-  public void recordRemoteSide(Event.EncounterSlice slice, int node) {
+  public void recordSide(Event.EncounterSlice slice, int node, boolean remote) {
     EventCost cost = EventCost.classify(slice, relays::get);
-    finishedCost.add(cost.getSideCost(relays.get(node)) + cost.networkCost);
-    remoteSideCount.increment();
-    remoteProgressSeconds = Math.max(remoteProgressSeconds, slice.timeSeconds());
+    finishedCost.add(cost.getSideCost(relays.get(node)) + (remote ? cost.networkCost : 0));
+    (remote ? remoteSideCount : localSideCount).increment();
+    progressSeconds = Math.max(progressSeconds, slice.timeSeconds());
   }
 
   @Override
@@ -171,7 +166,7 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
         if (input.type() == MessageType.START_PERIOD) {
           submitMoves(Messages.decode(input.payload(), Messages.Moves.class));
         } else {
-          submitEvents(ByteBuffer.wrap(input.payload()));
+          submitEvents(Unpooled.wrappedBuffer(input.payload()));
         }
       }
       shard.finish();
@@ -191,13 +186,13 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
     shard.changeNodes(moves.period(), moves.targetByNode(), moves.arrivals());
   }
 
-  private void submitEvents(ByteBuffer batch) throws InterruptedException {
-    while (batch.hasRemaining()) {
-      EventCodec.RoutedEvent routed = EventCodec.read(batch, assignment.workerIndex());
-      if (routed.otherWorker() == assignment.workerIndex()) {
-        shard.submit(routed.event());
+  private void submitEvents(ByteBuf batch) throws InterruptedException {
+    while (batch.isReadable()) {
+      int otherWorker = batch.readInt();
+      if (otherWorker == assignment.workerIndex()) {
+        shard.submit(EventCodec.read(batch));
       } else {
-        shard.submitRemote((Event.EncounterSlice) routed.event(), routed.otherWorker());
+        shard.submitRemote((Event.EncounterSlice) EventCodec.read(batch), otherWorker);
       }
     }
   }

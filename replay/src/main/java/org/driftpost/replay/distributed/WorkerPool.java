@@ -92,7 +92,7 @@ final class WorkerPool {
   private CompletableFuture<Connection> connect(
       WorkerAddress address, int waitMillis, long deadlineNanos) {
     return transport
-        .connect(address, waitMillis, timeoutMillis)
+        .connect(address, waitMillis, timeoutMillis, Connection.RpcHandler.REFUSING)
         .exceptionallyCompose(
             failure ->
                 failure instanceof SocketException && System.nanoTime() < deadlineNanos

@@ -1,28 +1,27 @@
 package org.driftpost.replay.engine;
+import java.util.TreeSet;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.driftpost.replay.scenario.FaultRow;
 
 /** The faults of a scenario, by node. A fault precedes an encounter that starts at its time. */
 final class FaultIndex {
-  private final int[][] faultSeconds;
+  /** Each is a node above a time. */
+  private final TreeSet<Long> faultKeys = new TreeSet<>();
+
   private final int[] destroySeconds;
 
-  /** {@code faults} is in time order. */
   FaultIndex(List<FaultRow> faults, int nodeCount) {
-    IntArrayList[] times = new IntArrayList[nodeCount];
-    Arrays.setAll(times, node -> new IntArrayList());
+
     destroySeconds = new int[nodeCount];
     Arrays.fill(destroySeconds, Integer.MAX_VALUE);
     for (FaultRow fault : faults) {
-      times[fault.node()].add(fault.timeSeconds());
+      faultKeys.add(NodeLog.pack(fault.node(), fault.timeSeconds()));
       if (fault.kind() == FaultRow.FaultKind.DESTROY) {
         destroySeconds[fault.node()] = Math.min(destroySeconds[fault.node()], fault.timeSeconds());
       }
     }
-    faultSeconds = Arrays.stream(times).map(IntArrayList::toArray).toArray(int[][]::new);
   }
 
   boolean isDestroyed(int node, int timeSeconds) {
@@ -31,9 +30,7 @@ final class FaultIndex {
 
   /** Returns the time of the node's first fault after {@code timeSeconds}, or the largest int. */
   int findNext(int node, int timeSeconds) {
-    int[] times = faultSeconds[node];
-    int index = Arrays.binarySearch(times, timeSeconds + 1);
-    index = index >= 0 ? index : -index - 1;
-    return index < times.length ? times[index] : Integer.MAX_VALUE;
+    Long next = faultKeys.higher(NodeLog.pack(node, timeSeconds));
+    return next != null && NodeLog.getHigh(next) == node ? next.intValue() : Integer.MAX_VALUE;
   }
 }

@@ -3,11 +3,13 @@ package org.driftpost.replay.engine;
 import com.carrotsearch.hppc.ArraySizingStrategy;
 import com.carrotsearch.hppc.BoundedProportionalArraySizingStrategy;
 import com.carrotsearch.hppc.LongArrayList;
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.driftpost.replay.report.Usage;
 
 /**
@@ -100,37 +102,26 @@ public final class NodeLog {
   }
 
   /** Serializes the log, for {@link #read} of the same build. */
-  public byte[] encode() {
-    List<byte[]> texts =
-        violationTexts.stream().map(text -> text.getBytes(StandardCharsets.UTF_8)).toList();
-    int length = 2 * Integer.BYTES;
-    length += texts.stream().mapToInt(text -> Integer.BYTES + text.length).sum();
-    length +=
-        Arrays.stream(tables).mapToInt(list -> Integer.BYTES + list.size() * Long.BYTES).sum();
-    byte[] encoded = new byte[length];
-    ByteBuffer target = ByteBuffer.wrap(encoded);
-    target.putInt(node).putInt(violationCount);
-    texts.forEach(text -> target.putInt(text.length).put(text));
-    for (LongArrayList table : tables) {
-      target.putInt(table.size()).asLongBuffer().put(table.buffer, 0, table.size());
-      target.position(target.position() + table.size() * Long.BYTES);
+  public void write(ByteBuf target) {
+    target.writeInt(node).writeInt(violationCount);
+    for (String text : violationTexts) {
+      target.writeInt(ByteBufUtil.utf8Bytes(text)).writeCharSequence(text, StandardCharsets.UTF_8);
     }
-    return encoded;
+    for (LongArrayList table : tables) {
+      target.writeInt(table.size());
+      table.stream().forEach(target::writeLong);
+    }
   }
 
-  public static NodeLog read(ByteBuffer source) {
-    NodeLog log = new NodeLog(source.getInt());
-
-    log.violationCount = source.getInt();
+  public static NodeLog read(ByteBuf source) {
+    NodeLog log = new NodeLog(source.readInt());
+    log.violationCount = source.readInt();
     while (log.violationTexts.size() < Math.min(log.violationCount, MAX_VIOLATION_TEXTS)) {
-      byte[] text = new byte[source.getInt()];
-      source.get(text);
-      log.violationTexts.add(new String(text, StandardCharsets.UTF_8));
+      log.violationTexts.add(source.readSlice(source.readInt()).toString(StandardCharsets.UTF_8));
     }
     for (LongArrayList table : log.tables) {
-      table.resize(source.getInt());
-      source.asLongBuffer().get(table.buffer, 0, table.size());
-      source.position(source.position() + table.size() * Long.BYTES);
+      table.clear();
+      table.add(LongStream.range(0, source.readInt()).map(index -> source.readLong()).toArray());
     }
     return log;
   }

@@ -1,13 +1,14 @@
 package org.driftpost.replay.engine;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
@@ -44,42 +45,26 @@ public record NodeSpec(
     Map<Integer, BitSet> lists =
         settings.devices().lists() ? Broadcasts.readMembers(scenario) : Map.of();
     BitSet empty = new BitSet();
-    List<NodeSpec> nodes =
-        IntStream.range(0, zones.length)
-            .mapToObj(
-                node -> {
-                  int[] contacts = scenario.getContacts(node);
-                  int[] contactZones = Arrays.stream(contacts).map(peer -> zones[peer]).toArray();
-                  return new NodeSpec(
-                      node,
-                      scenario.getNode(node),
-                      contacts,
-                      contactZones,
-                      new TreeMap<>(),
-                      listCourierZones(zoneMap, zones[node], routes.get(node)),
-                      lists.getOrDefault(node, empty).stream().toArray(),
-                      Arrays.stream(contacts)
-                          .filter(peer -> lists.getOrDefault(peer, empty).get(node))
-                          .toArray());
-                })
-            .toList();
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (int index = 0; index < zones.length; index++) {
+      int node = index;
+      int[] contacts = scenario.getContacts(node);
+      IntPredicate listsNode = peer -> lists.getOrDefault(peer, empty).get(node);
+      nodes.add(
+          new NodeSpec(
+              node,
+              scenario.getNode(node),
+              contacts,
+              Arrays.stream(contacts).map(peer -> zones[peer]).toArray(),
+              new TreeMap<>(),
+              listCourierZones(zoneMap, zones[node], routes.get(node)),
+              lists.getOrDefault(node, empty).stream().toArray(),
+              Arrays.stream(contacts).filter(listsNode).toArray()));
+    }
     if (settings.devices().invitedShare() > 0) {
       ChannelSetup.distributeInvitations(nodes, settings);
     }
     return nodes;
-  }
-
-  /** Returns the specification of a node that starts from a snapshot, which has its channels. */
-  public static NodeSpec createForSnapshot(int index, Scenario scenario) {
-    return new NodeSpec(
-        index,
-        scenario.getNode(index),
-        scenario.getContacts(index),
-        new int[0],
-        Map.of(),
-        new int[0],
-        new int[0],
-        new int[0]);
   }
 
   /** Returns the position of nodes.csv, or the origin if the scenario has none. */
@@ -94,15 +79,12 @@ public record NodeSpec(
 
   /** A courier keeps the keys that it would have as a worker. */
   private static int[] listCourierZones(ZoneMap zoneMap, int homeZone, @Nullable BitSet route) {
-    return route == null
-        ? new int[0]
-        : Stream.of(
-                IntStream.of(homeZone),
-                Arrays.stream(zoneMap.getNeighbors(homeZone)),
-                route.stream())
-            .flatMapToInt(zones -> zones)
-            .distinct()
-            .toArray();
+    if (route == null) {
+      return new int[0];
+    }
+    IntStream homeZones =
+        IntStream.concat(IntStream.of(homeZone), Arrays.stream(zoneMap.getNeighbors(homeZone)));
+    return IntStream.concat(homeZones, route.stream()).distinct().toArray();
   }
 
   private static int findZone(ZoneMap zoneMap, @Nullable Position home) {

@@ -1,6 +1,6 @@
 package org.driftpost.replay.engine;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
 import java.util.random.RandomGenerator;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.Position;
@@ -11,7 +11,6 @@ import org.driftpost.replay.scenario.Nights;
  * the owner is taken to walk from one to the next, halfway between their times. Not thread-safe.
  */
 final class PositionSensors {
-  static final int ENCODED_BYTES = 3 * Integer.BYTES;
 
   private static final double WALKING_METRES_PER_SECOND = 1.3;
 
@@ -75,12 +74,12 @@ final class PositionSensors {
     return lastPosition;
   }
 
-  void write(ByteBuffer target) {
-    target.putInt(lastPosition.xMetres()).putInt(lastPosition.yMetres()).putInt(lastSeconds);
+  void write(ByteBuf target) {
+    target.writeInt(lastPosition.xMetres()).writeInt(lastPosition.yMetres()).writeInt(lastSeconds);
   }
 
-  void read(ByteBuffer source) {
-    lastPosition = new Position(source.getInt(), source.getInt());
-    lastSeconds = source.getInt();
+  void read(ByteBuf source) {
+    lastPosition = new Position(source.readInt(), source.readInt());
+    lastSeconds = source.readInt();
   }
 }

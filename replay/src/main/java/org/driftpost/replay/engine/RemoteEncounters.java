@@ -68,7 +68,7 @@ final class RemoteEncounters {
           side.end();
           // The task may be in the old generation by now, and would get the side promoted.
           side = null;
-          host.recordRemoteSide(slice, device.getIndex());
+          host.recordSide(slice, device.getIndex(), true);
           return true;
         }
         incoming = pollTurn();

@@ -1,6 +1,8 @@
 package org.driftpost.replay.engine;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -341,36 +343,27 @@ final class ReplayDevice {
   }
 
   Snapshot createSnapshot() {
-    byte[] encodedLog = log.encode();
-    byte[] snapshot =
-        new byte
-            [Long.BYTES
-                + Integer.BYTES
-                + 1
-                + Residence.ENCODED_BYTES
-                + PositionSensors.ENCODED_BYTES
-                + budgets.size() * TransmitBudget.ENCODED_BYTES
-                + encodedLog.length
-                + disk.getImageBytes()];
-    ByteBuffer target = ByteBuffer.wrap(snapshot);
-    target.putLong(clock.getMonotonicMillis()).putInt(bootCount).put((byte) (destroyed ? 1 : 0));
-    budgets.values().forEach(budget -> budget.write(target));
-    residence.write(target);
-    sensors.write(target);
-    return new Snapshot(snapshot, disk.writeImage(target.put(encodedLog)));
+    ByteBuf state = Unpooled.buffer();
+    state.writeLong(clock.getMonotonicMillis()).writeInt(bootCount).writeBoolean(destroyed);
+    budgets.values().forEach(budget -> budget.write(state));
+    residence.write(state);
+    sensors.write(state);
+    log.write(state);
+    byte[] bytes = new byte[state.readableBytes() + disk.getImageBytes()];
+    return new Snapshot(bytes, disk.writeImage(ByteBuffer.wrap(bytes).put(state.nioBuffer())));
   }
 
   void restore(byte[] snapshot) {
-    ByteBuffer source = ByteBuffer.wrap(snapshot);
-    clock.advanceTo(source.getLong());
-    bootCount = source.getInt();
-    destroyed = source.get() != 0;
+    ByteBuf source = Unpooled.wrappedBuffer(snapshot);
+    clock.advanceTo(source.readLong());
+    bootCount = source.readInt();
+    destroyed = source.readBoolean();
     budgets.values().forEach(budget -> budget.read(source));
     residence.read(source);
     sensors.read(source);
     log = NodeLog.read(source);
     observer = new NodeObserver(log, clock, sensors, settings);
-    disk.readImage(source);
+    disk.readImage(ByteBuffer.wrap(snapshot).position(source.readerIndex()));
     boot();
   }
 

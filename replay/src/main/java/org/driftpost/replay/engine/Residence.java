@@ -1,6 +1,6 @@
 package org.driftpost.replay.engine;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
 import org.driftpost.replay.scenario.Nights;
 
 /**
@@ -9,7 +9,6 @@ import org.driftpost.replay.scenario.Nights;
  * thread-safe.
  */
 final class Residence {
-  static final int ENCODED_BYTES = 5 * Integer.BYTES;
 
   private static final int NIGHTS_TO_ENROLL = 2;
   private static final int NO_ZONE = -1;
@@ -45,20 +44,16 @@ final class Residence {
     return enrolls;
   }
 
-  void write(ByteBuffer target) {
-    target
-        .putInt(enrolledZone)
-        .putInt(lastZone)
-        .putInt(lastSeconds)
-        .putInt(nightZone)
-        .putInt(nightCount);
+  void write(ByteBuf target) {
+    target.writeInt(enrolledZone).writeInt(lastZone).writeInt(lastSeconds);
+    target.writeInt(nightZone).writeInt(nightCount);
   }
 
-  void read(ByteBuffer source) {
-    enrolledZone = source.getInt();
-    lastZone = source.getInt();
-    lastSeconds = source.getInt();
-    nightZone = source.getInt();
-    nightCount = source.getInt();
+  void read(ByteBuf source) {
+    enrolledZone = source.readInt();
+    lastZone = source.readInt();
+    lastSeconds = source.readInt();
+    nightZone = source.readInt();
+    nightCount = source.readInt();
   }
 }

@@ -272,7 +272,7 @@ public final class Shard implements AutoCloseable {
         progressSeconds = slice.timeSeconds();
       }
       if (host != null) {
-        host.recordEncounter(slice);
+        ends.forEach(end -> host.recordSide(slice, end.getIndex(), false));
       }
       return true;
     }

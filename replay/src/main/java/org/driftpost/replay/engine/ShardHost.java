@@ -13,11 +13,10 @@ public interface ShardHost {
   /** Sends the queued turns that are due: all of them if the calling thread is {@code idle}. */
   void flushTurns(boolean idle);
 
-  /** Notes the end of an encounter whose two sides ran here. */
-  void recordEncounter(Event.EncounterSlice slice);
-
-  /** Notes the end of the side of {@code node}, whose peer ran elsewhere. */
-  void recordRemoteSide(Event.EncounterSlice slice, int node);
+  /**
+   * Notes the end of the side of {@code node}, which is {@code remote} if its peer ran elsewhere.
+   */
+  void recordSide(Event.EncounterSlice slice, int node, boolean remote);
 
   SnapshotHost getSnapshotHost();
 }

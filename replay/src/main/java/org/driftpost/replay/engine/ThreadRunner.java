@@ -1,47 +1,36 @@
 package org.driftpost.replay.engine;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Runs tasks on threads of its own. */
 final class ThreadRunner implements TaskRunner {
   private final TaskScheduler scheduler;
   private final Listener listener;
-  private final List<Thread> threads = new ArrayList<>();
+  private final int threadCount;
+  private final Semaphore stoppedThreads = new Semaphore(0);
   private final LongAdder busyNanos = new LongAdder();
 
   ThreadRunner(TaskScheduler scheduler, int threadCount, Listener listener) {
     this.scheduler = scheduler;
     this.listener = listener;
+    this.threadCount = threadCount;
     for (int index = 0; index < threadCount; index++) {
       Thread thread = new Thread(this::runTasks, "replay-" + index);
       thread.setDaemon(true);
-      threads.add(thread);
+      thread.start();
     }
-    threads.forEach(Thread::start);
   }
 
   @Override
   public long getBusyNanos() {
-    return busyNanos.sum() / threads.size();
+    return busyNanos.sum() / threadCount;
   }
 
   @Override
   public void waitUntilStopped() {
-    boolean interrupted = false;
-    for (Thread thread : threads) {
-      while (thread.isAlive()) {
-        try {
-          thread.join();
-        } catch (InterruptedException e) {
-          interrupted = true;
-        }
-      }
-    }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
+    stoppedThreads.acquireUninterruptibly(threadCount);
+    stoppedThreads.release(threadCount);
   }
 
   private void runTasks() {
@@ -58,6 +47,8 @@ final class ThreadRunner implements TaskRunner {
       }
     } catch (RuntimeException | Error e) {
       scheduler.recordFailure(e);
+    } finally {
+      stoppedThreads.release();
     }
   }
 }

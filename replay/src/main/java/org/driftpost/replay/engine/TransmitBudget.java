@@ -1,6 +1,6 @@
 package org.driftpost.replay.engine;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
 import org.driftpost.replay.scenario.LinkSettings;
 
 /**
@@ -8,7 +8,6 @@ import org.driftpost.replay.scenario.LinkSettings;
  * of the beacons. Not thread-safe.
  */
 final class TransmitBudget {
-  static final int ENCODED_BYTES = Long.BYTES;
 
   private static final long WINDOW_MICROS = 3_600_000_000L;
 
@@ -29,11 +28,11 @@ final class TransmitBudget {
     refilledMicros = Math.max(refilledMicros, nowMicros) + (long) (airtimeMicros / share);
   }
 
-  void write(ByteBuffer target) {
-    target.putLong(refilledMicros);
+  void write(ByteBuf target) {
+    target.writeLong(refilledMicros);
   }
 
-  void read(ByteBuffer source) {
-    refilledMicros = source.getLong();
+  void read(ByteBuf source) {
+    refilledMicros = source.readLong();
   }
 }

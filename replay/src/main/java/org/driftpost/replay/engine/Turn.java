@@ -1,6 +1,6 @@
 package org.driftpost.replay.engine;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,9 +12,6 @@ import java.util.List;
  * is neither allocated nor copied.
  */
 public final class Turn {
-  private static final int DRAINED_FLAG = 1;
-  private static final int IDLE_FLAG = 2;
-  private static final int LAST_FLAG = 4;
 
   /** A frame in a reusable buffer, and the time at which its last byte arrives. */
   static final class FrameSlot {
@@ -64,38 +61,28 @@ public final class Turn {
     return slots.get(frameCount);
   }
 
-  /** Returns the number of bytes that {@link #write} writes. */
-  public int getEncodedBytes() {
-    int total = 3 * Long.BYTES + 1 + Integer.BYTES;
+  public void write(ByteBuf target) {
+    target.writeLong(airtimeMicros).writeLong(endMicros).writeLong(deadlineMicros);
+    target.writeBoolean(drained).writeBoolean(idle).writeBoolean(last).writeInt(frameCount);
     for (FrameSlot frame : slots.subList(0, frameCount)) {
-      total += Long.BYTES + Integer.BYTES + frame.length;
-    }
-    return total;
-  }
-
-  public void write(ByteBuffer target) {
-    int flags = (drained ? DRAINED_FLAG : 0) | (idle ? IDLE_FLAG : 0) | (last ? LAST_FLAG : 0);
-    target.putLong(airtimeMicros).putLong(endMicros).putLong(deadlineMicros);
-    target.put((byte) flags).putInt(frameCount);
-    for (FrameSlot frame : slots.subList(0, frameCount)) {
-      target.putInt(frame.length).putLong(frame.arrivalMicros).put(frame.buffer, 0, frame.length);
+      target.writeInt(frame.length).writeLong(frame.arrivalMicros);
+      target.writeBytes(frame.buffer, 0, frame.length);
     }
   }
 
-  public static Turn read(ByteBuffer source) {
+  public static Turn read(ByteBuf source) {
     Turn turn = new Turn();
-    turn.airtimeMicros = source.getLong();
-    turn.endMicros = source.getLong();
-    turn.deadlineMicros = source.getLong();
-    int flags = source.get();
-    turn.drained = (flags & DRAINED_FLAG) != 0;
-    turn.idle = (flags & IDLE_FLAG) != 0;
-    turn.last = (flags & LAST_FLAG) != 0;
-    for (int count = source.getInt(); turn.frameCount < count; turn.frameCount++) {
-      FrameSlot frame = turn.getFreeSlot(source.getInt());
+    turn.airtimeMicros = source.readLong();
+    turn.endMicros = source.readLong();
+    turn.deadlineMicros = source.readLong();
+    turn.drained = source.readBoolean();
+    turn.idle = source.readBoolean();
+    turn.last = source.readBoolean();
+    for (int count = source.readInt(); turn.frameCount < count; turn.frameCount++) {
+      FrameSlot frame = turn.getFreeSlot(source.readInt());
       frame.length = frame.buffer.length;
-      frame.arrivalMicros = source.getLong();
-      source.get(frame.buffer);
+      frame.arrivalMicros = source.readLong();
+      source.readBytes(frame.buffer);
     }
     return turn;
   }

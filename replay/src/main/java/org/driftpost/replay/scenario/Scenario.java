@@ -71,12 +71,8 @@ public final class Scenario {
     ScenarioSettings settings =
         ScenarioSettings.load(directory.resolve(ScenarioSettings.FILE_NAME));
     List<NodeRow> nodes = readNodes(directory.resolve("nodes.csv"));
-    return new Scenario(
-        directory,
-        settings,
-        nodes,
-        readContacts(directory.resolve("channels.csv"), nodes.size()),
-        WifiUse.ALL);
+    int[][] contacts = readContacts(directory.resolve("channels.csv"), nodes.size());
+    return new Scenario(directory, settings, nodes, contacts, WifiUse.ALL);
   }
 
   /** Returns the same scenario with other hardware for its radio link. */
@@ -220,17 +216,9 @@ public final class Scenario {
   }
 
   private RowReader<EncounterRow> openListedEncounters() {
+    Path file = directory.resolve("encounters.csv");
     TableReader table =
-        new TableReader(
-            directory.resolve("encounters.csv"),
-            5,
-            "start_s",
-            "end_s",
-            "node_a",
-            "node_b",
-            "link",
-            "x_m",
-            "y_m");
+        new TableReader(file, 5, "start_s", "end_s", "node_a", "node_b", "link", "x_m", "y_m");
     return new TimedRowReader<>(
         table,
         (index, startSeconds) -> {
@@ -258,15 +246,9 @@ public final class Scenario {
    * The sender and the recipient of each row have a channel. A size may exceed the message limit.
    */
   public RowReader<MessageRow> openMessages() {
+    Path file = directory.resolve("messages.csv");
     TableReader table =
-        new TableReader(
-            directory.resolve("messages.csv"),
-            4,
-            "time_s",
-            "sender",
-            "recipient",
-            "size_bytes",
-            "broadcast");
+        new TableReader(file, 4, "time_s", "sender", "recipient", "size_bytes", "broadcast");
     return new TimedRowReader<>(
         table,
         (index, timeSeconds) -> {
@@ -274,20 +256,15 @@ public final class Scenario {
           int recipient = table.getInt(2, 0, nodes.size() - 1);
           if (Arrays.binarySearch(contacts[sender], recipient) < 0) {
             throw table.createError(
-                "channels.csv has no channel between sender "
-                    + sender
-                    + " and recipient "
-                    + recipient);
+                "channels.csv has no channel between sender %s and recipient %s"
+                    .formatted(sender, recipient));
           }
-          return new MessageRow(
-              index,
-              timeSeconds,
-              sender,
-              recipient,
-              table.getInt(3, 0, 65_535),
+          int sizeBytes = table.getInt(3, 0, 65_535);
+          int broadcast =
               table.getText(4).isEmpty()
                   ? MessageRow.NO_BROADCAST
-                  : table.getInt(4, 0, Integer.MAX_VALUE));
+                  : table.getInt(4, 0, Integer.MAX_VALUE);
+          return new MessageRow(index, timeSeconds, sender, recipient, sizeBytes, broadcast);
         });
   }
 

@@ -100,13 +100,8 @@ public record ScenarioSettings(
     }
     if (link.dutyCycle() <= link.computeBeaconShare()) {
       throw new MalformedDataException(
-          file
-              + ": "
-              + table
-              + ".duty_cycle must be above the beacons' share of the time, "
-              + link.computeBeaconShare()
-              + ", but is "
-              + link.dutyCycle());
+          "%s: %s.duty_cycle must be above the beacons' share of the time, %s, but is %s"
+              .formatted(file, table, link.computeBeaconShare(), link.dutyCycle()));
     }
     return link;
   }
@@ -134,14 +129,7 @@ public record ScenarioSettings(
       return value.asDouble();
     }
     throw new MalformedDataException(
-        file
-            + ": "
-            + key
-            + " must be a number from "
-            + minimum
-            + " to "
-            + maximum
-            + ", but is "
-            + (value.isMissingNode() ? "missing" : value));
+        "%s: %s must be a number from %s to %s, but is %s"
+            .formatted(file, key, minimum, maximum, value.isMissingNode() ? "missing" : value));
   }
 }

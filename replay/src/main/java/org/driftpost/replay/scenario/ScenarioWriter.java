@@ -47,14 +47,12 @@ public final class ScenarioWriter implements Closeable {
     Files.deleteIfExists(directory.resolve("faults.csv"));
     nodes =
         openCsv(
-            directory,
             "nodes.csv",
             "node,role,storage_bytes,area,x_m,y_m" + formatOptional(OptionalColumn.NAME, "name"));
-    channels = openCsv(directory, "channels.csv", "node_a,node_b");
-    encounters = openCsv(directory, "encounters.csv", "start_s,end_s,node_a,node_b,link,x_m,y_m");
+    channels = openCsv("channels.csv", "node_a,node_b");
+    encounters = openCsv("encounters.csv", "start_s,end_s,node_a,node_b,link,x_m,y_m");
     messages =
         openCsv(
-            directory,
             "messages.csv",
             "time_s,sender,recipient,size_bytes"
                 + formatOptional(OptionalColumn.BROADCAST, "broadcast"));
@@ -98,19 +96,9 @@ public final class ScenarioWriter implements Closeable {
   public void writeEncounters(List<EncounterRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(EncounterRow::startSeconds));
     for (EncounterRow row : rows) {
-      encounters.write(
-          row.startSeconds()
-              + ","
-              + row.endSeconds()
-              + ","
-              + row.nodeA()
-              + ","
-              + row.nodeB()
-              + ","
-              + toText(row.link())
-              + ","
-              + toText(row.position())
-              + "\n");
+      encounters.write(row.startSeconds() + "," + row.endSeconds() + ",");
+      encounters.write(row.nodeA() + "," + row.nodeB() + ",");
+      encounters.write(toText(row.link()) + "," + toText(row.position()) + "\n");
     }
   }
 
@@ -130,7 +118,7 @@ public final class ScenarioWriter implements Closeable {
 
   public void writeFaults(List<FaultRow> rows) throws IOException {
     rows.sort(Comparator.comparingInt(FaultRow::timeSeconds));
-    try (Writer faults = openCsv(directory, "faults.csv", "time_s,node,fault")) {
+    try (Writer faults = openCsv("faults.csv", "time_s,node,fault")) {
       for (FaultRow row : rows) {
         faults.write(row.timeSeconds() + "," + row.node() + "," + toText(row.kind()) + "\n");
       }
@@ -176,7 +164,7 @@ public final class ScenarioWriter implements Closeable {
     return optionalColumns.contains(column) ? "," + value : "";
   }
 
-  private static Writer openCsv(Path directory, String name, String header) throws IOException {
+  private Writer openCsv(String name, String header) throws IOException {
     Writer writer = Files.newBufferedWriter(directory.resolve(name));
     writer.write(header + "\n");
     return writer;

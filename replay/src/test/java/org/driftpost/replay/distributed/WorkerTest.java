@@ -81,6 +81,7 @@ class WorkerTest {
 
   private static Connection connect(RpcTransport transport, WorkerAddress address)
       throws IOException, InterruptedException {
-    return RpcTransport.getResult(transport.connect(address, TIMEOUT_MILLIS, TIMEOUT_MILLIS));
+    return RpcTransport.getResult(
+        transport.connect(address, TIMEOUT_MILLIS, TIMEOUT_MILLIS, Connection.RpcHandler.REFUSING));
   }
 }

@@ -1,8 +1,9 @@
 package org.driftpost.replay.engine;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,10 +19,10 @@ class ResidenceTest {
     assertThat(
             List.of(visit(AWAY, 0, 18), visit(AWAY, 1, 7), visit(HOME, 1, 12), visit(AWAY, 1, 20)))
         .containsOnly(false);
-    ByteBuffer snapshot = ByteBuffer.allocate(Residence.ENCODED_BYTES);
+    ByteBuf snapshot = Unpooled.buffer();
     residence.write(snapshot);
     residence = new Residence();
-    residence.read(snapshot.flip());
+    residence.read(snapshot);
     assertThat(List.of(visit(AWAY, 2, 7), visit(AWAY, 2, 8), visit(AWAY, 3, 7)))
         .containsExactly(true, false, false);
   }

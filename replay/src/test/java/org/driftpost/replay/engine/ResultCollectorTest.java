@@ -1,4 +1,6 @@
 package org.driftpost.replay.engine;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +89,12 @@ class ResultCollectorTest {
     ScenarioSettings scenario = new ScenarioSettings("test", 2_000, 1_000, 0, 2_000, Map.of());
     return ResultCollector.collect(
         new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, DeviceOptions.DEFAULT),
-        logs.stream().map(log -> NodeLog.read(ByteBuffer.wrap(log.encode()))).toList());
+        logs.stream().map(log -> NodeLog.read(encodeLog(log))).toList());
   }
+
+private static ByteBuf encodeLog(NodeLog log) {
+ByteBuf buffer = Unpooled.buffer();
+log.write(buffer);
+return buffer;
+}
 }
