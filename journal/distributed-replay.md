@@ -6,7 +6,8 @@ The goals were 60% parallel efficiency on 100 one-core machines, and the week in
 Both are missed. A first design, with a fixed placement, took 890 s on 100 machines (24%), and 336 s on ten
 8-core machines (78%). The second,
 below, takes 713 s (27%, with nodes that have changed since). The same result on any number of machines, and
-through destroyed and partitioned ones, is met. `docs/distributed-replay.md` has the tables.
+through destroyed and partitioned ones, is met. `docs/distributed-replay.md` of commit 5b57290 has the tables.
+`replay-small-workers.md` continues with the much larger stores of `highlands`.
 
 ## Choices that both designs share
 
