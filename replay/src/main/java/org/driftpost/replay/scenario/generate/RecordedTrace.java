@@ -31,7 +31,7 @@ final class RecordedTrace {
 
   /** A missing value or a rounded number would merge several devices into one. */
   private static final Pattern NOT_AN_ID =
-      Pattern.compile("(?i)nan|n/a|null|#.*|\\d[.,]\\d+e\\+\\d+");
+      Pattern.compile("(?i)nan|n/a|null|#.*|\\d(?:[.,]\\d+)?e\\+\\d+");
 
   /** Orders integers by value. */
   private static final Comparator<String> ID_ORDER =

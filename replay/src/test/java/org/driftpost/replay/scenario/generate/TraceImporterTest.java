@@ -69,6 +69,7 @@ class TraceImporterTest {
       value = {
         "INTERVALS!1 2 0 5~1 2 9 8!line 2: the end \"8\" precedes",
         "INTERVALS!1 2 0 5~n/a 2 7 8!line 2: \"n/a\" is not a device's ID",
+        "INTERVALS!1 2 0 5~1e+05 2 7 8!line 2: \"1e+05\" is not a device's ID",
         "INTERVALS!1 2 x 5~1 2 7 8!line 1: \"x\" is not a time",
         "INTERVALS!1;2;0;1,500!decimal or a thousands separator",
         "INTERVALS!a b start duration~1 2 3 40!needs an end time",
