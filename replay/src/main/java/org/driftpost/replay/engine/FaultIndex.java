@@ -1,8 +1,8 @@
 package org.driftpost.replay.engine;
-import java.util.TreeSet;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import org.driftpost.replay.scenario.FaultRow;
 
 /** The faults of a scenario, by node. A fault precedes an encounter that starts at its time. */

@@ -1,9 +1,9 @@
 package org.driftpost.replay.engine;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

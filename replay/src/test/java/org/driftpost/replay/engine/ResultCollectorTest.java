@@ -1,10 +1,9 @@
 package org.driftpost.replay.engine;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.replay.engine.NodeLog.Table;
@@ -92,9 +91,9 @@ class ResultCollectorTest {
         logs.stream().map(log -> NodeLog.read(encodeLog(log))).toList());
   }
 
-private static ByteBuf encodeLog(NodeLog log) {
-ByteBuf buffer = Unpooled.buffer();
-log.write(buffer);
-return buffer;
-}
+  private static ByteBuf encodeLog(NodeLog log) {
+    ByteBuf buffer = Unpooled.buffer();
+    log.write(buffer);
+    return buffer;
+  }
 }
