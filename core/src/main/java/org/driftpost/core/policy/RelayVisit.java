@@ -29,9 +29,6 @@ public final class RelayVisit {
   /** An upload has a fixed size, so copies that a relay has had fill what new ones leave. */
   private static final float REPEAT_FACTOR = 0.1f;
 
-  /** Below this weight x time factor, a copy that no index lists is still no rarity. */
-  private static final float MIN_RENEWED_VALUE = 0.0017f;
-
   /** The least rank of an own message whose block is gone. */
   private static final float AUTHORED_VALUE = 0.05f;
 
@@ -157,10 +154,8 @@ public final class RelayVisit {
   public int handleUpload(CopyIndex index, int slot) {
     float share = index.getWeight(slot) * UPLOAD_SHARE;
     boolean repeated = index.hasFlag(slot, CopyIndex.AT_RELAY);
-    float value =
-        index.getWeight(slot) * Valuation.getTimeFactor(valuation.getRemainingHours(index, slot));
     // What is new to a relay is rarer in its zone than the copy's own weight says.
-    boolean renewed = !repeated && value > MIN_RENEWED_VALUE && !valuation.isAhead(index, slot);
+    boolean renewed = !repeated && !valuation.isAhead(index, slot);
     // A relay that lists nothing must not drain the copy.
     if (!repeated) {
       index.setWeight(slot, index.getWeight(slot) - share);

@@ -16,7 +16,6 @@ final class WeightAging {
   private static final float AUTHORED_WEIGHT = 3;
 
   private static final float VACCINE_DECAY = 0.8f;
-  private static final float SHRINK_FACTOR = 0.35f;
 
   /** Progress raises a weight to this power, less the saved cost over {@link #FULL_RENEWAL}. */
   private static final float RENEWAL_EXPONENT = 0.6f;
@@ -51,7 +50,7 @@ final class WeightAging {
     }
   }
 
-  /** Renews or shrinks the private copies for the move into the current zone. */
+  /** Renews the private copies for the move into the current zone. */
   void renewInNewZone(Valuation here) {
     if (renewedZone != here.zone && renewedZone != NO_ZONE && here.zone != NO_ZONE) {
       float[] costsBefore = movement.getRoutes().getCosts(renewedZone);
@@ -63,13 +62,14 @@ final class WeightAging {
     renewedZone = here.zone;
   }
 
-  /** Applies a move of one copy from where its route cost was {@code costBefore}. */
+  /**
+   * Applies a move of one copy from where its route cost was {@code costBefore}. A detour keeps the
+   * weight, since most travellers come back.
+   */
   static void renewCopy(CopyIndex index, int slot, float costBefore, Valuation here) {
     int destination = index.getZone(slot);
     float progress = costBefore - here.getCost(destination);
-    if (progress <= 0) {
-      index.setWeight(slot, index.getWeight(slot) * SHRINK_FACTOR);
-    } else if (here.getHintHere(destination) < index.getHint(slot)) {
+    if (progress > 0 && here.getHintHere(destination) < index.getHint(slot)) {
       float exponent = Math.max(0, RENEWAL_EXPONENT - progress / FULL_RENEWAL);
       index.setWeight(slot, Weight.raise(index.getWeight(slot), exponent));
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A blind relay's end of a link: sends indexes, appends the phone's upload, and streams. */
 final class RelayEnd implements RelaySession {
-  private static final double FAST_INDEX_SECONDS = 2;
+  private static final double FAST_INDEX_SECONDS = 0.7;
   private static final double FAST_STREAM_SECONDS = 30;
   private static final double SLOW_STREAM_SECONDS = 5;
 
