@@ -40,7 +40,7 @@ public enum Setting {
   PRICE_FACTOR(1, 0.01, 100),
 
   /** The most airtime for a phone's announcement. */
-  PHONE_ANNOUNCEMENT_SECONDS(2.5, 0.1, 60),
+  PHONE_ANNOUNCEMENT_SECONDS(2, 0.1, 60),
 
   /** The most airtime for a relay's announcement on a slow link. */
   RELAY_ANNOUNCEMENT_SECONDS(15, 0.1, 60),

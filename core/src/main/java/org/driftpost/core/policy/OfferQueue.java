@@ -38,10 +38,10 @@ public final class OfferQueue {
   private static final int MAX_CANDIDATE_COUNT = 49_152;
 
   /**
-   * The cost of an offer's entry and its answer, in envelopes of mean length. It is three times the
+   * The cost of an offer's entry and its answer, in envelopes of mean length. It is seven times the
    * bytes, for the lookups on both sides.
    */
-  private static final float ENTRY_COST = 0.1f;
+  private static final float ENTRY_COST = 0.25f;
 
   /** The useful answers that a stratum is assumed to have before its first offer. */
   private static final float PRIOR_USEFUL_COUNT = 0.5f;

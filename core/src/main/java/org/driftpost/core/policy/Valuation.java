@@ -20,7 +20,7 @@ final class Valuation {
   /** The utility of any phone for any envelope: it meets others, who may be better. */
   private static final float BASE_UTILITY = 0.1f;
 
-  /** The utility of a certain move toward the destination. */
+  /** The utility of a certain move along the cheapest route to the destination. */
   private static final float HEADING_UTILITY = 2;
 
   /** With this long left, an envelope has half its chance. */
@@ -66,13 +66,15 @@ final class Valuation {
   float[] computeUtilities(Claim claim) {
     float probability = claim.heading().probability();
     float[] headingCosts = probability == 0 ? costs : getHeadingCosts(claim.heading().zone());
+    // A route's cost is at least 1, which is also that of a gateway's move.
+    float moveCost = probability == 0 ? 1 : Math.max(1, costs[claim.heading().zone()]);
     float[] utilities = new float[costs.length];
     for (int destination = 0; destination < costs.length; destination++) {
-      float progress = costs[destination] - headingCosts[destination];
+      float progress = Math.max(0, costs[destination] - headingCosts[destination]) / moveCost;
       utilities[destination] =
           isLocal(destination) && claim.resident()
               ? LOCAL_UTILITY
-              : BASE_UTILITY + (progress > 0 ? probability * HEADING_UTILITY : 0);
+              : BASE_UTILITY + probability * HEADING_UTILITY * Math.min(1, progress);
     }
     return utilities;
   }

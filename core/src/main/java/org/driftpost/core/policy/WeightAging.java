@@ -18,7 +18,7 @@ final class WeightAging {
   private static final float VACCINE_DECAY = 0.8f;
 
   /** Progress raises a weight to this power, less the saved cost over {@link #FULL_RENEWAL}. */
-  private static final float RENEWAL_EXPONENT = 0.6f;
+  private static final float RENEWAL_EXPONENT = 0.4f;
 
   private static final float FULL_RENEWAL = 5;
 
