@@ -102,3 +102,26 @@ between two fixes in one zone ends the stay only if an encounter falls in it.
 
 No handoff gives away a last copy any more, so the planted bug that adjusted one was replaced by an
 adjustment beyond the bound.
+
+## With groups, gateways and keys
+
+The first seeds 1 to 3,000 with rosters and recovery by generations (a14871c) had 197 violations, all among the 1,200 conversation runs.
+
+| Seeds | Fault | Change |
+|---|---|---|
+| 618, 896 | Both ends of a channel were restored, and no later message arrived | A reset that no peer takes moves to another address |
+| 387, 416 | Two introductions of one pair in opposite order left no channel | Crossed introductions connect |
+| 1946, 2227 | The start of a stay was saved without a sync. After a power loss a gateway began another stay, and its copies became private, which a gateway link never sees | That save is synced |
+| 367 | The checker took a member that had seen neither an addition nor its removal for one that knew of the removal | Until the rosters converge, only the creator counts as knowing |
+| 258, 1636 | The checker declared convergence before a group was accepted, or before it had checked the members of new channels | It waits for both |
+
+**Offers left the P4 check.** Commit 96c3736 replaced the salted values of an offer by address prefixes, and checked queries instead.
+That is less strict: two offers of an unchanged store now share their entries. A peer that gets an offer can also fetch those envelopes,
+so what remains to check is that only a proved worker gets one. That check listed forbidden records and lacked queries; it now lists the allowed ones.
+The salted offers of direct delivery had never been compared, and now are.
+
+**Planted bugs that showed nothing.** A skipped directory sync after private travel, a missing deduplication table, and a default weight of 0
+each passed every seed tried. They were replaced by a skipped erasure, the removal of both duplicate checks, and a state that only a close saves.
+The first and the last show in about 1 seed of 1,000, so those two checks are weak.
+
+**The replay keeps its own device.** Its disk shares envelopes outside the heap, and this one tears, damages and copies files. The two were not merged.

@@ -348,6 +348,8 @@ public final class CopyStore {
 
   /** Makes every local copy private. No handoff may be open. */
   public void endStay() {
+    // A power loss that undid the start of a stay would make its copies private.
+    stateLog.requestSync();
     new LabelMerger(this).mergeLocalIntoPrivate();
   }
 

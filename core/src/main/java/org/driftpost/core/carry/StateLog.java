@@ -10,7 +10,7 @@ import org.bouncycastle.util.Pack;
 /**
  * The file of {@link CacheState}: a snapshot, and then batches of changes. Each is a version (1
  * byte), a length (4), a body and a checksum (4). A new snapshot starts the next file. Only
- * snapshots are synced, and an I/O error never reaches the caller.
+ * snapshots and requested changes are synced, and an I/O error never reaches the caller.
  */
 final class StateLog {
   /** The name that release 0.2.0 used, for one snapshot without a length. Later names extend it. */
@@ -25,6 +25,8 @@ final class StateLog {
 
   /** The size of the current file, or -1 until this instance has written it whole. */
   private long fileBytes = -1;
+
+  private boolean syncRequested;
 
   /** One body, and the version of its format. */
   record Batch(int version, ByteBuffer body) {}
@@ -56,9 +58,18 @@ final class StateLog {
     return ByteBuffer.allocate(HEADER_BYTES + maxBodyBytes + Integer.BYTES).put(VERSION).putInt(0);
   }
 
+  /** Makes the next changes durable, as a snapshot always is. */
+  void requestSync() {
+    syncRequested = true;
+  }
+
   void appendChanges(ByteBuffer batch) {
     try {
       appendBatch(batch);
+      if (syncRequested) {
+        storage.sync(fileName);
+        syncRequested = false;
+      }
     } catch (IOException e) {
       fileBytes = -1;
     }

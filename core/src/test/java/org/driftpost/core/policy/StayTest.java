@@ -70,6 +70,21 @@ class StayTest {
   }
 
   @Test
+  void powerLossDoesNotUndoTheStartOfAStay() {
+    phone.setFix(0);
+    network.clock.advanceSeconds(3600);
+    phone.restartAfterProcessKill();
+    phone.setFix(0);
+    network.createPeer(0, 0).offer(envelopes.subList(0, 1), 4).visit(phone);
+    assertThat(countLocalCopies()).isOne();
+
+    phone.restartAfterPowerLoss();
+    phone.setFix(0);
+
+    assertThat(countLocalCopies()).isOne();
+  }
+
+  @Test
   void nightIndoorsWithShortWalksAndAKillEndsNothing() {
     phone.setFix(0);
     for (int step = 0; step < 13 * 12; step++) {
