@@ -39,4 +39,10 @@ About half of a worker's profile is lookups and scans in the nodes' indexes, so 
 In one process (three days of scale 0.02, groups of 32,768) it cut an encounter's CPU time from 2.67 to 2.45 ms. Across machines it was 15% slower, since it delays what others wait for.
 It was a change of `TaskScheduler.comparePriority` alone, and was never committed.
 
-Weights for stores gain no time at this scale. They stay to bound a worker's memory.
+Weights for stores gain no time at this scale. They stay to bound a worker's memory, which was not measured again at scale 1.
+With them the whole week took 2,092 s, and the workers were busy for 75% of it.
+
+## Not measured
+
+`highlands` 1 on 100 one-core workers completed its third checkpoint after 983 s, before the weights for stores, and was then stopped.
+That is 1.7 times as long as scale 0.1 took on ten workers. The 16 workers were not timed with a failure.
