@@ -125,3 +125,5 @@ each passed every seed tried. They were replaced by a skipped erasure, the remov
 The first and the last show in about 1 seed of 1,000, so those two checks are weak.
 
 **The replay keeps its own device.** Its disk shares envelopes outside the heap, and this one tears, damages and copies files. The two were not merged.
+
+Before rosters and the new key rules (dd571bd), 150 of seeds 1 to 400 failed, mostly the checks `roster` (49), `keys` (37) and `conversation` (27).
