@@ -26,5 +26,7 @@ address that a carrier already holds does not move. The fault simulator, which a
 - With four addresses a day, drawn at random, channels stalled when both ends were restored (seeds 397, 618, 896, 1287 and 1465 at a14871c).
 - Those seeds passed once a reset that no peer takes moved after a minute, and then to the next day's four. Seed 1587 still stalled.
 - It passed once answers had 12 more addresses, which only a node with a pending reset tests.
+- That assumed that the recipient of an answer has a pending reset. A restored node also answers completed resets that carriers still hold, so a node now tests
+  those addresses within a day of its last reset too.
 
 More addresses for every reset were rejected without a measurement: each costs every channel a test at every encounter.

@@ -141,6 +141,23 @@ class RecoveryTest extends EndpointPairFixture {
   }
 
   @Test
+  void answerToACompletedResetArrivesAfterTheRecoveryAddressesAreExhausted() {
+    MemoryStorage backup = alice.storage.copy();
+    bob.restore(bob.storage);
+    List<byte[]> request = bob.takeEnvelopes();
+    alice.fetch(request);
+    exchangeEnvelopes(3);
+    for (int index = 0; index < SendChain.RECOVERY_INDEX_COUNT; index++) {
+      alice.restore(index == 0 ? backup : alice.storage);
+      alice.takeEnvelopes();
+    }
+    alice.fetch(request);
+    clock.advanceSeconds(1);
+
+    assertThat(bob.fetch(alice.takeEnvelopes())).isPositive();
+  }
+
+  @Test
   void restoreAvoidsTheRecoveryAddressesThatItsBackupUsed() {
     for (int index = 0; index < SendChain.RECOVERY_INDEX_COUNT; index++) {
       bob.restore(bob.storage);

@@ -167,7 +167,9 @@ final class AddressRanking {
               ? 1.0 / SendChain.RECOVERY_INDEX_COUNT
               : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
       addReusableCursor(window, 0, SendChain.RECOVERY_INDEX_COUNT, weight * probability);
-      if (awaitsAnswer && !isPair) {
+      // A serial is a time. Resets that used up the contact's addresses caused one of this node's.
+      int resetEpoch = Epochs.getEpoch(session.recovery.ownId.serial());
+      if (!isPair && (awaitsAnswer || Math.abs(window.getEpoch() - resetEpoch) <= 1)) {
         addReusableCursor(
             window,
             SendChain.RECOVERY_INDEX_COUNT,

@@ -206,7 +206,7 @@ public record Transmitter(
     boolean isRecovery = chain.equals(channel.session.recoverySendChain);
     int space = getSpace(chain, zone);
     int index;
-    if (isRecovery && packet.body[0] == Reset.Type.ANSWER.ordinal() && chain.isExhausted(space)) {
+    if (isRecovery && packet.body[0] != Reset.Type.REQUEST.ordinal() && chain.isExhausted(space)) {
       index = SendChain.RECOVERY_INDEX_COUNT + random.nextInt(SendChain.ANSWER_INDEX_COUNT);
     } else if (channel.session.drawsIndexes(chain)) {
       space = chain.selectRecoverySpace(space);

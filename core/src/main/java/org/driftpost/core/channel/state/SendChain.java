@@ -18,7 +18,7 @@ public final class SendChain {
   /** The addresses of one space of a recovery chain, which are all tested and never retired. */
   public static final int RECOVERY_INDEX_COUNT = 4;
 
-  /** The addresses after those, for answers, which only a node with a pending reset tests. */
+  /** Further addresses for answers and notices, which only a node with a recent reset tests. */
   public static final int ANSWER_INDEX_COUNT = 12;
 
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
