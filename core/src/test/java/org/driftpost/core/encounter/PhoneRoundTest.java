@@ -44,12 +44,12 @@ class PhoneRoundTest {
   }
 
   /**
-   * At this weight an offer pays while the peer lacks over 1 copy in 60, so about 30 held entries
-   * in a row end a stratum. That is rare if the peer lacks 1 in 5, and usual at 1 in 500.
+   * At this weight an offer pays while the peer lacks over 1 copy in 24, so about 12 held entries
+   * in a row end a stratum. That is rare if the peer lacks 1 in 2, and usual at 1 in 500.
    */
   @Test
-  void peerGetsTheFifthThatItLacksOfAStoreBeyondTheSample() {
-    List<byte[]> lacked = storeWithDifference(20_000, 5000);
+  void peerGetsTheHalfThatItLacksOfAStoreBeyondTheSample() {
+    List<byte[]> lacked = storeWithDifference(5000, 5000);
 
     meet(60);
 
