@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Formats the values of report.json for people. A missing value is a dash. */
 public final class Figures {
@@ -66,6 +67,12 @@ public final class Figures {
   /** Returns an operator's words for a range, a cause of loss or a circumstance. */
   public static String toPlainLabel(String key) {
     return LABELS.getOrDefault(key, toLabel(key));
+  }
+
+  /** Returns a table row for each property of {@code object}, from its key and its value. */
+  static List<List<String>> mapRows(
+      JsonNode object, BiFunction<String, JsonNode, List<String>> mapper) {
+    return object.propertyStream().map(row -> mapper.apply(row.getKey(), row.getValue())).toList();
   }
 
   static String toLabel(String key) {

@@ -4,6 +4,7 @@ import static org.driftpost.operator.map.HtmlPage.createTable;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatPercent;
 import static org.driftpost.replay.report.Figures.formatShare;
+import static org.driftpost.replay.report.Figures.toPlainLabel;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -88,17 +89,13 @@ final class HtmlReport {
   }
 
   private void addViolations() {
-    if (!report.path("violations").isEmpty()) {
+    List<List<String>> rows =
+        report.path("violations").valueStream().map(text -> List.of(text.asText())).toList();
+    if (!rows.isEmpty()) {
       page.addWideSection(
           "Broken promises",
           "These are faults of the software. At most 100 are listed.",
-          createTable(
-              List.of("Description"),
-              report
-                  .path("violations")
-                  .valueStream()
-                  .map(text -> List.of(text.asText()))
-                  .toList()));
+          createTable(List.of("Description"), rows));
     }
   }
 
@@ -108,28 +105,23 @@ final class HtmlReport {
       return;
     }
     List<VillageMap.Site> sites = new ArrayList<>();
+    List<List<String>> rows = new ArrayList<>();
     for (JsonNode village : villages) {
+      String name = village.path("village").asText();
       Position position = new Position(village.path("x_m").asInt(), village.path("y_m").asInt());
-      sites.add(
-          new VillageMap.Site(
-              village.path("village").asText(), position, village.path("phones").asInt(), "", ""));
+      sites.add(new VillageMap.Site(name, position, village.path("phones").asInt(), "", ""));
+      rows.add(
+          List.of(
+              name,
+              formatCount(village.path("phones")),
+              formatCount(village.path("offered")),
+              formatPercent(village.path("within_24h")),
+              formatPercent(village.path("within_ttl"))));
     }
     page.addWideSection(
         "Map",
         "The share of each village's incoming messages that arrived in " + lifetime + ".",
         DeliveryColors.renderMap(new VillageMap(sites), villages));
-    List<List<String>> rows =
-        villages
-            .valueStream()
-            .map(
-                village ->
-                    List.of(
-                        village.path("village").asText(),
-                        formatCount(village.path("phones")),
-                        formatCount(village.path("offered")),
-                        formatPercent(village.path("within_24h")),
-                        formatPercent(village.path("within_ttl"))))
-            .toList();
     page.addSection(
         "Villages, worst first",
         "A village is the homes nearest to one relay.",
@@ -145,7 +137,7 @@ final class HtmlReport {
       JsonNode group = report.path("delivery").path(range);
       rows.add(
           List.of(
-              Figures.toPlainLabel(range),
+              toPlainLabel(range),
               formatCount(group.path("offered")),
               formatPercent(group.path("within_24h")),
               formatPercent(group.path("within_ttl")),
@@ -163,14 +155,8 @@ final class HtmlReport {
     for (int index = 0; index < Figures.RANGES.size(); index++) {
       String range = Figures.RANGES.get(index);
       String curve = "/" + range + "/within_hours";
-      series.add(
-          new Series(
-              Figures.toPlainLabel(range),
-              SvgPlot.toArray(report.at("/delivery" + curve)),
-              index,
-              false));
-      series.add(
-          new Series("", SvgPlot.toArray(report.at("/flooding_bound" + curve)), index, true));
+      series.add(new Series(toPlainLabel(range), report.at("/delivery" + curve), index, false));
+      series.add(new Series("", report.at("/flooding_bound" + curve), index, true));
     }
     page.addSection(
         "How long messages take",
@@ -189,29 +175,21 @@ final class HtmlReport {
         "Estimated from " + formatCount(report.at("/failures/sampled")) + " lost messages.",
         createTable(
             List.of("Cause", "Of all messages"),
-            report
-                .at("/failures/share_of_offered")
-                .propertyStream()
-                .map(
-                    cause ->
-                        List.of(
-                            Figures.toPlainLabel(cause.getKey()), formatShare(cause.getValue())))
-                .toList()));
+            Figures.mapRows(
+                report.at("/failures/share_of_offered"),
+                (cause, share) -> List.of(toPlainLabel(cause), formatShare(share)))));
     page.addSection(
         "Whose messages were lost",
         "Far is over %s km, and away is over %s km. A message counts in the first row that applies."
             .formatted(Whereabouts.FAR_METRES / 1_000, Whereabouts.AWAY_METRES / 1_000),
         createTable(
             List.of("Case", "Arrived", "Lost, of all messages"),
-            report
-                .path("delivery_by_circumstance")
-                .propertyStream()
-                .map(
-                    group ->
-                        List.of(
-                            Figures.toPlainLabel(group.getKey()),
-                            formatPercent(group.getValue().path("within_ttl")),
-                            formatShare(group.getValue().path("undelivered_share_of_offered"))))
-                .toList()));
+            Figures.mapRows(
+                report.path("delivery_by_circumstance"),
+                (key, group) ->
+                    List.of(
+                        toPlainLabel(key),
+                        formatPercent(group.path("within_ttl")),
+                        formatShare(group.path("undelivered_share_of_offered"))))));
   }
 }

@@ -100,8 +100,8 @@ public final class ReplayResult {
     return urgentMessages.get(message);
   }
 
-  long getCounter(int node, Counter counter) {
-    return countersByNode[node][counter.ordinal()];
+  long sumCounter(int[] nodes, Counter counter) {
+    return Arrays.stream(nodes).mapToLong(node -> countersByNode[node][counter.ordinal()]).sum();
   }
 
   long[] getHourlyBytes(int relay) {

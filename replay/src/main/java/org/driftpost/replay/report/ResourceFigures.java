@@ -1,5 +1,6 @@
 package org.driftpost.replay.report;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
@@ -8,7 +9,6 @@ import java.util.LongSummaryStatistics;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.replay.scenario.LinkSettings;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.Scenario;
@@ -24,19 +24,25 @@ final class ResourceFigures {
   private ResourceFigures() {}
 
   static void addTo(ObjectNode report, Scenario scenario, ReplayResult result) {
-    Counters totals = new Counters();
-    Counters relayTotals = new Counters();
-    for (int node = 0; node < scenario.getNodeCount(); node++) {
-      for (Counter counter : Counter.values()) {
-        totals.add(counter, result.getCounter(node, counter));
-        relayTotals.add(counter, scenario.isRelay(node) ? result.getCounter(node, counter) : 0);
+    int[] nodes = IntStream.range(0, scenario.getNodeCount()).toArray();
+    int[] relays = Arrays.stream(nodes).filter(scenario::isRelay).toArray();
+    ObjectNode airtime = report.putObject("airtime_bytes");
+    ObjectNode totals = report.putObject("counters");
+    ObjectNode relayTotals = report.putObject("relay_counters");
+    long frameBytes = result.sumCounter(nodes, Counter.FRAME_BYTES_SENT);
+    for (Counter counter : Counter.values()) {
+      String key = ReportWriter.toKey(counter);
+      totals.put(key, result.sumCounter(nodes, counter));
+      relayTotals.put(key, result.sumCounter(relays, counter));
+      // Each counter named X_BYTES is a purpose; the link's share is the rest of the frame bytes.
+      if (key.endsWith(BYTES_SUFFIX)) {
+        airtime.set(key.replace(BYTES_SUFFIX, ""), totals.get(key));
       }
     }
-    addAirtime(report.putObject("airtime_bytes"), totals);
-    report.put(
-        "payload_share",
-        (double) totals.get(Counter.PAYLOAD_BYTES_RECEIVED)
-            / Math.max(1, totals.get(Counter.FRAME_BYTES_SENT)));
+    long recordBytes = airtime.valueStream().mapToLong(JsonNode::asLong).sum();
+    airtime.put("link_overhead", Math.max(0, frameBytes - recordBytes));
+    double payloadBytes = (double) result.sumCounter(nodes, Counter.PAYLOAD_BYTES_RECEIVED);
+    report.put("payload_share", payloadBytes / Math.max(1, frameBytes));
     addPhoneFigures(report, scenario, result);
     int[] gateways = scenario.listGateways();
     if (gateways.length > 0) {
@@ -50,13 +56,9 @@ final class ResourceFigures {
           gateways,
           node -> result.getUsage(node, Usage.INTERNET_MICROS) * bytesPerMicroDay);
     }
-    addRelayStorage(report.putObject("relay_storage"), scenario, result);
-    ObjectNode all = report.putObject("counters");
-    ObjectNode relays = report.putObject("relay_counters");
-    for (Counter counter : Counter.values()) {
-      all.put(ReportWriter.toKey(counter), totals.get(counter));
-      relays.put(ReportWriter.toKey(counter), relayTotals.get(counter));
-    }
+    addRelayStorage(
+        report.putObject("relay_storage"),
+        Arrays.stream(relays).mapToObj(result::getHourlyBytes).toList());
     ReplayResult.Timing timing = result.getTiming();
     report
         .putObject("timing")
@@ -67,19 +69,6 @@ final class ResourceFigures {
         .put(
             "cpu_ms_per_encounter",
             (double) timing.cpuMillis() / Math.max(1, result.getEncounterCount()));
-  }
-
-  /** Each counter named X_BYTES is a purpose; the link's share is the rest of the frame bytes. */
-  private static void addAirtime(ObjectNode airtime, Counters totals) {
-    long linkBytes = totals.get(Counter.FRAME_BYTES_SENT);
-    for (Counter counter : Counter.values()) {
-      String key = ReportWriter.toKey(counter);
-      if (key.endsWith(BYTES_SUFFIX)) {
-        airtime.put(key.substring(0, key.length() - BYTES_SUFFIX.length()), totals.get(counter));
-        linkBytes -= totals.get(counter);
-      }
-    }
-    airtime.put("link_overhead", Math.max(0, linkBytes));
   }
 
   private static void addPhoneFigures(ObjectNode report, Scenario scenario, ReplayResult result) {
@@ -112,17 +101,13 @@ final class ResourceFigures {
             (result.getUsage(node, Usage.APPENDED_BYTES)
                     + FLASH_PAGE_BYTES * result.getUsage(node, Usage.FILE_SYNCS))
                 / dayCount);
-    report
-        .putObject("address_tests_per_announcement")
-        .put("all", getTestsPerAnnouncement(result, Arrays.stream(phones)))
-        .put(
-            "many_channels",
-            getTestsPerAnnouncement(
-                result,
-                Arrays.stream(phones)
-                    .filter(
-                        node ->
-                            scenario.getContacts(node).length >= DeliveryFigures.MANY_CHANNELS)));
+    int[] busyPhones =
+        Arrays.stream(phones)
+            .filter(node -> scenario.getContacts(node).length >= DeliveryFigures.MANY_CHANNELS)
+            .toArray();
+    ObjectNode tests = report.putObject("address_tests_per_announcement");
+    tests.put("all", getTestsPerAnnouncement(result, phones));
+    tests.put("many_channels", getTestsPerAnnouncement(result, busyPhones));
   }
 
   private static void addDistribution(ObjectNode target, int[] nodes, IntToDoubleFunction figure) {
@@ -131,22 +116,12 @@ final class ResourceFigures {
     target.put("p99", values.length == 0 ? 0 : values[(int) Math.ceil(0.99 * values.length) - 1]);
   }
 
-  private static long getTestsPerAnnouncement(ReplayResult result, IntStream phones) {
-    long testCount = 0;
-    long announcementCount = 0;
-    for (int node : phones.toArray()) {
-      testCount += result.getCounter(node, Counter.ADDRESS_TESTS);
-      announcementCount += result.getCounter(node, Counter.ANNOUNCEMENTS_TESTED);
-    }
-    return testCount / Math.max(1, announcementCount);
+  private static long getTestsPerAnnouncement(ReplayResult result, int[] phones) {
+    return result.sumCounter(phones, Counter.ADDRESS_TESTS)
+        / Math.max(1, result.sumCounter(phones, Counter.ANNOUNCEMENTS_TESTED));
   }
 
-  private static void addRelayStorage(ObjectNode storage, Scenario scenario, ReplayResult result) {
-    List<long[]> relays =
-        IntStream.range(0, scenario.getNodeCount())
-            .filter(scenario::isRelay)
-            .mapToObj(result::getHourlyBytes)
-            .toList();
+  private static void addRelayStorage(ObjectNode storage, List<long[]> relays) {
     storage
         .put("relays", relays.size())
         .put("peak_bytes", relays.stream().flatMapToLong(Arrays::stream).max().orElse(0));

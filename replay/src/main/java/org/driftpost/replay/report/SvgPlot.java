@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** Inline SVG plots for report.html. */
 final class SvgPlot {
-  static final int WIDTH = 520;
+  private static final int WIDTH = 520;
   private static final int HEIGHT = 280;
   private static final int LEFT = 70;
   private static final int RIGHT = WIDTH - 20;
@@ -23,7 +23,7 @@ final class SvgPlot {
   private static final List<String> COLORS = List.of("#222222", "#009e73", "#0072b2", "#d55e00");
 
   /** A curve with one value for each hour. An unlabelled one is left out of the legend. */
-  record Series(String label, double[] values, int colorIndex, boolean dashed) {}
+  record Series(String label, JsonNode values, int colorIndex, boolean dashed) {}
 
   private SvgPlot() {}
 
@@ -34,7 +34,7 @@ final class SvgPlot {
       double yMaximum,
       DoubleFunction<String> yFormat) {
     int hourCount =
-        Math.max(1, series.stream().mapToInt(curve -> curve.values.length - 1).max().orElse(0));
+        Math.max(1, series.stream().mapToInt(curve -> curve.values.size() - 1).max().orElse(0));
     StringBuilder svg = openSvg(title, HEIGHT);
     for (int tick = 0; tick <= TICK_COUNT; tick++) {
       double y = BOTTOM - (double) (BOTTOM - TOP) * tick / TICK_COUNT;
@@ -55,12 +55,12 @@ final class SvgPlot {
           format(
               "<polyline fill='none' stroke='%s' %s points='",
               color, curve.dashed ? "stroke-dasharray='4 3'" : "stroke-width='2'"));
-      for (int hour = 0; hour < curve.values.length; hour++) {
+      for (int hour = 0; hour < curve.values.size(); hour++) {
         svg.append(
             format(
                 "%.1f,%.1f ",
                 LEFT + (double) (RIGHT - LEFT) * hour / hourCount,
-                BOTTOM - (BOTTOM - TOP) * curve.values[hour] / yMaximum));
+                BOTTOM - (BOTTOM - TOP) * curve.values.get(hour).asDouble() / yMaximum));
       }
       svg.append("'/>");
       if (!curve.label.isEmpty()) {
@@ -92,22 +92,18 @@ final class SvgPlot {
     return svg + "</svg>";
   }
 
-  static double[] toArray(JsonNode values) {
-    return values.valueStream().mapToDouble(JsonNode::asDouble).toArray();
-  }
-
-  static StringBuilder openSvg(String title, int height) {
+  private static StringBuilder openSvg(String title, int height) {
     return new StringBuilder(
         format(
             "<svg viewBox='0 0 %d %d' role='img' aria-label='%s'>", WIDTH, height, escape(title)));
   }
 
-  static String drawText(double x, double y, String anchor, String text) {
+  private static String drawText(double x, double y, String anchor, String text) {
     return format("<text x='%.1f' y='%.1f' text-anchor='%s'>%s</text>", x, y, anchor, escape(text));
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
-  static String format(String pattern, Object... values) {
+  private static String format(String pattern, Object... values) {
     return String.format(Locale.ROOT, pattern, values);
   }
 }

@@ -9,9 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.DoubleFunction;
-import java.util.stream.Stream;
 import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.replay.report.SvgPlot.Series;
 
@@ -40,84 +38,60 @@ final class TechnicalSections {
             report.path("airtime_bytes"),
             bytes -> Figures.formatBytes(bytes.asDouble())));
     addRelayStorage();
-    page.addSection(
-        "Counters",
-        "Totals of the whole replay.",
-        createTable(
-            List.of("Counter", "All nodes", "Relays"),
-            report
-                .path("counters")
-                .propertyStream()
-                .map(
-                    counter ->
-                        List.of(
-                            toLabel(counter.getKey()),
-                            formatCount(counter.getValue()),
-                            formatCount(report.path("relay_counters").path(counter.getKey()))))
-                .toList()));
+    JsonNode relays = report.path("relay_counters");
+    List<List<String>> rows =
+        Figures.mapRows(
+            report.path("counters"),
+            (key, all) -> List.of(toLabel(key), formatCount(all), formatCount(relays.path(key))));
+    List<String> header = List.of("Counter", "All nodes", "Relays");
+    page.addSection("Counters", "Totals of the whole replay.", createTable(header, rows));
   }
 
   private void addDelays() {
-    List<List<String>> rows = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> entry : report.path("delivery").properties()) {
-      JsonNode group = entry.getValue();
-      List<String> row =
-          new ArrayList<>(
-              List.of(
-                  toLabel(entry.getKey()),
-                  formatCount(group.path("offered")),
-                  formatShare(group.path("within_24h")),
-                  formatShare(group.path("within_ttl"))));
-      for (String percentile : PERCENTILES) {
-        JsonNode delay = group.path("delay_s").path(percentile);
-        String missing = group.path("offered").asInt() > 0 ? "∞" : "-";
-        row.add(
-            delay.isNumber()
-                ? String.format(Locale.ROOT, "%.1f h", delay.asDouble() / 3600)
-                : missing);
-      }
-      rows.add(row);
-    }
+    List<String> header = new ArrayList<>(List.of("Group", "Offered", "In 24 h", "In TTL"));
+    header.addAll(PERCENTILES);
     page.addWideSection(
         "Delay percentiles",
         "A refused or undelivered message has an infinite delay.",
-        createTable(
-            Stream.concat(Stream.of("Group", "Offered", "In 24 h", "In TTL"), PERCENTILES.stream())
-                .toList(),
-            rows));
+        createTable(header, Figures.mapRows(report.path("delivery"), this::createDelayRow)));
+  }
+
+  private List<String> createDelayRow(String key, JsonNode group) {
+    List<String> row = new ArrayList<>(List.of(toLabel(key), formatCount(group.path("offered"))));
+    row.add(formatShare(group.path("within_24h")));
+    row.add(formatShare(group.path("within_ttl")));
+    String missing = group.path("offered").asInt() > 0 ? "∞" : "-";
+    for (String percentile : PERCENTILES) {
+      double hours = group.path("delay_s").path(percentile).asDouble(-1) / 3600;
+      row.add(hours < 0 ? missing : String.format(Locale.ROOT, "%.1f h", hours));
+    }
+    return row;
   }
 
   private void addPrivacy() {
-    List<List<String>> rows = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> entry : report.path("privacy").properties()) {
-      JsonNode metric = entry.getValue();
-      rows.add(
-          List.of(
-              toLabel(entry.getKey()),
-              formatShare(metric.path("success")),
-              formatShare(metric.at("/interval_95/0"))
-                  + " to "
-                  + formatShare(metric.at("/interval_95/1")),
-              formatShare(metric.path("without_records_success")),
-              formatShare(metric.path("chance")),
-              formatShare(metric.path("shuffled_success")),
-              formatCount(metric.path("trials"))));
-    }
-    if (!rows.isEmpty()) {
+    List<String> header =
+        List.of(
+            "Metric", "Success (95% interval)", "Without records", "Chance", "Shuffled", "Trials");
+    if (!report.path("privacy").isEmpty()) {
       page.addWideSection(
           "Privacy",
           "How often the colluding relays name the right answer.",
-          createTable(
-              List.of(
-                  "Metric",
-                  "Success",
-                  "95% interval",
-                  "Without records",
-                  "Chance",
-                  "Shuffled labels",
-                  "Trials"),
-              rows));
+          createTable(header, Figures.mapRows(report.path("privacy"), this::createPrivacyRow)));
     }
+  }
+
+  private List<String> createPrivacyRow(String key, JsonNode metric) {
+    String interval =
+        formatShare(metric.at("/interval_95/0"))
+            + " to "
+            + formatShare(metric.at("/interval_95/1"));
+    return List.of(
+        toLabel(key),
+        formatShare(metric.path("success")) + " (" + interval + ")",
+        formatShare(metric.path("without_records_success")),
+        formatShare(metric.path("chance")),
+        formatShare(metric.path("shuffled_success")),
+        formatCount(metric.path("trials")));
   }
 
   private void addPhoneCosts() {
@@ -144,33 +118,23 @@ final class TechnicalSections {
   }
 
   private void addRun() {
-    page.addSection(
-        "Run",
-        "report.json has every option.",
-        createTable(
-            List.of("Field", "Value"),
-            Stream.of(
-                    "design",
-                    "seed",
-                    "nodes",
-                    "links",
-                    "timing/encounters",
-                    "timing/wall_s",
-                    "timing/cpu_s")
-                .map(
-                    key ->
-                        List.of(
-                            toLabel(key.replace("timing/", "")), report.at("/" + key).asText("-")))
-                .toList()));
+    List<List<String>> rows = new ArrayList<>();
+    for (String key : List.of("design", "seed", "nodes", "links")) {
+      rows.add(List.of(key, report.path(key).asText("-")));
+    }
+    for (String key : List.of("encounters", "wall_s", "cpu_s")) {
+      rows.add(List.of(toLabel(key), report.path("timing").path(key).asText()));
+    }
+    List<String> header = List.of("Field", "Value");
+    page.addSection("Run", "report.json has every option.", createTable(header, rows));
   }
 
   private void addRelayStorage() {
     JsonNode storage = report.path("relay_storage");
     List<Series> series =
         List.of(
-            new Series(
-                "fullest relay", SvgPlot.toArray(storage.path("hourly_max_bytes")), 3, false),
-            new Series("mean", SvgPlot.toArray(storage.path("hourly_mean_bytes")), 2, false));
+            new Series("fullest relay", storage.path("hourly_max_bytes"), 3, false),
+            new Series("mean", storage.path("hourly_mean_bytes"), 2, false));
     page.addSection(
         "Relay storage",
         "Bytes on disk in each hour, over " + formatCount(storage.path("relays")) + " relays.",

@@ -5,8 +5,7 @@ import static org.driftpost.replay.report.Figures.formatShare;
 import static org.driftpost.replay.report.Figures.toLabel;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Formatter;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -14,98 +13,93 @@ import java.util.function.DoubleFunction;
 
 /** The headline figures of report.json, for a terminal. */
 final class TextSummary {
+  private static final String DELIVERY_ROW = "%-14s %10s %12s %12s %16s\n";
 
-  private TextSummary() {}
+  private final JsonNode report;
+  private final Formatter output = new Formatter(Locale.ROOT);
 
-  static String format(JsonNode report) {
-    StringJoiner lines = new StringJoiner("\n", "", "\n");
-    String row = "%-14s %10s %12s %12s %16s";
-    lines.add(
-        String.format(row, "Messages", "offered", "within 24 h", "within TTL", "flooding bound"));
-    List<String> groups = new ArrayList<>(Figures.RANGES);
-    if (report.at("/delivery/urgent/offered").asInt() > 0) {
-      groups.add("urgent");
-    }
-    for (String range : groups) {
-      JsonNode group = report.path("delivery").path(range);
-      lines.add(
-          String.format(
-              row,
-              toLabel(range),
-              group.path("offered").asText(),
-              formatShare(group.path("within_24h")),
-              formatShare(group.path("within_ttl")),
-              formatShare(report.path("flooding_bound").path(range).path("within_ttl"))));
-    }
-    StringJoiner causes = new StringJoiner(", ", "Not delivered: ", "");
-    report
-        .at("/failures/share_of_offered")
-        .properties()
-        .forEach(
-            cause -> causes.add(toLabel(cause.getKey()) + " " + formatShare(cause.getValue())));
-    lines.add(causes.toString());
-    report
-        .path("delivery_by_circumstance")
-        .properties()
-        .forEach(
-            entry ->
-                lines.add(
-                    String.format(
-                        "  %-16s %8s of its %s messages arrive; the rest is %s of all",
-                        toLabel(entry.getKey()),
-                        formatShare(entry.getValue().path("within_ttl")),
-                        entry.getValue().path("offered").asText(),
-                        formatShare(entry.getValue().path("undelivered_share_of_offered")))));
-    lines.add(
-        "Airtime per phone and day: "
-            + Figures.formatRadioName(report)
-            + " "
-            + formatDistribution(
-                report.at("/phone_airtime_s_per_day/radio"), Figures::formatMinutes)
-            + ", Wi-Fi "
-            + formatDistribution(
-                report.at("/phone_airtime_s_per_day/wifi"), Figures::formatMinutes));
-    lines.add(
-        "Per phone and day: frames "
-            + formatDistribution(report.path("phone_bytes_per_day"), Figures::formatBytes)
-            + ", flash "
-            + formatDistribution(report.path("phone_flash_bytes_per_day"), Figures::formatBytes));
-    lines.add("Payload share: " + formatShare(report.path("payload_share")));
-    lines.add("Fullest relay: " + formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
-    for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {
-      JsonNode value = metric.getValue();
-      lines.add(
-          metric.getKey()
-              + ": success "
-              + formatShare(value.path("success"))
-              + ", chance "
-              + formatShare(value.path("chance"))
-              + ", "
-              + value.path("trials").asInt()
-              + " trials");
-    }
-    JsonNode timing = report.path("timing");
-    lines.add(
-        String.format(
-            Locale.ROOT,
-            "%d encounters in %.1f s, %.2f ms of CPU each, threads %.0f%% busy",
-            timing.path("encounters").asLong(),
-            timing.path("wall_s").asDouble(),
-            timing.path("cpu_ms_per_encounter").asDouble(),
-            100 * timing.path("busy_share").asDouble()));
-    lines.add("Promise violations: " + report.path("promise_violations").asLong());
-    report
-        .path("violations")
-        .valueStream()
-        .limit(5)
-        .forEach(text -> lines.add("  " + text.asText()));
-    return lines.toString();
+  private TextSummary(JsonNode report) {
+    this.report = report;
   }
 
-  private static String formatDistribution(JsonNode figure, DoubleFunction<String> format) {
-    return format.apply(figure.path("mean").asDouble())
-        + " (p99 "
-        + format.apply(figure.path("p99").asDouble())
-        + ")";
+  static String format(JsonNode report) {
+    TextSummary summary = new TextSummary(report);
+    summary.addDelivery();
+    summary.addCosts();
+    summary.addRun();
+    return summary.output.toString();
+  }
+
+  private void addDelivery() {
+    output.format(
+        DELIVERY_ROW, "Messages", "offered", "within 24 h", "within TTL", "flooding bound");
+    Figures.RANGES.forEach(this::addDeliveryRow);
+    if (report.at("/delivery/urgent/offered").asInt() > 0) {
+      addDeliveryRow("urgent");
+    }
+    StringJoiner causes = new StringJoiner(", ");
+    for (Map.Entry<String, JsonNode> cause : report.at("/failures/share_of_offered").properties()) {
+      causes.add(toLabel(cause.getKey()) + " " + formatShare(cause.getValue()));
+    }
+    output.format("Not delivered: %s\n", causes);
+    for (Map.Entry<String, JsonNode> entry : report.path("delivery_by_circumstance").properties()) {
+      output.format(
+          "  %-16s %8s of its %s messages arrive; the rest is %s of all\n",
+          toLabel(entry.getKey()),
+          formatShare(entry.getValue().path("within_ttl")),
+          entry.getValue().path("offered").asText(),
+          formatShare(entry.getValue().path("undelivered_share_of_offered")));
+    }
+  }
+
+  private void addDeliveryRow(String range) {
+    JsonNode group = report.path("delivery").path(range);
+    output.format(
+        DELIVERY_ROW,
+        toLabel(range),
+        group.path("offered").asText(),
+        formatShare(group.path("within_24h")),
+        formatShare(group.path("within_ttl")),
+        formatShare(report.path("flooding_bound").path(range).path("within_ttl")));
+  }
+
+  private void addCosts() {
+    output.format(
+        "Airtime per phone and day: %s %s, Wi-Fi %s\n",
+        Figures.formatRadioName(report),
+        formatDistribution("/phone_airtime_s_per_day/radio", Figures::formatMinutes),
+        formatDistribution("/phone_airtime_s_per_day/wifi", Figures::formatMinutes));
+    output.format(
+        "Per phone and day: frames %s, flash %s\n",
+        formatDistribution("/phone_bytes_per_day", Figures::formatBytes),
+        formatDistribution("/phone_flash_bytes_per_day", Figures::formatBytes));
+    output.format("Payload share: %s\n", formatShare(report.path("payload_share")));
+    output.format(
+        "Fullest relay: %s\n", formatBytes(report.at("/relay_storage/peak_bytes").asDouble()));
+  }
+
+  private void addRun() {
+    for (Map.Entry<String, JsonNode> metric : report.path("privacy").properties()) {
+      output.format(
+          "%s: success %s, chance %s, %d trials\n",
+          metric.getKey(),
+          formatShare(metric.getValue().path("success")),
+          formatShare(metric.getValue().path("chance")),
+          metric.getValue().path("trials").asInt());
+    }
+    output.format(
+        "%d encounters in %.1f s, %.2f ms of CPU each, threads %.0f%% busy\n",
+        report.at("/timing/encounters").asLong(),
+        report.at("/timing/wall_s").asDouble(),
+        report.at("/timing/cpu_ms_per_encounter").asDouble(),
+        100 * report.at("/timing/busy_share").asDouble());
+    output.format("Promise violations: %d\n", report.path("promise_violations").asLong());
+    JsonNode violations = report.path("violations");
+    violations.valueStream().limit(5).forEach(text -> output.format("  %s\n", text.asText()));
+  }
+
+  private String formatDistribution(String pointer, DoubleFunction<String> format) {
+    String p99 = format.apply(report.at(pointer + "/p99").asDouble());
+    return format.apply(report.at(pointer + "/mean").asDouble()) + " (p99 " + p99 + ")";
   }
 }
