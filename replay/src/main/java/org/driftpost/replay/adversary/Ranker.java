@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -19,27 +20,39 @@ final class Ranker {
    */
   private static final int STALL_TREE_COUNT = 15;
 
-  private static final int VALIDATION_DIVISOR = 6;
+  private static final int VALIDATION_DIVISOR = 5;
 
   private final float[][] thresholds;
   private final List<RegressionTree> trees = new ArrayList<>();
 
-  /** {@code trials} must not be empty. */
-  Ranker(List<Trial> trials) {
+  /**
+   * Fits one stage for each of the ascending {@code featureCounts}, on that many leading features.
+   * A stage continues from the one before, so that uninformative features cannot weaken the attack.
+   * {@code trials} must not be empty.
+   */
+  Ranker(List<Trial> trials, int... featureCounts) {
     thresholds =
-        IntStream.range(0, trials.get(0).features()[0].length)
+        IntStream.range(0, featureCounts[featureCounts.length - 1])
             .parallel()
             .mapToObj(feature -> findThresholds(trials, feature))
             .toArray(float[][]::new);
-    int validationCount = trials.size() / VALIDATION_DIVISOR;
-    Rows validation = new Rows(trials.subList(0, validationCount));
-    Rows training = new Rows(trials.subList(validationCount, trials.size()));
+    // One phone's trials share candidates, so on both sides they would hide overfitting.
+    Predicate<Trial> validates = trial -> trial.phone() % VALIDATION_DIVISOR == 0;
+    Rows validation = new Rows(trials.stream().filter(validates).toList());
+    Rows training = new Rows(trials.stream().filter(validates.negate()).toList());
+    for (int featureCount : featureCounts) {
+      fitStage(training, validation, featureCount);
+    }
+  }
+
+  private void fitStage(Rows training, Rows validation, int featureCount) {
+    byte[][] bins = Arrays.copyOf(training.bins, featureCount);
+    int maxCount = trees.size() + MAX_TREE_COUNT;
     double bestLikelihood = validation.updateGradients();
-    int bestCount = 0;
-    while (trees.size() < MAX_TREE_COUNT && trees.size() < bestCount + STALL_TREE_COUNT) {
+    int bestCount = trees.size();
+    while (trees.size() < maxCount && trees.size() < bestCount + STALL_TREE_COUNT) {
       training.updateGradients();
-      RegressionTree tree =
-          new RegressionTree(training.bins, training.gradients, training.hessians);
+      RegressionTree tree = new RegressionTree(bins, training.gradients, training.hessians);
       trees.add(tree);
       training.addTree(tree);
       validation.addTree(tree);
