@@ -25,3 +25,8 @@ format is 236/255 x 300/302 x 0.95 = 0.873 (expected value).
 
 The timeout includes 96 frame times because a sender hears nothing during its own burst, which takes
 longer still when the channel is shared.
+
+## Efficiency
+
+With 255-byte frames and 300-byte records, records make up 92% of the transmitted bytes without loss, and 87% at 5% loss
+(`mvn -Dquick -pl core test -Dtest=LinkTest`).

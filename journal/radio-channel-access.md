@@ -48,3 +48,8 @@ in advance, 1/32 of the limit at a time, which avoids an fsync per frame.
 Two idle nodes at a 1% duty cycle used 24 s of their 36 s an hour. Stretching the link timeout, and
 with it the keepalive interval, to the allowance of 4 frames brought that to 12 s. Repeated rounds are
 spaced by the duty cycle too; that was in place before the first measurement.
+
+## Channel use
+
+In a simulated hour with collisions and 5% loss (`Radio*Test` in `daemon`), records fill 68% of the channel between 2 nodes without a duty cycle, and 46% among
+20 nodes at 10%. Two idle nodes use 22% of their allowance at 10%, and 35% at 1%.

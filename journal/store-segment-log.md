@@ -24,7 +24,7 @@ The rejected options in this table were rejected by calculation, not built.
 | Failed fsync | Rewriting the last commit at each open: it needs space, and a crash in between loses an acknowledged commit. | Truncating at once. A kill between the failed fsync and the truncation remains a stated limit. |
 | Version and cap | A header, whose loss makes a file unreadable. | The file name. |
 
-`docs/protocol/store.md` has the measured costs. Near the cap, random removal writes 9 times the
+The [measured costs](#measured-costs) are below. Near the cap, random removal writes 9 times the
 body bytes; at 22,500 envelopes removed oldest first, 1.13 times.
 
 ## What failed
@@ -41,3 +41,13 @@ body bytes; at 22,500 envelopes removed oldest first, 1.13 times.
   still had to fit beside the evicted records. One simulator run in 12,000 had a channel record refused
   halfway through a scheduler pass. `canStage` now checks this before an operation starts, the
   smallest commit reserve went from 2,000 to 8,000 bytes, and passes over all channels commit in parts.
+
+## Measured costs
+
+With 288-byte envelopes in 8,000,000 bytes of memory, 8 replaced per commit (`StoreBenchmark`, AMD EPYC):
+
+| Live envelopes | Bytes written / body: oldest removed | Random removed | fsyncs per commit | Open (ms) |
+|---|---|---|---|---|
+| 2,500 | 1.13 | 1.92 | 1.2-1.3 | 0.6 |
+| 22,500 | 1.13 | 5.22 | 1.1-1.4 | 4.5 |
+| 23,800 (full) | 5.10 | 9.03 | 1.4-1.7 | 6.1 |

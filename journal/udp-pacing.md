@@ -16,3 +16,8 @@ Share of a shared channel that a 4 MB stream fills (`UdpBenchmark`, three runs a
 
 The last row is limited by the window. The first channel model had one queue for both directions, so acknowledgments waited behind the
 whole window; it gave 91-92%, 88% and 77-79% in the first three rows. Wi-Fi stations have a queue each. No real Wi-Fi was measured.
+
+## Result
+
+A 4 MB stream fills 95% of a simulated shared channel of 8-50 Mbit/s with a round trip of 2 ms,
+89% of 20 Mbit/s with 1% loss, and 81% of it with a round trip of 10 ms (`UdpBenchmark`).

@@ -28,7 +28,7 @@ import org.driftpost.host.storage.SecureRandomSource;
 
 /**
  * Fills an 8 MB relay through real encounters, then measures its start and the latency of sends
- * during encounters with phones. Every daemon has a 64 MB heap. docs/performance.md has the
+ * during encounters with phones. Every daemon has a 64 MB heap. journal/feature-speed.md has the
  * command.
  */
 public final class DaemonBenchmark {

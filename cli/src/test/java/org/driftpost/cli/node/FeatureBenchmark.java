@@ -30,7 +30,7 @@ import org.driftpost.host.storage.SecretSource;
 
 /**
  * Times each feature through each interface, on phones of several sizes. It runs in the root of the
- * checkout; docs/performance.md has the command.
+ * checkout; journal/feature-speed.md has the command.
  */
 public final class FeatureBenchmark {
   private static final List<String> INTERFACES =

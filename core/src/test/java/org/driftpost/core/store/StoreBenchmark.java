@@ -6,7 +6,9 @@ import java.util.Random;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.testing.MemoryStorage;
 
-/** Prints the store's space and write costs in steady state. docs/protocol/store.md runs it. */
+/**
+ * Prints the store's space and write costs in steady state. journal/store-segment-log.md runs it.
+ */
 public final class StoreBenchmark {
   private static final int ENVELOPE_BYTES = 288;
   private static final int INSERT_COUNT = 200_000;
