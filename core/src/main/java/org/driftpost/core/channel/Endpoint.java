@@ -49,6 +49,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectSlots;
@@ -77,6 +78,7 @@ public final class Endpoint {
   private final UnsentResets unsentResets;
   private final Scheduler scheduler;
   private final Maintenance maintenance;
+  private final MessageComposer composer;
   private final Groups groupChannels;
   private final GroupManager groups;
   private final Messenger messenger;
@@ -167,7 +169,7 @@ public final class Endpoint {
             resender);
     maintenance =
         new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
-    MessageComposer composer = new MessageComposer(store, clock, identity, outbox, transmitter);
+    composer = new MessageComposer(store, clock, identity, outbox, transmitter);
     ContactDevices devices = new ContactDevices(receipts, channels, groupChannels, outbox);
     PairHandshakes pairs =
         new PairHandshakes(
@@ -343,6 +345,11 @@ public final class Endpoint {
     if (maintenance.isReady()) {
       maintenance.runDailyTasks();
       groups.runDueTasks();
+      for (OutboxEntry entry : outbox.takeDueCancellations()) {
+        composer.store().commitIfStagingIsFull();
+        composer.sendCancellation(entry);
+        groups.handleWithdrawal(entry);
+      }
       unsentResets.runDueTasks();
       scheduler.runDueTasks();
       addresses.checkRanking();

@@ -152,6 +152,38 @@ class ListTest extends GroupFixture {
     assertThat(describeConversation(ben, "group")).containsExactly("first", "lost", "third");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ben", "group"})
+  void expiredCancellationIsRepeatedUntilItIsAnswered(String conversation) {
+    createGroup(true, "ben");
+    alice.getMessenger().cancelMessage(alice.send(conversation, "cancelled"));
+    clock.advanceSeconds(96 * HOUR_SECONDS);
+    alice.send(conversation, "first");
+    exchangeAll(4);
+    assertThat(describeConversation(ben, conversation.replace("ben", "alice")))
+        .containsExactly("first");
+
+    clock.advanceSeconds(96 * HOUR_SECONDS);
+    alice.restart();
+    alice.endpoint.runDueTasks();
+    assertThat(alice.takeEnvelopes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ben", "group"})
+  void cancellationIsRepeatedForARestoredRecipient(String conversation) {
+    createGroup(true, "ben");
+    MemoryStorage backup = ben.storage.copy();
+    alice.getMessenger().cancelMessage(alice.send(conversation, "cancelled"));
+    exchangeAll(4);
+    restore(ben, backup);
+    exchangeAll(4);
+    alice.send(conversation, "first");
+    exchangeAll(4);
+    assertThat(describeConversation(ben, conversation.replace("ben", "alice")))
+        .containsExactly("first");
+  }
+
   @Test
   void receiptsComeWithoutOtherTraffic() {
     createGroup(true, "ben", "carol");

@@ -220,7 +220,7 @@ public final class GroupManager {
   }
 
   /** Tells a list's members not to miss the number of a message that was withdrawn. */
-  void handleWithdrawal(OutboxEntry entry) {
+  public void handleWithdrawal(OutboxEntry entry) {
     Group group = entry.channel.group;
     if (group != null && group.announceOnly && clock.isTrusted()) {
       try {

@@ -89,6 +89,7 @@ public final class ListOwner {
       if (contact != null && member.detectDataLoss(contact.session)) {
         uncover(channel, member);
         repeatNotices(list, member);
+        outbox.forgetCancellations(channel);
       }
       if (list.takeQuestion(member, GroupNotices.INVITATION, clock.getNowSeconds())) {
         // A notice without a key is answered with a status.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.SentMessage;
@@ -50,6 +51,7 @@ public final class Outbox {
   private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
 
   private final List<Long> obsoleteAddresses = new ArrayList<>(0);
+  private boolean cancellationScanDue;
 
   public Outbox(
       ChannelStore store,
@@ -310,8 +312,12 @@ public final class Outbox {
 
   /** Stages the removal of the messages past the retention, and of notices that have ended. */
   public void removeOld(long storedBeforeSeconds) {
+    cancellationScanDue = true;
     for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
-      if (entry.getStoredSeconds() < storedBeforeSeconds || !entry.isListed()) {
+      boolean isAnsweredCancellation =
+          entry.isCancellation() && entry.hasAnyFlag(OutboxEntry.FINISHED);
+      if (entry.getStoredSeconds() < storedBeforeSeconds
+          || !(entry.isListed() || isAnsweredCancellation)) {
         remove(entry);
         identity.requestErasure();
       } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS
@@ -319,6 +325,28 @@ public final class Outbox {
         dropTransmission(entry);
       }
     }
+  }
+
+  /** Makes the conversation's cancellations due again, because a recipient has lost data. */
+  public void forgetCancellations(Channel channel) {
+    for (OutboxEntry message :
+        entries.select(entry -> entry.channel.equals(channel) && entry.needsCancellation())) {
+      entries
+          .select(entry -> entry.isCancellation() && entry.hasSamePosition(message))
+          .forEach(this::remove);
+    }
+    cancellationScanDue = true;
+  }
+
+  /** Returns the cancelled messages whose notice has expired unanswered, or was forgotten. */
+  public List<OutboxEntry> takeDueCancellations() {
+    if (!cancellationScanDue) {
+      return Collections.emptyList();
+    }
+    cancellationScanDue = false;
+    List<OutboxEntry> notices = entries.select(OutboxEntry::isCancellation);
+    return entries.select(
+        entry -> entry.needsCancellation() && notices.stream().noneMatch(entry::hasSamePosition));
   }
 
   public void remove(OutboxEntry entry) {

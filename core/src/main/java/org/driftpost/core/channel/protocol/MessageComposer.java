@@ -132,10 +132,14 @@ public record MessageComposer(
 
   /** Cancels the message if it is queued, and tells the contact not to miss its number. */
   public void withdraw(OutboxEntry entry) {
-    if (entry.getState(clock.getWallSeconds()) != SentMessage.State.QUEUED) {
-      return;
+    if (entry.getState(clock.getWallSeconds()) == SentMessage.State.QUEUED) {
+      outbox.finish(entry, OutboxEntry.CANCELLED);
+      sendCancellation(entry);
     }
-    outbox.finish(entry, OutboxEntry.CANCELLED);
+  }
+
+  /** Sends the notice that takes the number of a cancelled message, unless that is a group's. */
+  public void sendCancellation(OutboxEntry entry) {
     if (entry.sequence > 0
         && !entry.repeat
         && entry.channel.group == null

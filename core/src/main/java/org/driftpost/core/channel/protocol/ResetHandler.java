@@ -118,6 +118,9 @@ public record ResetHandler(
     boolean isRestore = false;
     if (isAnswer || reset.id().isAfter(recovery.peerId)) {
       isRestore = recovery.acceptPeerId(reset.id(), clock.getNowSeconds());
+      if (isRestore) {
+        outbox.forgetCancellations(channel);
+      }
       channel.receiveOrder.markWritten(reset.stream(), reset.lastSequence());
       session.recoveryKeys.fallBackTo(keyIndex);
       if (handshaker.answerReset(session, reset)) {

@@ -106,6 +106,25 @@ public final class OutboxEntry extends MessageEntry {
         && getTransmission().groupLink == null;
   }
 
+  /** Returns whether it is the notice that takes the number of a cancelled message. */
+  public boolean isCancellation() {
+    return hasAnyFlag(NOTICE) && sequence > 0;
+  }
+
+  /** Returns whether it is cancelled, and a later message would show its number as a gap. */
+  public boolean needsCancellation() {
+    return hasAnyFlag(CANCELLED)
+        && isListed()
+        && !repeat
+        && !channel.removed
+        && stream == channel.sendOrder.stream
+        && channel.sendOrder.getWireSequence(stream, sequence) > 0;
+  }
+
+  public boolean hasSamePosition(OutboxEntry other) {
+    return channel.equals(other.channel) && stream == other.stream && sequence == other.sequence;
+  }
+
   public boolean isPending(long nowSeconds) {
     return transmission != null && expirySeconds > nowSeconds;
   }
