@@ -191,4 +191,18 @@ class GroupMessageTest extends GroupFixture {
     alice.getMessenger().deleteMessage(id);
     assertThat(alice.containsText("a text to be erased")).isFalse();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendOfACancelledResendKeepsThePosition(boolean announceOnly) {
+    createGroup(announceOnly, "ben", "carol");
+    long id = alice.send("group", "hello");
+    exchangeAll(RECEIPT_HOURS + 72, carol);
+    long secondId = alice.getMessenger().resendMessage(id);
+    alice.getMessenger().cancelMessage(secondId);
+    alice.getMessenger().resendMessage(secondId);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeInbox(ben)).containsExactly("group: hello");
+    assertThat(describeInbox(carol)).containsExactly("group: hello");
+  }
 }

@@ -260,6 +260,69 @@ class TeamRosterTest extends GroupFixture {
   }
 
   @Test
+  void additionAfterTheCreatorsRestoreOutranksALostRemoval() {
+    createGroup(false, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "carol");
+    setMembers("ben");
+    exchangeAll(RECEIPT_HOURS);
+    restore(alice, backup);
+    setMembers("ben", "carol");
+    alice.restart();
+    exchangeAll(3 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben", "carol");
+    assertThat(listMemberNames(ben)).containsExactly("alice", "carol");
+  }
+
+  @Test
+  void creatorThatABackupLacksGetsAnotherMembersNameForIt() {
+    TestEndpoint dawa = createEndpoint();
+    connect(ben, "ben", dawa, "dawa");
+    MemoryStorage backup = dawa.storage.copy();
+    connect(alice, "alice", dawa, "dawa");
+    createGroup(false, "ben", "dawa");
+    restore(dawa, backup);
+    exchangeAll(2);
+    dawa.restart();
+    acceptGroup(dawa);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(dawa)).containsExactlyInAnyOrder("alice", "ben");
+  }
+
+  @Test
+  void restoredMemberThatReceivesOnlyTheOldInvitationAsksTheCreatorForTheRoster() {
+    MemoryStorage backup = ben.storage.copy();
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    List<byte[]> notices = alice.takeEnvelopes();
+    ben.fetch(notices);
+    exchangeAll(RECEIPT_HOURS, carol);
+    inFlight.clear();
+    restore(ben, backup);
+    ben.fetch(notices.subList(0, 1));
+    assertThat(listMemberNames(ben)).containsExactly("alice");
+
+    exchangeAll(5, carol);
+    assertThat(listMemberNames(ben)).containsExactly("alice", "carol");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalDiscardsAPendingContactUnlessItWasAlsoIntroduced(boolean introduced) {
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    exchangeAll(1);
+    if (introduced) {
+      alice.getMessenger().introduceContacts("ben", "carol");
+    }
+    exchangeAll(1);
+    setMembers("ben");
+    exchangeAll(2);
+
+    assertThat(ben.getMessenger().findContact("carol") != null).isEqualTo(introduced);
+  }
+
+  @Test
   void onlyTheCreatorCanSignAnEntryAndOnlyTheMemberItsLeave() {
     createGroup(false, "ben", "carol");
     Group team = ben.endpoint.channels.get("group").getGroup();

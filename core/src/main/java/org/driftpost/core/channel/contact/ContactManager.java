@@ -155,10 +155,7 @@ public final class ContactManager {
     channels.remove(channel, blocks && hasDevice ? block : null);
     devices.stopLists(channel);
     for (Channel other : new ArrayList<>(channels.getAll())) {
-      if (other.referral != null
-          && isIntroduced(other)
-          && other.referral.introducerId() == channel.id
-          && other.group == null) {
+      if (isIntroduced(other) && other.introducerId == channel.id && other.group == null) {
         store.commitIfStagingIsFull();
         remove(other, false);
       }
@@ -302,9 +299,8 @@ public final class ContactManager {
       // A repeated introduction of one device does not replace that device.
       channel.session.setPeerStaticKey(null);
     }
+    Channel introducer = channels.find(Referrals.getIntroducerId(channel));
     devices.forgetDevice(channel);
-    Channel introducer = channels.find(referral.introducerId());
-    channel.setReferral(null);
     if (introducer != null) {
       channel.setIntroducer(introducer.id, introducer.name);
     }

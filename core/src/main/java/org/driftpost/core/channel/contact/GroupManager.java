@@ -197,6 +197,7 @@ public final class GroupManager {
         member.deviceHash = 0;
       }
     }
+    group.creatorName = "";
     contacts.remove(channel, false);
     group.save(store, channel);
   }
@@ -347,7 +348,7 @@ public final class GroupManager {
     if (channel.isTeam()) {
       group.leavePending |= wasActive;
       rosters.updateMembership(group);
-      teamContacts.discardOffered(group);
+      teamContacts.discardOffered(channel);
     } else if (group.isOwned()) {
       listOwner.setMembers(channel, Collections.emptySet());
       group.sendChain = null;

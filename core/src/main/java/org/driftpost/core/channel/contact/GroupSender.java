@@ -90,7 +90,8 @@ public final class GroupSender {
     Channel channel = channels.get(original.channel.id);
     OutboxEntry entry =
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
-    if (original.getState(clock.getWallSeconds()) == SentMessage.State.CANCELLED) {
+    if (original.getState(clock.getWallSeconds()) == SentMessage.State.CANCELLED
+        && !original.repeat) {
       return entry;
     }
     GroupProgress previous = original.getProgress();

@@ -62,7 +62,7 @@ public final class Referrals {
     Channel subject = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
     if (subject == null) {
       if (invitation != null) {
-        addIntroduced(sender, notice);
+        addIntroduced(sender, sender.id, notice);
       }
     } else if (subject.removed) {
       if (invitation != null) {
@@ -73,7 +73,11 @@ public final class Referrals {
     } else {
       Referral pending = subject.referral;
       // The owner must not confirm an offer other than the one shown.
-      if (pending == null || !pending.hasIntroduction() || pending.introducerId() == sender.id) {
+      if (pending == null
+          || !pending.hasIntroduction()
+          || getIntroducerId(subject) == sender.id
+          || (invitation != null
+              && Arrays.equals(invitation.staticKey(), subject.session.peerStaticKey))) {
         subject.setReferral(new Referral(sender.id, encodeOffer(notice, pending)));
         outbox.withdrawEnvelopes(subject);
         channels.markRekeyed(subject);
@@ -83,9 +87,10 @@ public final class Referrals {
     return true;
   }
 
-  /** Returns a saved contact that awaits acceptance; null at the introducer's limit. */
-  @Nullable Channel addIntroduced(Channel introducer, Notice introduction) {
-    Channel channel = createPending(introducer, introduction.name(), introduction.encode());
+  /** Returns a saved contact that {@code sourceId} offers; null at the introducer's limit. */
+  @Nullable Channel addIntroduced(Channel introducer, long sourceId, Notice introduction) {
+    Referral referral = new Referral(sourceId, introduction.encode());
+    Channel channel = createPending(introducer, introduction.name(), referral);
     if (channel != null) {
       channel.session.setPeerStaticKey(
           Objects.requireNonNull(introduction.invitation()).staticKey());
@@ -97,7 +102,7 @@ public final class Referrals {
 
   /** The same for a group, whose first member is the contact who offers it. */
   @Nullable Channel addGroup(Channel introducer, String name, Group group) {
-    Channel channel = createPending(introducer, name, new byte[0]);
+    Channel channel = createPending(introducer, name, new Referral(introducer.id, new byte[0]));
     if (channel != null) {
       channel.setGroup(group);
       group.addMember(introducer.id);
@@ -136,6 +141,13 @@ public final class Referrals {
     channels.markRekeyed(channel);
   }
 
+  /** Returns the contact that made the pending offer, itself or by offering a team. */
+  static long getIntroducerId(Channel channel) {
+    return channel.referral == null || ContactManager.isIntroduced(channel)
+        ? channel.introducerId
+        : channel.referral.introducerId();
+  }
+
   /** Returns the invitation in the contact's pending introduction or replacement, or null. */
   static @Nullable Invitation findInvitation(Channel channel) {
     Notice notice =
@@ -143,13 +155,13 @@ public final class Referrals {
     return notice == null ? null : notice.invitation();
   }
 
-  private @Nullable Channel createPending(Channel introducer, String name, byte[] introduction) {
+  private @Nullable Channel createPending(Channel introducer, String name, Referral referral) {
     if (countIntroduced(introducer) >= MAX_PER_INTRODUCER) {
       return null;
     }
     Channel channel = channels.create(channels.selectUnusedName(name));
     channel.setIntroducer(introducer.id, introducer.name);
-    channel.setReferral(new Referral(introducer.id, introduction));
+    channel.setReferral(referral);
     return channel;
   }
 

@@ -8,7 +8,6 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.jspecify.annotations.Nullable;
@@ -57,15 +56,17 @@ public final class TeamContacts {
   }
 
   /** Declines the contacts that only this team has offered. */
-  void discardOffered(Group team) {
-    team.members.forEach(member -> discardOffered(channels.find(member.contactId)));
+  void discardOffered(Channel team) {
+    team.getGroup()
+        .members
+        .forEach(member -> discardOffered(team, channels.find(member.contactId)));
   }
 
   private void updateContact(
       Channel channel, GroupMember member, RosterEntry entry, DeviceIndex index) {
     Channel previous = channels.find(member.contactId);
     if (!entry.isActive() || (previous != null && !member.matches(previous))) {
-      discardOffered(previous);
+      discardOffered(channel, previous);
     }
     Channel contact = index.find(entry.staticKey());
     boolean isNewDevice = contact == null;
@@ -81,7 +82,8 @@ public final class TeamContacts {
     } else if (entry.isActive() && contact != null && contact.removed) {
       if (isNewDevice || contact.name.isEmpty()) {
         store.requireSpace(0);
-        devices.updateBlock(contact, entry.staticKey(), entry.zone(), getName(entry));
+        devices.updateBlock(
+            contact, entry.staticKey(), entry.zone(), getName(channel.getGroup(), entry));
       }
     } else if (entry.isActive()
         && contact != null
@@ -134,22 +136,19 @@ public final class TeamContacts {
         new Notice(
             Notice.Type.INTRODUCTION_TO_INITIATOR,
             pairs.createInvitation(entry.staticKey(), entry.zone()),
-            getName(entry),
+            getName(channel.getGroup(), entry),
             Fields.NO_LONGS);
     Channel contact =
-        referrals.addIntroduced(introducer == null ? channel : introducer, introduction);
+        referrals.addIntroduced(
+            introducer == null ? channel : introducer, channel.id, introduction);
     if (contact != null) {
       index.addCurrent(contact);
     }
     return contact;
   }
 
-  private void discardOffered(@Nullable Channel contact) {
-    Invitation invitation = contact == null ? null : Referrals.findInvitation(contact);
-    if (contact != null
-        && invitation != null
-        && ContactManager.isIntroduced(contact)
-        && invitation.firstEpoch() == Invitation.PERMANENT) {
+  private void discardOffered(Channel team, @Nullable Channel contact) {
+    if (contact != null && contact.referral != null && contact.referral.introducerId() == team.id) {
       store.commitIfStagingIsFull();
       contacts.remove(contact, false);
     }
@@ -160,8 +159,9 @@ public final class TeamContacts {
   }
 
   /** The creator's own entry has no name. */
-  private static String getName(RosterEntry entry) {
-    return GroupNotices.toValidName(entry.name(), "creator");
+  private static String getName(Group team, RosterEntry entry) {
+    return GroupNotices.toValidName(
+        entry.name().isEmpty() ? team.creatorName : entry.name(), "creator");
   }
 
   private static int hashKey(byte[] staticKey) {

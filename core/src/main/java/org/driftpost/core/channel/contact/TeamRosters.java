@@ -112,7 +112,9 @@ public final class TeamRosters {
     for (Channel contact : contacts) {
       if (!hasMember(team, contact)) {
         int index = team.findIndex(contact.id);
-        admit(team, index < 0 ? team.addMember(contact.id) : team.members.get(index), contact);
+        GroupMember member = index < 0 ? team.addMember(contact.id) : team.members.get(index);
+        member.added = identity.restoreSeconds != 0;
+        admit(team, member, contact);
       }
     }
   }
@@ -165,8 +167,16 @@ public final class TeamRosters {
       member.contactId = isOwn ? GroupMember.SELF_ID : 0;
     }
     setEntry(team, member, entry);
+    Channel contact = channels.find(member.contactId);
     if (team.isOwned() && previous != null && isUndoneByLostEntry(previous, entry)) {
       revoke(team, member, RosterEntry.Kind.REMOVED);
+    } else if (member.added
+        && entry.isEnded()
+        && predatesRestore(entry)
+        && contact != null
+        && canJoin(contact)) {
+      // The addition is the later decision, and could not name an end that the restore had lost.
+      admit(team, member, contact);
     } else if (team.isOwned()) {
       // A member that leaves may have a channel only to the creator.
       announce(team, member);
@@ -206,9 +216,13 @@ public final class TeamRosters {
   /** An entry that the creator does not know predates its restore, whatever the clocks said. */
   private boolean isUndoneByLostEntry(RosterEntry previous, RosterEntry entry) {
     return previous.kind() == RosterEntry.Kind.REMOVED
-        && Group.getVersionSeconds(previous.version()) >= identity.restoreSeconds
+        && !predatesRestore(previous)
         && !entry.isEnded()
         && entry.namedVersion() != previous.version();
+  }
+
+  private boolean predatesRestore(RosterEntry entry) {
+    return Group.getVersionSeconds(entry.version()) < identity.restoreSeconds;
   }
 
   private boolean isUnsigned(GroupMember member, RosterEntry entry) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
@@ -85,7 +86,8 @@ public final class TeamSync {
       return subject == null ? null : encodeEntry(team, subject);
     }
     if (item == GroupNotices.INVENTORY_REPLY
-        && (Arrays.stream(member.getDueItems()).anyMatch(other -> other < 0) || !takePull(team))) {
+        && (Arrays.stream(member.getDueItems()).anyMatch(other -> other < 0)
+            || !takePull(team, channels.find(member.contactId)))) {
       // The reply tells a restored node that it has all of this node's entries.
       return null;
     }
@@ -100,6 +102,11 @@ public final class TeamSync {
         .putInt(team.computeDigest());
     GroupNotices.putName(
         output.putLong(Math.max(team.expectedVersion, team.getLastVersion())), channel.name);
+    if (!team.isOwned()) {
+      Channel creator = new DeviceIndex(channels).find(team.creatorKey);
+      String creatorName = creator == null ? team.creatorName : creator.name;
+      Fields.putString(output, ContactNames.truncate(creatorName, output.remaining() - 1));
+    }
     return Fields.toArray(output);
   }
 
@@ -113,6 +120,7 @@ public final class TeamSync {
     int digest = input.getInt();
     long version = input.getLong();
     String name = GroupNotices.toValidName(Fields.getString(input), "team");
+    String creatorName = input.hasRemaining() ? Fields.getString(input) : "";
     boolean fromCreator = Arrays.equals(creatorKey, sender.session.peerStaticKey);
     if (signatureKey.length != Ed25519.KEY_BYTES
         || !Invitation.isValidKey(creatorKey)
@@ -129,6 +137,9 @@ public final class TeamSync {
       return;
     }
     Group team = channel.getGroup();
+    if (team.creatorName.isEmpty() && (known == null || findPeer(team, sender) != null)) {
+      team.creatorName = GroupNotices.toValidName(creatorName, "");
+    }
     // The ID of a team of release 0.2.0 proves no key, so only its creator can state one.
     if (team.signatureKey.length == 0 && (known == null || team.ownerId == sender.id)) {
       team.signatureKey = signatureKey;
@@ -200,9 +211,10 @@ public final class TeamSync {
     if (digest == team.computeDigest() || !team.isActive() || team.signatureKey.length == 0) {
       return;
     }
-    if (peer != null && takePull(team)) {
+    if (peer != null && takePull(team, sender)) {
       peer.addDueItem(GroupNotices.INVENTORY);
-    } else if (team.findMember(member -> member.matches(sender)) == null && takePull(team)) {
+    } else if (team.findMember(member -> member.matches(sender)) == null
+        && takePull(team, sender)) {
       notices.send(
           sender,
           team.id,
@@ -242,8 +254,14 @@ public final class TeamSync {
         contact, team.id, Group.getItem(subject.getEntryHash()), () -> encodeEntry(team, subject));
   }
 
-  private boolean takePull(Group team) {
-    if (!team.isRosterComplete() && clock.getNowSeconds() < team.nextPullSeconds) {
+  /** Returns whether an inventory may go to {@code contact}: always to and from the creator. */
+  private boolean takePull(Group team, @Nullable Channel contact) {
+    boolean involvesCreator =
+        team.isOwned()
+            || (contact != null && Arrays.equals(team.creatorKey, contact.session.peerStaticKey));
+    if (!involvesCreator
+        && !team.isRosterComplete()
+        && clock.getNowSeconds() < team.nextPullSeconds) {
       return false;
     }
     team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;

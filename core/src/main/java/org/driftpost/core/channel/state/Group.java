@@ -59,6 +59,9 @@ public final class Group {
   /** The static key of a team's creator; empty while it is unknown. */
   public byte[] creatorKey = new byte[0];
 
+  /** Another member's name for the creator, whose own entry has none; empty if none has told it. */
+  public String creatorName = "";
+
   /** How many entries the roster had when this node was invited, and their highest version. */
   public int expectedEntryCount;
 
@@ -171,6 +174,7 @@ public final class Group {
     catchUpSeconds = announceOnly && !isOwned() ? 0 : nowSeconds;
     for (GroupMember member : members) {
       member.answered = false;
+      member.added = false;
       member.askedSeconds = 0;
     }
   }
@@ -241,6 +245,9 @@ public final class Group {
     Fields.putVarints(
         output, membership.ordinal(), leavePending ? 1 : 0, expectedEntryCount, members.size());
     members.forEach(member -> member.encode(output));
+    if (!creatorName.isEmpty()) {
+      Fields.putString(output, creatorName);
+    }
     byte[] body = Fields.toArray(output);
     long hash = Fields.hash64(body);
     if (hash != savedHash && store.reserveSpace(body.length)) {
@@ -300,6 +307,7 @@ public final class Group {
     for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
       group.members.add(GroupMember.decode(input));
     }
+    group.creatorName = input.hasRemaining() ? Fields.getString(input) : "";
     return group;
   }
 

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.state;
 /**
  * What another contact says about a contact's device.
  *
+ * @param introducerId that contact, or the team whose roster alone names the device
  * @param introduction the body of the notice that introduces the device; empty if the notice only
  *     reported a replacement
  */
