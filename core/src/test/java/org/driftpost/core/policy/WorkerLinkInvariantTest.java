@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
@@ -81,14 +82,34 @@ class WorkerLinkInvariantTest {
         .isDeepEqualTo(expected.frames.toArray(new byte[0][]));
   }
 
-  /** The admission value shows only between a nearly full label and its first eviction. */
+  /**
+   * The admission value decides which streamed copies the phone keeps. An earlier stay's value
+   * would show only between a nearly full local label and its first eviction.
+   */
   @Test
-  void earlierEvictionsChangeNoClaimWhileTheLocalLabelFills() {
+  void earlierEvictionsChangeNoStreamedCopyWhileTheLocalLabelFills() {
     Run expected = new Run(false).travel(Journey.TO_THE_NEXT_ZONE, null).fillGradually();
     Run actual =
         new Run(false).travel(Journey.TO_THE_NEXT_ZONE, History.FULL_STORE).fillGradually();
 
     assertThat(actual.findFirstDifferentRecord(expected)).isEmpty();
+  }
+
+  /** Between the commit of the new zone and the next save, the saved labels are the old stay's. */
+  @Test
+  void powerLossAtAnyWriteOfAnArrivalChangesNoRecord() {
+    boolean interrupted = true;
+    for (int operationCount = 0; interrupted; operationCount++) {
+      Run expected = new Run(false).travel(null, null);
+      Run actual = new Run(false).travel(null, History.COUNTED_COPIES);
+
+      expected.arriveWithPowerLoss(operationCount);
+      interrupted = actual.arriveWithPowerLoss(operationCount);
+
+      assertThat(actual.probePhone().findFirstDifferentRecord(expected.probePhone()))
+          .as("power loss after %d storage operations", operationCount)
+          .isEmpty();
+    }
   }
 
   /** The control: without the end of the stay, the probes detect each history. */
@@ -163,6 +184,25 @@ class WorkerLinkInvariantTest {
       }
     }
 
+    /** Returns whether the arrival failed before its last commit. */
+    boolean arriveWithPowerLoss(int operationCount) {
+      // The restart saves the labels with this fix. An old fix would end the stay after any
+      // restart.
+      phone.setFix(HOME_SITE);
+      phone.restart();
+      phone.storage.failAfter(operationCount);
+      boolean interrupted = false;
+      try {
+        moveTo(1);
+      } catch (StorageException e) {
+        interrupted = true;
+      }
+      phone.random.setSeed(4);
+      phone.restartAfterPowerLoss();
+      moveTo(1);
+      return interrupted;
+    }
+
     private void applyHistory(History history) {
       ScriptedPeer neighbor = network.createPeer(HOME_SITE, HOME_SITE);
       switch (history) {
@@ -171,11 +211,7 @@ class WorkerLinkInvariantTest {
         case FORGERIES_AT_THE_SAME_ADDRESSES ->
             neighbor.offer(markers.stream().map(Run::alterEnvelope).toList(), 6).visit(phone);
         case VACCINES -> neighbor.sendCopies(markers, 1).sendVaccines(markers).visit(phone);
-        case RELAY_STREAM -> {
-          TestDevice relay = network.addRelay(HOME_SITE);
-          ScriptedUploader.upload(network, HOME_SITE, relay, markers);
-          network.meet(phone, relay);
-        }
+        case RELAY_STREAM -> streamFromRelay(markers);
         default -> {
           flood(HOME_SITE).visit(phone);
           flood(HOME_SITE).sendCopies(markers, 4).visit(phone);
@@ -207,6 +243,11 @@ class WorkerLinkInvariantTest {
       startComparison();
       for (; linkNumber < 50; linkNumber++) {
         createStranger(TestLink.WIFI).sendCopies(createEnvelopes(20), 0.25f).visit(phone);
+        List<byte[]> streamed = createEnvelopes(3);
+        streamFromRelay(streamed);
+        // The upload draws a random number for each copy, private ones included.
+        phone.random.setSeed(linkNumber);
+        createStranger(TestLink.WIFI).ignoreOffers().probe(streamed).visit(phone);
       }
       return this;
     }
@@ -246,6 +287,15 @@ class WorkerLinkInvariantTest {
       }
       assertThat(phone.node.getStatus().positionNeeded()).isEqualTo(!withFix);
       return this;
+    }
+
+    private void streamFromRelay(List<byte[]> envelopes) {
+      TestDevice relay = network.addRelay(site);
+      ScriptedUploader.upload(network, site, relay, envelopes);
+      int recordCount = records.size();
+      network.meet(phone, relay);
+      // The ciphertext of an upload depends on the private copies.
+      records.subList(recordCount, records.size()).clear();
     }
 
     private void moveTo(int newSite) {
