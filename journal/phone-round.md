@@ -95,3 +95,26 @@ The model had predicted -0.4 for the first.
 
 No constant moves the result by much. Of A's undelivered messages, 32% cannot arrive even by flooding, and for about 2% the recipient met a holder.
 The rest never crossed in the few encounters that could have carried them. The worst village stays at 52 to 55% in every run. Location records were not built.
+
+## A small map with scarce storage
+
+`DeliveryRegressionTest` (44 phones of 150 kB) failed after the new round: 88.5% within a district against a recorded 97%, and 453 s of radio a day
+against 213. Cells are the mean and range of seeds 1 to 4, for one change each.
+
+| Version | Same district | Other district | Radio, s a day |
+|---|---|---|---|
+| 38a1bab: block log, the round of 0.2.0 | 90.9 (87.6-94.3) | 85.8 (84.3-87.6) | 198 |
+| 74c6c8e: the new round | 91.1 (88.5-94.3) | 80.6 (78.4-82.2) | 454 |
+| Unpadded announcements and first offers, no queries | 91.7 (90.1-94.3) | 80.8 (77.3-83.8) | 305 |
+| Queries without random values | 92.2 (91.1-94.3) | 80.7 (78.9-83.2) | 416 |
+| Entry cost 0.035 | 92.0 (88.9-94.3) | 80.3 (79.5-81.1) | 462 |
+| Uploads of at most 14 blocks | 91.3 (88.9-95.9) | 77.3 (71.9-80.5) | 457 |
+| Relays of 20 MB | 93.4 (91.1-94.9) | 81.5 (80.0-82.7) | 465 |
+| A `local` share of 0.5 (one of 1 changes nothing) | 92.3 (91.1-93.0) | 81.6 (80.5-82.7) | 452 |
+| Weight x 0.35 on a detour | 91.2 (88.2-93.6) | 79.5 (75.7-81.6) | 448 |
+| Renewal exponent 0.6 | 91.9 (91.1-93.0) | 80.2 (77.8-82.2) | 453 |
+| Phones of 3 MB | 99.0 | 95.4 (95.1-95.7) | 395 |
+
+Delivery within a district did not fall: the recorded figure was one run's, and seeds differ by more than the tolerance. The test now averages three.
+The radio time is a real cost. On so small a store an announcement is shorter than a query of fixed length, which with the padded first offer
+accounts for 149 of the 256 s. Over all links, offers grew from 8 to 26 MB and control records from 2 to 7 MB.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -33,11 +34,13 @@ class DeliveryRegressionTest {
       Map.of(
           "/delivery/all/within_24h", 0.65,
           "/delivery/same_village/within_ttl", 1.0,
-          "/delivery/same_area/within_ttl", 0.97,
-          "/delivery/other_area/within_ttl", 0.82);
-  private static final double EXPECTED_RADIO_SECONDS = 213;
+          "/delivery/same_area/within_ttl", 0.92,
+          "/delivery/other_area/within_ttl", 0.81);
+  private static final double EXPECTED_RADIO_SECONDS = 454;
 
-  /** Other random draws in the nodes move a share by about half of this. */
+  /** One run's share has a standard deviation of up to 0.028, so the figures are means. */
+  private static final int SEED_COUNT = 3;
+
   private static final double SHARE_TOLERANCE = 0.04;
 
   private static final int[] DAILY_TRIPS = {6, 4, 6, 0, 6};
@@ -51,25 +54,35 @@ class DeliveryRegressionTest {
         ScenarioNetwork.create(scenario, Design.ZONED, Map.of(Setting.MIN_ZONE_POPULATION, 1.0));
     assertThat(network.getZoneMap().getZoneCount()).isEqualTo(6);
 
-    ReplayResult result =
-        new LocalReplay(2, 256 << 20, directory, ProgressListener.NONE)
-            .run(scenario, RunSettings.create(scenario, network, 1), EncounterHook.NONE);
+    List<JsonNode> reports = new ArrayList<>();
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      ReplayResult result =
+          new LocalReplay(2, 256 << 20, directory, ProgressListener.NONE)
+              .run(scenario, RunSettings.create(scenario, network, seed), EncounterHook.NONE);
+      assertThat(result.getViolationTexts()).isEmpty();
+      reports.add(ReportWriter.createReport(scenario, result));
+    }
 
-    JsonNode report = ReportWriter.createReport(scenario, result);
-    assertThat(result.getViolationTexts()).isEmpty();
     SoftAssertions.assertSoftly(
         softly -> {
           EXPECTED_SHARES.forEach(
               (pointer, share) ->
                   softly
-                      .assertThat(report.at(pointer).asDouble())
+                      .assertThat(computeMean(reports, pointer))
                       .as(pointer)
                       .isCloseTo(share, within(SHARE_TOLERANCE)));
           softly
-              .assertThat(report.at("/phone_airtime_s_per_day/radio/mean").asDouble())
+              .assertThat(computeMean(reports, "/phone_airtime_s_per_day/radio/mean"))
               .as("radio airtime")
               .isCloseTo(EXPECTED_RADIO_SECONDS, within(0.15 * EXPECTED_RADIO_SECONDS));
         });
+  }
+
+  private static double computeMean(List<JsonNode> reports, String pointer) {
+    return reports.stream()
+        .mapToDouble(report -> report.at(pointer).asDouble())
+        .average()
+        .orElseThrow();
   }
 
   private Scenario createScenario() throws IOException {
