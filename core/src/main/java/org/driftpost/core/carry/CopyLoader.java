@@ -22,12 +22,15 @@ public final class CopyLoader {
   private final CopyStore store;
   private final CacheState state;
   private final boolean sameStay;
+  private final Label defaultLabel;
   private boolean labelsMixed;
 
-  private CopyLoader(CopyStore store, CacheState state, long stayId, boolean blindRelay) {
+  private CopyLoader(
+      CopyStore store, CacheState state, long stayId, boolean blindRelay, boolean gateway) {
     this.store = store;
     this.state = state;
     sameStay = state.getStayId() == stayId && !blindRelay;
+    defaultLabel = gateway ? Label.LOCAL : Label.PRIVATE;
   }
 
   /** What a store is loaded from. */
@@ -38,13 +41,21 @@ public final class CopyLoader {
    * Loads the copies. Those saved in another stay than {@code stayId} are private.
    *
    * @param blindRelay whether the node is a blind relay, whose copies are all private
+   * @param gateway whether the node is a stationary courier. It has no earlier stay to hide, and
+   *     its remote link sees no private copy, so a copy whose label was lost is local
    */
   public static CopyStore load(
-      Sources sources, Platform platform, Counters counters, long stayId, boolean blindRelay) {
+      Sources sources,
+      Platform platform,
+      Counters counters,
+      long stayId,
+      boolean blindRelay,
+      boolean gateway) {
     CopyStore store =
         new CopyStore(
             sources.storage, sources.records, sources.clock, sources.zones, platform, counters);
-    CopyLoader loader = new CopyLoader(store, new CacheState(store.stateLog), stayId, blindRelay);
+    CopyLoader loader =
+        new CopyLoader(store, new CacheState(store.stateLog), stayId, blindRelay, gateway);
     sources.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
     // Before the merge, whose removals a listener must see as changes to these counts.
     loader.reportCounts();
@@ -68,7 +79,10 @@ public final class CopyLoader {
     long attributes = state.getCountedAttributes(id, address);
     boolean authored = store.counted.isAuthored(id);
     // A stay starts with a save, so a newer record was received in that stay.
-    Label label = sameStay && attributes == CacheState.UNKNOWN ? Label.LOCAL : getLabel(attributes);
+    Label label =
+        sameStay && attributes == CacheState.UNKNOWN
+            ? Label.LOCAL
+            : getLabel(attributes, defaultLabel);
     CopyIndex index = store.getCopies(authored ? Label.PRIVATE : label);
     if (index.contains(address)) {
       index = makeSpaceForSecondRecord(index, address, authored);
@@ -126,7 +140,7 @@ public final class CopyLoader {
     CopyIndex index;
     int slot = CopyIndex.ABSENT;
     if (CacheItem.isVaccine(content[offset])) {
-      index = store.getVaccines(getLabel(attributes));
+      index = store.getVaccines(getLabel(attributes, Label.PRIVATE));
       long address = Vaccine.computeAddress(content, offset + 1);
       if (!index.contains(address)) {
         // A vaccine of unknown origin may be this node's own, which must wait for its delay.
@@ -135,7 +149,7 @@ public final class CopyLoader {
         index.setWeight(slot, 1);
       }
     } else {
-      index = store.getCopies(getLabel(attributes));
+      index = store.getCopies(getLabel(attributes, defaultLabel));
       if (!index.contains(Envelope.getAddress(content, offset))) {
         flags &= ~CopyIndex.AUTHORED & (sameStay ? flags : ~CopyIndex.AT_RELAY);
         slot = store.indexEnvelope(index, content, offset, location, flags);
@@ -150,10 +164,10 @@ public final class CopyLoader {
     }
   }
 
-  private Label getLabel(long attributes) {
+  private Label getLabel(long attributes, Label fallback) {
     return sameStay && attributes != CacheState.UNKNOWN
         ? CacheState.getLabel(attributes)
-        : Label.PRIVATE;
+        : fallback;
   }
 
   private void reportCounts() {

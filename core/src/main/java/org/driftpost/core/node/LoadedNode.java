@@ -103,7 +103,8 @@ public final class LoadedNode implements EncounterHost {
             platform,
             counters,
             movement.getStayId(),
-            Policies.isBlindRelay(network, role));
+            Policies.isBlindRelay(network, role),
+            keyring.isCourier() && preferences.stationaryPosition() != null);
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
     usage.setLimits(preferences.limits());
     restoreStay(ByteBuffer.wrap(copies.getLoadedStayState()));
@@ -418,7 +419,7 @@ public final class LoadedNode implements EncounterHost {
     commit();
     ownCopies.runDueTasks();
     copies.flush();
-    // A copy whose label is lost becomes private, and a gateway's link never sees it.
+    // Unless a courier is stationary, a lost label hides the copy from its gateway link.
     if (keyring.isCourier() || isStateSaveDue()) {
       saveState();
     }

@@ -173,6 +173,7 @@ class CachePropertyTest {
             new Platform(disk, network.clock, random, NodeListener.NONE),
             new Counters(),
             stayId,
+            false,
             false);
   }
 

@@ -114,6 +114,7 @@ class CopyLoaderTest {
             new Platform(disk, network.clock, network.random, NodeListener.NONE),
             new Counters(),
             0,
+            false,
             false);
   }
 }

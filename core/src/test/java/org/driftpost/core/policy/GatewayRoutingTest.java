@@ -2,7 +2,9 @@ package org.driftpost.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
+import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.TestEnrollment;
 import org.driftpost.core.link.LinkKind;
@@ -65,6 +67,23 @@ class GatewayRoutingTest {
     network.meet(farGateway, recipient);
 
     assertThat(recipient.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void cacheCopiesCrossAfterACrashHasLostTheirLabels() throws IOException {
+    nearGateway.node.setStationary(true);
+    List<byte[]> envelopes = network.createEnvelopes(200, 2, network.getZone(FAR_SITE));
+    network.createPeer(0, 0).sendCopies(envelopes, 1).visit(nearGateway);
+    for (String name : nearGateway.storage.listFiles()) {
+      if (name.startsWith(SharedStorage.CACHE_PREFIX + "state")) {
+        nearGateway.storage.delete(name);
+      }
+    }
+
+    nearGateway.restartAfterProcessKill();
+    linkGateways(REMOTE);
+
+    assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
   }
 
   @Test
