@@ -15,6 +15,7 @@ final class ConvergenceChecker {
   private final List<GroupModel> groups;
   private final Collection<Post> posts;
   private final List<Violation> pending = new ArrayList<>();
+  private int heldPostCount;
 
   ConvergenceChecker(SimulationContext context, Owners owners) {
     this.context = context;
@@ -26,6 +27,7 @@ final class ConvergenceChecker {
   /** Returns what does not hold yet. Posts from {@code firstProbeIndex} on also need receipts. */
   List<Violation> listPending(int firstProbeIndex) {
     pending.clear();
+    heldPostCount = 0;
     for (Phone phone : phones) {
       for (Phone peer : phone.peers) {
         if (!phone.isEstablished(peer)) {
@@ -37,6 +39,11 @@ final class ConvergenceChecker {
     posts.forEach(post -> checkDelivery(post, post.index >= firstProbeIndex));
     groups.forEach(this::checkGaps);
     return pending;
+  }
+
+  /** Returns whether all that was pending is held back as {@link #awaitsRosterTimeout} says. */
+  boolean awaitsOnlyRosterTimeout() {
+    return heldPostCount == pending.size();
   }
 
   /** Returns the creator, and the members with a channel to it. Empty if it has lost the group. */
@@ -125,10 +132,20 @@ final class ConvergenceChecker {
         post.requiredReaders.stream().filter(owner -> isReachable(post, owner)).toList();
     List<String> missing = reachable.stream().filter(owner -> !post.wasReadBy(owner)).toList();
     if (!missing.isEmpty()) {
+      heldPostCount +=
+          sent.state() == SentMessage.State.QUEUED && awaitsRosterTimeout(post) ? 1 : 0;
       addPending("liveness", "%s is %s, and has not reached %s", post, sent.state(), missing);
     } else if (needsReceipt && sent.deliveredCount() < reachable.size()) {
       addPending("liveness", "%s has %s receipts of %s", post, sent.deliveredCount(), reachable);
     }
+  }
+
+  /** A restored node's group messages wait up to 24 h for a member that cannot send its roster. */
+  private static boolean awaitsRosterTimeout(Post post) {
+    List<String> answering = post.author.peers.stream().map(peer -> peer.owner).toList();
+    return post.group != null
+        && post.author.restored
+        && !answering.containsAll(post.author.getRoster(post.group));
   }
 
   private boolean isReachable(Post post, String owner) {

@@ -38,6 +38,9 @@ final class ConversationRun {
    */
   private static final int DEADLINE_ROUND_TRIPS = 8;
 
+  /** After the timeout of a restored node's wait: a refusal, and the re-send with its receipt. */
+  private static final int ROUND_TRIPS_AFTER_TIMEOUT = 3;
+
   /** Half a round trip. A receipt waits for up to three privacy delays. */
   private static final long ONE_WAY_MILLIS = 3000L * Topology.SHORT_DELAY_SECONDS;
 
@@ -75,10 +78,7 @@ final class ConversationRun {
   void run() {
     for (int i = 0; i < 2; i++) {
       Device carrier = addDevice("carrier" + i, hasGateways ? i : 0);
-      if (hasGateways) {
-        carrier.code = topology.issueGatewayCode(i);
-      }
-      carriers.add(carrier.createNode());
+      carriers.add(hasGateways ? carrier.createGateway() : carrier.createNode());
     }
     phones.add(createPhone(OWNERS.get(0), ""));
     for (String owner : OWNERS.subList(1, context.random.nextInt(3, OWNERS.size() + 1))) {
@@ -229,6 +229,7 @@ final class ConversationRun {
   /** Runs round trips without faults until nothing is pending. */
   private void converge(int firstProbeIndex) {
     context.count(Statistic.CONVERGENCE_CHECKS);
+    int deadline = DEADLINE_ROUND_TRIPS;
     for (int roundTrip = 1; ; roundTrip++) {
       context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);
       // What an expired notice or a restore has lost is repaired by ordinary traffic.
@@ -249,7 +250,11 @@ final class ConversationRun {
           return;
         }
       }
-      if (roundTrip == DEADLINE_ROUND_TRIPS) {
+      if (roundTrip == DEADLINE_ROUND_TRIPS && convergence.awaitsOnlyRosterTimeout()) {
+        context.count(Statistic.EXEMPT_DELAYED_A_DAY_AFTER_A_RESTORE);
+        advanceTime(SimulationContext.DAY_MILLIS);
+        deadline += ROUND_TRIPS_AFTER_TIMEOUT;
+      } else if (roundTrip == deadline) {
         pending.forEach(violation -> context.log("%s", violation.getMessage()));
         phones.forEach(phone -> context.log("%s has %s", phone, phone.describeContacts()));
         throw pending.get(0);

@@ -125,6 +125,13 @@ final class Device {
     return this;
   }
 
+  /** Sets the device up as docs/gateways.md does: a courier with a stated position. */
+  Device createGateway() {
+    code = topology.issueGatewayCode(site);
+    createNode().getNode().setStationary(true);
+    return this;
+  }
+
   /** Enrolls a new phone, or one whose enrollment record was damaged. */
   void enrollIfNeeded() {
     if (code != null

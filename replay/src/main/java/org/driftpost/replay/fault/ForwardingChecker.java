@@ -37,12 +37,12 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
     carrier.moveTo(carrier.homeSite);
     int site = isGateway ? 1 - carrier.homeSite : carrier.homeSite;
     Device peer = new Device(context, topology, "empty", Role.PHONE, 400_000, site);
-    if (isGateway) {
-      peer.code = topology.issueGatewayCode(site);
-    }
+
     new LinkGroup(context, LinkGroup.Conditions.PERFECT)
         .addLink(
-            carrier, peer.createNode(), isGateway ? LinkGroup.GATEWAY_LINK : LinkGroup.FAST_LINK)
+            carrier,
+            isGateway ? peer.createGateway() : peer.createNode(),
+            isGateway ? LinkGroup.GATEWAY_LINK : LinkGroup.FAST_LINK)
         .run(() -> {});
     return peer.getNode().getStatus().envelopeCount();
   }

@@ -318,6 +318,7 @@ final class Owners {
   void restore(Phone phone, Phone.Backup backup) {
     context.recordEvent(Statistic.RESTORED_DISKS, "%s is restored", phone);
     phone.device.restoreFrom(backup.storage());
+    phone.restored = true;
     phone.distrusted.retainAll(backup.distrusted());
     for (Phone peer : List.copyOf(phone.peers)) {
       if (context.countIf(

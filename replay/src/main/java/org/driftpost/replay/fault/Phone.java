@@ -35,6 +35,7 @@ final class Phone implements Device.Observer {
   /** Whether another device has replaced this one. It keeps running, as a stolen phone does. */
   boolean replaced;
 
+  boolean restored;
   boolean changed;
 
   Phone(Device device, String owner) {

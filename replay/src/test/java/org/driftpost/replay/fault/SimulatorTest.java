@@ -14,13 +14,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulatorTest {
   /**
-   * Seeds 1 to 3,000 reach none of these. Two are exemptions, whose absence weakens no check, and
+   * The fixed seeds need not reach these. Three are exemptions, whose absence weakens no check, and
    * {@code KeyUpdateTest} covers the confirmation of a restore.
    */
   private static final EnumSet<Statistic> RARE_STATISTICS =
       EnumSet.of(
           Statistic.RESTORES_CONFIRMED_BY_THE_CONTACT,
           Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK,
+          Statistic.EXEMPT_DELAYED_A_DAY_AFTER_A_RESTORE,
           Statistic.EXEMPT_NOT_HANDED_OUT_UNDER_A_WRONG_CLOCK);
 
   private static final Set<Simulator.Kind> ALL_KINDS = EnumSet.allOf(Simulator.Kind.class);
