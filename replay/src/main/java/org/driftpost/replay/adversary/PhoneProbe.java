@@ -85,7 +85,9 @@ final class PhoneProbe {
       link.addRecord(new Query(new int[0], true, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int wantedCount = MAX_WANTED_COUNT; !offers.isEmpty(); wantedCount = 0) {
-        link.addRecord(answerOffer(Offer.decode(offers.get(0)).shares(), wantedCount));
+        Offer offer = Offer.decode(offers.get(0));
+        recorder.addShownPrefixes(offer.prefixes());
+        link.addRecord(answerOffer(offer.shares(), wantedCount));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
       }

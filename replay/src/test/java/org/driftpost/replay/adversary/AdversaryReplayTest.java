@@ -39,7 +39,8 @@ class AdversaryReplayTest {
 
   /**
    * Two villages of 100. Everyone writes to one contact in the other village, and visits both
-   * relays in turn, in a random order.
+   * relays in turn, in a random order. A larger, idle village adjoins only the first, so that
+   * {@link AdversaryKeys#ONE_PHONE} lacks the key of the second.
    */
   private Scenario createScenario(int seed) throws IOException {
     StringBuilder nodes = new StringBuilder("node,role,storage_bytes,area,x_m,y_m\n");
@@ -52,6 +53,9 @@ class AdversaryReplayTest {
               + ",4000000,0,"
               + node % 2 * 5_000
               + ",0\n");
+    }
+    for (int i = 0; i < PHONE_COUNT; i++) {
+      nodes.append((PHONE_COUNT + 2 + i) + (i == 0 ? ",relay" : ",phone") + ",4000000,0,-5000,0\n");
     }
     for (int phone = 0; phone < PHONE_COUNT; phone++) {
       channels.append(phone + "," + (phone ^ 1) + "\n");
@@ -172,6 +176,19 @@ class AdversaryReplayTest {
         .allMatch(visit -> visit.enrolled && visit.getTrait(Visit.Trait.CLAIMS_RESIDENCE) < 0)
         .anyMatch(visit -> visit.getTrait(Visit.Trait.BLOCK_COUNT) > 0)
         .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0);
+  }
+
+  /**
+   * A known leak. Each visit starts a stay, so without the echo a phone would offer at most its own
+   * 5 messages.
+   */
+  @Test
+  void echoedUploadShowsPrivateCopiesToARelayWithoutTheZoneKey() throws Exception {
+    assertThat(listActiveVisits(AdversaryKeys.ONE_PHONE, 0))
+        .filteredOn(visit -> visit.relay == PHONE_COUNT + 1)
+        .allMatch(visit -> visit.getTrait(Visit.Trait.UPLOAD_COUNT) < 0)
+        .filteredOn(visit -> visit.getTrait(Visit.Trait.OFFERED_COUNT) > 24)
+        .hasSizeGreaterThan(PHONE_COUNT / 2);
   }
 
   @Test
