@@ -2,6 +2,7 @@ package org.driftpost.core.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
@@ -91,6 +92,35 @@ class BlockTest extends GroupFixture {
     cai.send("ben", "answer");
     exchangeAll(2);
 
+    assertThat(describeInbox(cai)).containsExactly("ben: question");
+    assertThat(describeInbox(ben)).containsExactly("cai: answer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRepliesToAPairHandshakeGiveBothSidesTheSameKeys(boolean swapsKeys) {
+    TestEndpoint ben = swapsKeys ? this.cai : this.ben;
+    TestEndpoint cai = swapsKeys ? this.ben : this.cai;
+    connect(ben, "ben", cai, "cai");
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    exchangeAll(1);
+    cai.getMessenger().unblockContact(benId);
+    ben.fetch(cai.takeEnvelopes());
+    List<byte[]> initiations = new ArrayList<>();
+    List<byte[]> replies = new ArrayList<>();
+    while (replies.size() < 5) {
+      replies.addAll(ben.takeEnvelopes());
+      initiations.addAll(cai.takeEnvelopes());
+      clock.advanceSeconds(HOUR_SECONDS);
+    }
+    ben.fetch(initiations);
+    cai.fetch(replies);
+    exchangeAll(3);
+
+    ben.send("cai", "question");
+    cai.send("ben", "answer");
+    exchangeAll(2);
     assertThat(describeInbox(cai)).containsExactly("ben: question");
     assertThat(describeInbox(ben)).containsExactly("cai: answer");
   }

@@ -205,4 +205,17 @@ class GroupMessageTest extends GroupFixture {
     assertThat(describeInbox(ben)).containsExactly("group: hello");
     assertThat(describeInbox(carol)).containsExactly("group: hello");
   }
+
+  @Test
+  void messageThatLeftForARemovedContactStaysSentAfterARestart() {
+    createGroup(false, "ben");
+    long id = alice.send("group", "text");
+    alice.takeEnvelopes();
+    alice.getMessenger().removeContact("ben");
+    alice.restart();
+    alice.runDueTasks();
+
+    assertThat(listStates(alice, id)).containsExactly("ben SENT");
+    assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(id));
+  }
 }

@@ -159,7 +159,7 @@ class ListTest extends GroupFixture {
     alice.getMessenger().cancelMessage(alice.send(conversation, "cancelled"));
     clock.advanceSeconds(96 * HOUR_SECONDS);
     alice.send(conversation, "first");
-    exchangeAll(4);
+    exchangeAll(RECEIPT_HOURS);
     assertThat(describeConversation(ben, conversation.replace("ben", "alice")))
         .containsExactly("first");
 

@@ -108,29 +108,34 @@ public final class PairHandshakes implements PacketHandler {
           return;
         }
         if (stalled) {
-          connect(channel, key, Zones.getHome(channel.zones.peer));
+          // A new session could answer the same message 1 again, with other keys under one ID.
+          handshaker.startRecovery(session);
+          sendProbe(channel, key);
         } else {
           listen(channel);
         }
         channels.save(channel);
       }
-      if (key != null && channel.isOpen()) {
+      if (key != null && channel.isOpen() && takeProbe(channel)) {
+        store.commitIfStagingIsFull();
         sendProbe(channel, key);
       }
     }
   }
 
-  /** Once a day, tells a contact that has not answered a reset which root key this node has. */
-  private void sendProbe(Channel channel, byte[] key) {
+  /** Returns true once a day while the contact does not answer a reset. */
+  private boolean takeProbe(Channel channel) {
     PendingHandshake reset = channel.session.findHandshake(ReceiveChain.Kind.RECOVERY);
-    if (reset != null
+    return reset != null
         && channel.isUnansweredSince(clock.getNowSeconds() - PROBE_DELAY_SECONDS)
         && identity.restoreSeconds <= clock.getNowSeconds() - PROBE_DELAY_SECONDS
-        && reset.takeProbe(Epochs.getEpoch(clock.getNowSeconds()))) {
-      store.commitIfStagingIsFull();
-      SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
-      transmitter.sendToSender(channel, chain, channel.zones.peer, createProbe(channel.session));
-    }
+        && reset.takeProbe(Epochs.getEpoch(clock.getNowSeconds()));
+  }
+
+  /** Tells the contact which root key this node has. */
+  private void sendProbe(Channel channel, byte[] key) {
+    SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
+    transmitter.sendToSender(channel, chain, channel.zones.peer, createProbe(channel.session));
   }
 
   private static byte[] createProbe(Session session) {

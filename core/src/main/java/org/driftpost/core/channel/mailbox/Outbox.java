@@ -23,6 +23,7 @@ import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
@@ -51,7 +52,7 @@ public final class Outbox {
   private final LongObjectHashMap<OutboxEntry> byIdempotencyHash = new LongObjectHashMap<>();
 
   private final List<Long> obsoleteAddresses = new ArrayList<>(0);
-  private boolean cancellationScanDue;
+  private long cancellationScanSeconds;
 
   public Outbox(
       ChannelStore store,
@@ -269,9 +270,11 @@ public final class Outbox {
       return;
     }
     if (entry.parent != null) {
-      remove(entry);
       if ((flags & (OutboxEntry.DELIVERED | OutboxEntry.REFUSED)) != 0) {
+        removeRecord(entry);
         recordAnswer(entry.parent, entry.channel, flags == OutboxEntry.DELIVERED);
+      } else {
+        remove(entry);
       }
       return;
     }
@@ -284,17 +287,24 @@ public final class Outbox {
   /** Stages the members' states, and ends a message to a group for which none is outstanding. */
   public void saveProgress(OutboxEntry entry) {
     GroupProgress progress = entry.getProgress();
-    // Without space, they are saved with the next change.
-    if (store.reserveSpace(store.getRecordBytes(entry.recordId) + progress.getMaxEncodedBytes())) {
-      save(entry, entry.readText(store));
-    }
+    saveIfPossible(entry);
     channels.markChanged(entry.channel);
     if (!progress.awaitsRoster && progress.listOutstanding().length == 0) {
       finish(
           entry,
           progress.getRefusedCount() > 0
               ? OutboxEntry.REFUSED
-              : progress.getDeliveredCount() > 0 ? OutboxEntry.DELIVERED : OutboxEntry.CANCELLED);
+              : progress.getDeliveredCount() > 0
+                  ? OutboxEntry.DELIVERED
+                  : entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
+    }
+  }
+
+  /** Without space, the members' states are saved with the next change. */
+  private void saveIfPossible(OutboxEntry entry) {
+    int progressBytes = entry.getProgress().getMaxEncodedBytes();
+    if (store.reserveSpace(store.getRecordBytes(entry.recordId) + progressBytes)) {
+      save(entry, entry.readText(store));
     }
   }
 
@@ -312,7 +322,6 @@ public final class Outbox {
 
   /** Stages the removal of the messages past the retention, and of notices that have ended. */
   public void removeOld(long storedBeforeSeconds) {
-    cancellationScanDue = true;
     for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
       boolean isAnsweredCancellation =
           entry.isCancellation() && entry.hasAnyFlag(OutboxEntry.FINISHED);
@@ -335,24 +344,37 @@ public final class Outbox {
           .select(entry -> entry.isCancellation() && entry.hasSamePosition(message))
           .forEach(this::remove);
     }
-    cancellationScanDue = true;
+    cancellationScanSeconds = 0;
   }
 
   /** Returns the cancelled messages whose notice has expired unanswered, or was forgotten. */
   public List<OutboxEntry> takeDueCancellations() {
-    if (!cancellationScanDue) {
+    long nowSeconds = clock.getWallSeconds();
+    if (Math.abs(nowSeconds - cancellationScanSeconds) < Durations.HOUR_SECONDS) {
       return Collections.emptyList();
     }
-    cancellationScanDue = false;
-    List<OutboxEntry> notices = entries.select(OutboxEntry::isCancellation);
-    return entries.select(
-        entry -> entry.needsCancellation() && notices.stream().noneMatch(entry::hasSamePosition));
+    cancellationScanSeconds = nowSeconds;
+    List<OutboxEntry> due = entries.select(OutboxEntry::needsCancellation);
+    for (OutboxEntry notice : entries.select(OutboxEntry::isCancellation)) {
+      if (notice.hasAnyFlag(OutboxEntry.FINISHED) || notice.isPending(nowSeconds)) {
+        due.removeIf(notice::hasSamePosition);
+      }
+    }
+    return due;
   }
 
   public void remove(OutboxEntry entry) {
     if (entry.recordId < 0) {
       return;
     }
+    removeRecord(entry);
+    if (entry.parent != null && entry.hasAnyFlag(OutboxEntry.LEFT)) {
+      // Until now, only the copy's record said that the message may reach this member.
+      saveIfPossible(entry.parent);
+    }
+  }
+
+  private void removeRecord(OutboxEntry entry) {
     removeCopies(entry);
     if (entry.parent != null) {
       entry.parent.getProgress().copies.remove(entry.channel.id);
@@ -479,7 +501,7 @@ public final class Outbox {
 
   private void removeCopies(OutboxEntry entry) {
     if (entry.progress != null) {
-      new ArrayList<>(entry.progress.copies.values()).forEach(this::remove);
+      new ArrayList<>(entry.progress.copies.values()).forEach(this::removeRecord);
     }
   }
 
