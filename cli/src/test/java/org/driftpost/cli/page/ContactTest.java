@@ -286,6 +286,10 @@ class ContactTest extends PageFixture {
     restored.execute(Route.REMOVE_CONTACT, "name", "Clinic");
     restored.execute(Route.UNBLOCK_CONTACT, "name", "Clinic");
     restored.deliver(clinic, "Hello again");
+    // The restored phone ignores a handshake that is dated before its unblock. With the lower
+    // static key, the clinic's handshake is the one that goes on.
+    clinic.execute(
+        Route.SET_CLOCK, "time", Instant.now().plus(Duration.ofDays(25).plusMinutes(2)).toString());
 
     page.openChat(clinic, "Nurse");
     page.waitForText(".notice", "asks for a new one");
