@@ -4,9 +4,12 @@ import math
 import re
 
 from contact_checks import check_contacts
+from group_checks import GroupChecker
 from handoff_checks import HandoffChecker
 from history import History, Report
 from message_checks import MessageChecker
+from network_checks import check_network
+from plan import is_group_name
 from record import load_events
 from vaccine_checks import VaccineChecker
 
@@ -35,14 +38,30 @@ def check_records(records_directory, requirements):
         _replay_audit_logs(history, directory, handoffs.add_node(history.name), vaccines)
         _check_log(history, directory / "daemon.log", report)
     handoffs.check_handoffs()
-    messages = MessageChecker(histories, report)
-    messages.check_messages()
-    vaccines.check_vaccines(messages.get_delivery_times())
+    vaccines.check_vaccines(_check_conversations(histories, report))
+    check_network(histories, report)
     check_contacts(histories, report)
     for figure, minimum in requirements.items():
         if report.figures[figure] < minimum:
             report.add_violation("coverage", f"{figure} is {report.figures[figure]} < {minimum}")
     return report
+
+
+def _check_conversations(histories, report):
+    """Returns the first delivery time by message ID."""
+
+    def select_messages(accepts_name):
+        return {name: each.select_messages(accepts_name) for name, each in histories.items()}
+
+    messages = MessageChecker(select_messages(lambda name: not is_group_name(name)), report)
+    messages.check_messages()
+    delivery_times = messages.get_delivery_times()
+    set_ups = [history.get_set_up() for history in histories.values()]
+    for name, group in {each["name"]: each for one in set_ups for each in one["groups"]}.items():
+        checker = GroupChecker(group, select_messages(name.__eq__), report)
+        checker.check_group()
+        delivery_times.update(checker.get_delivery_times())
+    return delivery_times
 
 
 def _check_completeness(histories, report):
@@ -89,7 +108,7 @@ def _check_log(history, path, report):
     if "\tat " in text:
         report.add_violation("daemon", f"{path} has a stack trace")
     # Message IDs and the keys that start each text are both 16 hexadecimal digits.
-    patterns = ["[0-9a-f]{16}", *history.get_set_up()["contacts"]]
+    patterns = ["[0-9a-f]{16}", "team-", "list-", *history.get_set_up()["contacts"]]
     if match := re.search(rf"(?<![\w/])({'|'.join(patterns)})", text):
         report.add_violation("log_leak", f"{path} contains {match[0]}")
 

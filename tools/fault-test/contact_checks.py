@@ -7,19 +7,23 @@ def check_contacts(histories, report):
     safety_numbers = collections.defaultdict(set)
     for history in histories.values():
         expected_names = set(history.get_set_up()["contacts"])
+        optional_names = set()
+        for group in history.get_set_up()["groups"]:
+            is_team = group["name"].startswith("team-")
+            optional_names.update([group["name"]], group["members"] if is_team else [])
         listings = history.list_successful_calls("/v1/contacts")
         # Earlier calls on this path accept the invitations.
         listings = [call for call in listings if call.start > history.get_set_up()["time"]]
         for listing in listings:
             names = {contact["name"] for contact in listing.response}
-            if names != expected_names:
+            if not expected_names <= names <= expected_names | optional_names:
                 report.add_violation("contact", f"{history.name} lists {names} at {listing.start}")
             for contact in listing.response:
                 if contact["safety_number"]:
                     pair = frozenset((history.name, contact["name"]))
                     safety_numbers[pair].add(contact["safety_number"])
         for contact in listings[-1].response:
-            if contact["state"] != "established":
+            if contact["name"] in expected_names and contact["state"] != "established":
                 report.add_violation("contact", f"{history.name} ends with {contact}")
     for pair, numbers in safety_numbers.items():
         if len(numbers) > 1:

@@ -24,14 +24,14 @@ def run_command(jar, *arguments):
 
 
 class Daemon:
-    def __init__(self, jar, data_directory, record_directory, record, listen_address, api_port):
+    def __init__(self, jar, data_directory, record_directory, record, link_options, api_port):
         self.jar = jar
         self.data_directory = data_directory
         self.ready = threading.Event()
         self.audit_path = None
         self._record_directory = record_directory
         self._record = record
-        self._listen_address = listen_address
+        self._link_options = link_options
         self._api_port = api_port
         self._process = None
 
@@ -40,7 +40,7 @@ class Daemon:
         self.audit_path = self._record_directory / f"audit-{sequence}.log"
         command = build_command(
             self.jar, "run", "--data-dir", self.data_directory, "--exit-with-stdin",
-            "--listen", "%s:%d" % self._listen_address, "--discovery-port", 0,
+            *self._link_options, "--discovery-port", 0,
             "--api", f"127.0.0.1:{self._api_port}", "--audit-log", self.audit_path,
         )  # fmt: skip
         with open(self._record_directory / "daemon.log", "ab") as log:

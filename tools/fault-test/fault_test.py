@@ -9,10 +9,10 @@ import sys
 from pathlib import Path
 
 from checker import check_records
-from daemon import run_command
 from local_runner import run_nodes
+from network_plan import create_network
 from node_runner import NodeRunner
-from plan import Plan, get_longitude
+from plan import Plan
 
 DEFAULT_JAR = Path(__file__).resolve().parents[2] / "cli/target/driftpost.jar"
 MAX_PRINTED_VIOLATIONS = 40
@@ -26,14 +26,8 @@ def create_plan(options):
         sys.exit(f"--calm-seconds is {plan.calm_seconds}, but must be at least {MIN_CALM_SECONDS}")
     options.out.mkdir(parents=True)
     plan.save(options.out)
-    relays = options.out / "relays.csv"
-    rows = [f"zone {zone},0,{get_longitude(zone)},150\n" for zone in range(plan.zone_count)]
-    relays.write_text("name,latitude,longitude,workers\n" + "".join(rows))
     settings = dict(pair.partition("=")[::2] for pair in ["privacy_delay_seconds=2", *options.set])
-    run_command(
-        options.jar, "network", "create", relays, "--out", options.out / "network",
-        "--design", options.design, *(f"--set={name}={value}" for name, value in settings.items()),
-    )  # fmt: skip
+    create_network(plan, options.out, options.jar, options.design, settings)
     return plan
 
 
@@ -84,7 +78,7 @@ def build_parser():
     node.add_argument("--plan", type=Path, required=True, help="the output directory of `plan`")
     node.add_argument("--index", type=int, required=True)
     node.add_argument("--hosts", required=True, help="comma-separated; node i is on host i mod n")
-    node.add_argument("--base-port", type=int, default=12000, help="each node takes two ports")
+    node.add_argument("--base-port", type=int, default=12000, help="each node takes three ports")
     node.add_argument(
         "--start-time", type=float, required=True, help="Unix time of the first fault"
     )

@@ -33,6 +33,8 @@ def parse_audit_log(text):
     staged, loaded, counted_address = [], None, None
     for kind, *fields in map(str.split, lines[1:]):
         if kind == "loaded":
+            # A new network file reloads the copies without reopening the store.
+            loaded = loaded or {}
             loaded[fields[0]] = int(fields[1])
             continue
         if loaded is not None:

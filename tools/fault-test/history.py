@@ -1,10 +1,13 @@
 """A node's record, parsed for the checks, and the report that they fill."""
 
 import collections
+import copy
 import dataclasses
 import datetime
 import functools
 import math
+
+MESSAGE_LISTING_PATHS = ("/v1/inbox", "/v1/outbox", "/v1/receive")
 
 
 class Report:
@@ -28,6 +31,11 @@ class Call:
     end: float = math.inf
     status: int | None = None
     response: object = None
+
+    def list_send_requests(self):
+        if self.path == "/v1/batch":
+            return self.request["requests"]
+        return [self.request] if self.path == "/v1/messages" else []
 
 
 @dataclasses.dataclass
@@ -63,8 +71,28 @@ class History:
                 self.restores[-1].ready_time = min(self.restores[-1].ready_time, time)
         self.calls = list(calls.values())
 
+    def select_messages(self, accepts_name):
+        """Returns a copy with only the messages whose contact or group accepts_name accepts."""
+
+        def select_entries(entries):
+            return [each for each in entries if accepts_name(each.get("from") or each["to"])]
+
+        selection = copy.copy(self)
+        selection.events = [
+            {**each, "messages": select_entries(each["messages"])} if "messages" in each else each
+            for each in self.events
+        ]
+        selection.calls = [
+            dataclasses.replace(call, response=select_entries(call.response))
+            if call.status == 200 and call.path in MESSAGE_LISTING_PATHS
+            else call
+            for call in self.calls
+            if all(accepts_name(request["to"]) for request in call.list_send_requests())
+        ]
+        return selection
+
     def get_set_up(self):
-        return self.list_events("set_up")[0]
+        return next(event for event in self.events if event["kind"] == "set_up")
 
     @functools.cached_property
     def clock_offset_seconds(self):

@@ -1,37 +1,40 @@
 """The load client: sends, receives, moves and changes peers through the HTTP API."""
 
+import base64
 import random
 import time
 import uuid
 
-from plan import get_longitude, get_node_name
+from plan import get_longitude, get_node_name, get_rotation_file
 
 MAX_TEXT_BYTES = 230
 LONG_TTL_SECONDS = 259_200
 SHORT_TTL_PROBABILITY = 0.3
 MAX_SHORT_TTL_SECONDS = 40
 MAX_SEND_ATTEMPTS = 5
+URGENT_PROBABILITY = 0.02
 BATCH_PROBABILITY = 0.1
 BATCH_MESSAGE_COUNT = 4
 # Multi-byte characters, and characters that JSON escapes.
 ALPHABET = 'abcdefghijklmnopqrstuvwxyz 0123456789"\\\n<é水🙂'
 
 
-def create_message(contacts):
+def create_message(recipient):
     """The text starts with the idempotency key, so the checker can identify it without an ID."""
     key = uuid.uuid4().hex[:16]
     text = key + "".join(random.choices(ALPHABET, k=random.randrange(MAX_TEXT_BYTES)))
     is_short = random.random() < SHORT_TTL_PROBABILITY
     return {
-        "to": get_node_name(random.choice(contacts)),
+        "to": recipient,
         "text": text.encode()[:MAX_TEXT_BYTES].decode(errors="ignore"),
         "ttl_seconds": random.randint(1, MAX_SHORT_TTL_SECONDS) if is_short else LONG_TTL_SECONDS,
         "idempotency_key": key,
+        "urgent": random.random() < URGENT_PROBABILITY,
     }
 
 
 class LoadClient:
-    """Each public method is the body of one thread."""
+    """Each public method but send_with_retries is the body of one thread."""
 
     def __init__(self, plan, index, daemon, record, get_elapsed_seconds):
         self._plan = plan
@@ -42,12 +45,15 @@ class LoadClient:
 
     def send_messages(self):
         contacts = self._plan.list_contacts(self._index)
+        weights = [1 / rank for rank in range(1, len(contacts) + 1)]
         while contacts and self._get_elapsed_seconds() < self._plan.fault_seconds:
             count = BATCH_MESSAGE_COUNT if random.random() < BATCH_PROBABILITY else 1
-            self._send_with_retries([create_message(contacts) for _ in range(count)])
-            time.sleep(random.expovariate(self._plan.sends_per_second / count))
+            recipients = random.choices(contacts, weights, k=count)
+            self.send_with_retries([create_message(get_node_name(each)) for each in recipients])
+            rate = self._plan.get_send_rate(self._index, self._get_elapsed_seconds())
+            time.sleep(random.expovariate(rate / count))
 
-    def _send_with_retries(self, messages):
+    def send_with_retries(self, messages):
         self._daemon.ready.wait()
         restore = self._record.find_last_event("restore_begin")
         for _ in range(MAX_SEND_ATTEMPTS):
@@ -72,6 +78,17 @@ class LoadClient:
             self._daemon.call_api("POST", "/v1/receive", {})
             # The long intervals let some messages expire in the inbox.
             time.sleep(random.choice((0.1, 0.1, 0.5, 3)))
+
+    def install_rotations(self, plan_directory):
+        """Gives node 0 each new network file. The others must get it through encounters."""
+        for number in range(1, self._plan.rotation_count + 1) if self._index == 0 else []:
+            due_seconds = self._plan.get_rotation_seconds(number)
+            time.sleep(max(0, due_seconds - self._get_elapsed_seconds()))
+            content = (plan_directory / get_rotation_file(number)).read_bytes()
+            body = {"file": base64.b64encode(content).decode()}
+            while self._daemon.call_api("PUT", "/v1/network", body)[0] not in (200, 409):
+                time.sleep(0.3)
+                self._daemon.ready.wait()
 
     def update_links(self, forwarder):
         applied = {}

@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from plan import get_node_name
+from plan import PORTS_PER_NODE, get_node_name
 
 TMPFS_BYTES = 8_000_000
 # Per node, for `init` and the first `run`.
@@ -19,7 +19,7 @@ PORT_RANGE = (10_000, 16_000)
 
 def run_nodes(plan, directory, jar, mount_tmpfs):
     """Returns once all runners have exited. Their records are in directory/records."""
-    base_port = _find_free_ports(2 * plan.node_count)
+    base_port = _find_free_ports(PORTS_PER_NODE * plan.node_count)
     core_count = len(os.sched_getaffinity(0))
     start_time = time.time() + 3 + SET_UP_CPU_SECONDS * plan.node_count / core_count
     with contextlib.ExitStack() as stack:

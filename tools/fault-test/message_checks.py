@@ -11,6 +11,8 @@ CLOCK_SKEW_SECONDS = 0.25
 MAX_EXPIRY_MARGIN_SECONDS = 900
 # The lead of a sender's clock that a recipient allows for, in showing and in refusing a message.
 MAX_LEAD_SECONDS = 900
+# In 24 hours, which no run lasts.
+MAX_URGENT_COUNT = 3
 
 
 @dataclasses.dataclass
@@ -51,16 +53,31 @@ class Message:
         return end + self.request["ttl_seconds"] + self.clock_error_seconds
 
 
+def load_messages(histories):
+    """Returns each message that a client tried to send, by its idempotency key."""
+    messages = {}
+    for history in histories.values():
+        for call in history.list_sends():
+            message = messages.setdefault(
+                call.request["idempotency_key"],
+                Message(history.name, call.request, history.clock_error_seconds),
+            )
+            message.attempts.append(call)
+            if call.status == 200:
+                message.ids.add(call.response["id"])
+    return messages
+
+
 class MessageChecker:
     def __init__(self, histories, report):
         self._histories = histories
         self._report = report
-        self._messages = {}
+        self._messages = load_messages(histories)
 
     def check_messages(self):
         for history in self._histories.values():
-            self._load_sends(history)
-        for history in self._histories.values():
+            self._report.figures["batches"] += len(history.list_calls("/v1/batch"))
+            self._check_urgent_limit(history)
             self._check_inboxes(history)
             self._check_handouts(history)
             self._check_order(history)
@@ -78,16 +95,12 @@ class MessageChecker:
         """Returns the delivery time by message ID. Call it after check_messages."""
         return {id_: each.delivery_time for each in self._messages.values() for id_ in each.ids}
 
-    def _load_sends(self, history):
-        self._report.figures["batches"] += len(history.list_calls("/v1/batch"))
-        for call in history.list_sends():
-            key = call.request["idempotency_key"]
-            message = self._messages.setdefault(
-                key, Message(history.name, call.request, history.clock_error_seconds)
-            )
-            message.attempts.append(call)
-            if call.status == 200:
-                message.ids.add(call.response["id"])
+    def _check_urgent_limit(self, history):
+        outbox = history.list_successful_calls("/v1/outbox")[-1].response
+        count = sum(bool(entry.get("urgent")) for entry in outbox)
+        self._report.figures["urgent_messages"] += count
+        if count > MAX_URGENT_COUNT:
+            self._report.add_violation("urgent_limit", f"{history.name} stored {count}")
 
     def _identify_entry(self, entry, sender, recipient):
         """Checks an entry of an outbox, inbox or handout, and returns its message or None."""
@@ -240,9 +253,10 @@ class MessageChecker:
             self._report.add_violation("false_refusal", f"{message} was refused without a cause")
         if message.delivery_time < math.inf:
             figures["messages_delivered"] += 1
-            figures["messages_delivered_by_carriers"] += (
-                message.delivery_time + RESOLUTION_SECONDS < schedule["calm_time"]
-            )
+            if message.delivery_time + RESOLUTION_SECONDS < schedule["calm_time"]:
+                figures["messages_delivered_by_carriers"] += 1
+                is_remote = schedule["home_zone"] != recipient.get_set_up()["home_zone"]
+                figures["messages_carried_between_zones"] += is_remote
             if message.final_state in ("queued", "sent") and not has_expired:
                 self._report.add_violation("missing_receipt", f"{message} is {message.final_state}")
             if message.handouts:

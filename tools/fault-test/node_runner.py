@@ -16,10 +16,20 @@ import traceback
 import disk
 from clock import set_clock_offset
 from daemon import Daemon, run_command
+from group_load import GroupClient, list_group_state
 from invitations import exchange_invitations
 from links import LinkForwarder
 from load import LoadClient
-from plan import NETWORK_FILE, Plan, get_longitude, get_node_name
+from plan import (
+    GATEWAY_DAILY_MEGABYTES,
+    GATEWAY_KEY_FILE,
+    NETWORK_FILE,
+    PORTS_PER_NODE,
+    Plan,
+    get_code_file,
+    get_longitude,
+    get_node_name,
+)
 from record import Record
 
 START_TIMEOUT_SECONDS = 90
@@ -38,9 +48,9 @@ class NodeRunner:
         self._options = options
         self._plan = Plan.load(options.plan)
         self._index = options.index
-        hosts = options.hosts.split(",")
+        hosts = list(map(socket.gethostbyname, options.hosts.split(",")))
         self._addresses = [
-            (socket.gethostbyname(hosts[index % len(hosts)]), options.base_port + 2 * index)
+            (hosts[index % len(hosts)], options.base_port + PORTS_PER_NODE * index)
             for index in range(self._plan.node_count)
         ]
         options.record.mkdir(parents=True, exist_ok=True)
@@ -50,15 +60,28 @@ class NodeRunner:
         self._snapshot_directory = options.record / "snapshot"
         self._startup_seconds = 2
         self._clock_offset_seconds = self._plan.get_clock_offset_seconds(self._index)
-        address = self._addresses[self._index]
+        self._groups = self._plan.list_groups(self._index)
         self._daemon = Daemon(
             options.jar,
             options.disk / "node",
             options.record,
             self._record,
-            address,
-            address[1] + 1,
+            self._build_link_options(),
+            self._addresses[self._index][1] + 1,
         )
+
+    def _build_link_options(self):
+        options = ["--listen", "%s:%d" % self._addresses[self._index]]
+        gateways = self._plan.list_gateways()
+        if self._index in gateways:
+            options += ["--gateway-key-file", self._options.plan / GATEWAY_KEY_FILE]
+            options += ["--gateway-daily-megabytes", GATEWAY_DAILY_MEGABYTES]
+            for other in gateways:
+                host, port = self._addresses[other]
+                if other <= self._index:
+                    flag = "--gateway-listen" if other == self._index else "--gateway-peer"
+                    options += [flag, f"{host}:{port + 2}"]
+        return options
 
     def run_phases(self):
         threading.excepthook = _abort_process
@@ -95,9 +118,12 @@ class NodeRunner:
             self._start_daemon()
             return
         storage_bytes = self._plan.get_storage_bytes(self._index)
+        source = ["--network", self._options.plan / NETWORK_FILE]
+        if self._index in self._plan.list_gateways():
+            source = ["--enrollment", self._options.plan / get_code_file(self._index)]
         run_command(
             self._options.jar, "init", "--data-dir", self._daemon.data_directory,
-            "--network", self._options.plan / NETWORK_FILE, "--storage-bytes", storage_bytes,
+            *source, "--no-encrypt", "--storage-bytes", storage_bytes,
             "--role", "relay" if self._plan.is_relay(self._index) else "phone",
             f"--position=0,{get_longitude(self._plan.get_home_zone(self._index))}",
         )  # fmt: skip
@@ -108,7 +134,8 @@ class NodeRunner:
             "set_up", capacity_bytes=storage_bytes, node_count=self._plan.node_count,
             calm_time=calm_time, end_time=calm_time + self._plan.calm_seconds,
             contacts=list(map(get_node_name, self._plan.list_contacts(self._index))),
-            clock_offset_seconds=self._clock_offset_seconds,
+            clock_offset_seconds=self._clock_offset_seconds, groups=self._groups,
+            home_zone=self._plan.get_home_zone(self._index),
         )  # fmt: skip
         self._sleep_until(0)
 
@@ -120,6 +147,8 @@ class NodeRunner:
             forwarder.forward_packets,
             client.send_messages,
             client.receive_messages,
+            GroupClient(self._plan, self._index, self._daemon, client, clock).use_groups,
+            lambda: client.install_rotations(self._options.plan),
             lambda: client.update_links(forwarder),
         ):
             threading.Thread(target=target, daemon=True).start()
@@ -195,14 +224,17 @@ class NodeRunner:
             self._record.append_event("snapshot")
 
     def _has_established_contacts(self):
-        """docs/promises.md: a backup from before a contact's first reply cannot recover it."""
+        """docs/promises.md: a backup recovers neither an unanswered invitation nor a later list."""
+        name = get_node_name(self._index)
+        expected_names = set(map(get_node_name, self._plan.list_contacts(self._index)))
+        expected_names.update(group["name"] for group in self._groups if group["creator"] == name)
         for event in reversed(self._record.events):
             if event["kind"] == "response" and event["status"] == 200:
                 if self._record.events[event["request"]]["path"] == "/v1/contacts":
                     contacts = event["body"]
-                    return isinstance(contacts, list) and all(
-                        contact["state"] == "established" for contact in contacts
-                    )
+                    return isinstance(contacts, list) and expected_names <= {
+                        contact["name"] for contact in contacts if contact["state"] == "established"
+                    }
         return False
 
     def _restore_snapshot(self):
@@ -223,6 +255,7 @@ class NodeRunner:
         self._daemon.call_api("POST", "/v1/receive", {"limit": 1_000_000})
         self._daemon.end_process()
         self._start_daemon()
+        list_group_state(self._daemon, self._groups)
         self._daemon.end_process(signal.SIGTERM)
         # For the analysis of a violation. The original may be on a temporary file system.
         disk.replace_directory(self._daemon.data_directory, self._options.record / "final-data")

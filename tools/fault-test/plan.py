@@ -7,13 +7,18 @@ from pathlib import Path
 
 PLAN_FILE = "plan.json"
 NETWORK_FILE = "network/network.dpn"
+GATEWAY_KEY_FILE = "gateway.key"
+GATEWAY_DAILY_MEGABYTES = 2400
+# For encounters and invitations, the API, and other gateways.
+PORTS_PER_NODE = 3
 RELAY_INTERVAL = 7
 RESTORE_INTERVAL = 5
 PEER_SLOT_SECONDS = 4
 PARTITION_SLOT_SECONDS = 7
 PARTITION_PROBABILITY = 0.3
 TRAVEL_SLOT_SECONDS = 20
-TRAVEL_PROBABILITY = 0.25
+LOAD_SLOT_SECONDS = 10
+LOAD_FACTORS = (0.2, 0.4, 0.7, 0.7, 3)
 ZONE_SPACING_DEGREES = 0.2
 
 
@@ -29,6 +34,10 @@ class Plan:
     max_clock_offset_seconds: int = 30
     phone_storage_bytes: int = 1_500_000
     relay_storage_bytes: int = 300_000
+    travel_probability: float = 0.25
+    group_count: int = 4
+    gateway_count: int = 2
+    rotation_count: int = 3
 
     @staticmethod
     def load(directory):
@@ -43,6 +52,38 @@ class Plan:
     def is_restorable(self, index):
         """A restore exempts messages from some checks, so most nodes never have one."""
         return index % RESTORE_INTERVAL == 1
+
+    def list_phones(self):
+        return [index for index in range(self.node_count) if not self.is_relay(index)]
+
+    def list_gateways(self):
+        """Returns the last phone of each of the first gateway_count zones."""
+        indexes_by_zone = {self.get_home_zone(index): index for index in self.list_phones()}
+        return [index for zone, index in indexes_by_zone.items() if zone < self.gateway_count]
+
+    def list_groups(self, index):
+        """Returns the node's groups. Each consists of its creator and the creator's contacts."""
+        groups = []
+        # Of the first two phones, one is restorable. Each creates a team and a list.
+        for number in range(self.group_count):
+            creator = self.list_phones()[number // 2]
+            members = list(map(get_node_name, self.list_contacts(creator)))
+            leaver, removed = random.Random(f"{self.seed} group {number}").sample(members, 2)
+            if index == creator or get_node_name(index) in members:
+                groups.append({
+                    "name": f"{('team', 'list')[number % 2]}-{number}", "members": members,
+                    "creator": get_node_name(creator), "leaver": leaver, "removed": removed,
+                })  # fmt: skip
+        return groups
+
+    def get_send_rate(self, index, elapsed_seconds):
+        """Returns messages per second. The mean over all slots is sends_per_second."""
+        slot = int(elapsed_seconds / LOAD_SLOT_SECONDS)
+        generator = random.Random(f"{self.seed} load {index} {slot}")
+        return self.sends_per_second * generator.choice(LOAD_FACTORS)
+
+    def get_rotation_seconds(self, number):
+        return self.fault_seconds * number / (self.rotation_count + 1)
 
     def get_storage_bytes(self, index):
         return self.relay_storage_bytes if self.is_relay(index) else self.phone_storage_bytes
@@ -62,7 +103,7 @@ class Plan:
             return 0
         slot = int(elapsed_seconds / TRAVEL_SLOT_SECONDS)
         generator = random.Random(f"{self.seed} travel {index} {slot}")
-        if generator.random() < TRAVEL_PROBABILITY:
+        if generator.random() < self.travel_probability and index not in self.list_gateways():
             return generator.randrange(self.zone_count)
         return self.get_home_zone(index)
 
@@ -70,7 +111,7 @@ class Plan:
         """Each phone has channels to the phones 1 and 3 positions away on a ring."""
         if self.is_relay(index):
             return []
-        phones = [other for other in range(self.node_count) if not self.is_relay(other)]
+        phones = self.list_phones()
         position = phones.index(index)
         return sorted({phones[(position + d) % len(phones)] for d in (-3, -1, 1, 3)} - {index})
 
@@ -78,7 +119,12 @@ class Plan:
         """Returns the nodes to dial. Contacts meet only in the calm phase, so carriers matter."""
         contacts = self.list_contacts(index)
         if elapsed_seconds >= self.fault_seconds:
-            return [other for other in contacts if other > index]
+            names = {name for group in self.list_groups(index) for name in group["members"]}
+            return [
+                other
+                for other in range(index + 1, self.node_count)
+                if other in contacts or get_node_name(other) in names
+            ]
         others = [other for other in range(self.node_count) if other not in (index, *contacts)]
         slot = int(elapsed_seconds / PEER_SLOT_SECONDS + index / self.node_count)
         generator = random.Random(f"{self.seed} peers {index} {slot}")
@@ -98,6 +144,18 @@ class Plan:
 
 def get_node_name(index):
     return f"n{index:02d}"
+
+
+def is_group_name(name):
+    return name.startswith(("team-", "list-"))
+
+
+def get_code_file(index):
+    return f"{get_node_name(index)}.code"
+
+
+def get_rotation_file(number):
+    return f"rotation-{number}.dpn"
 
 
 def get_longitude(zone):

@@ -32,13 +32,14 @@ class FakeNode:
         self.events = []
         self.audit_logs = {}
         self.daemon_log = ""
-        self.final_listings = {"inbox": [], "outbox": [], "status": {"damaged_region_count": 0}}
+        self.status = {"damaged_region_count": 0, "links": {}}
+        self.final_listings = {"inbox": [], "outbox": [], "status": self.status}
         self.contact = {"name": contact_name, "state": "established", "safety_number": "1"}
         self.contact["restored"] = None
         self.final_listings["contacts"] = [self.contact]
         self.add_event(
             0, "set_up", capacity_bytes=99, node_count=2, calm_time=9, end_time=END_TIME,
-            contacts=[contact_name], clock_offset_seconds=0,
+            contacts=[contact_name], clock_offset_seconds=0, groups=[], home_zone=0,
         )  # fmt: skip
 
     def set_clock_offset(self, seconds):
@@ -490,7 +491,7 @@ class DaemonTest(CheckerTestCase):
         self.assert_violations("disk_cap")
 
     def test_damage_fails(self):
-        self.alice.add_call(5, "status", {"damaged_region_count": 1})
+        self.alice.add_call(5, "status", {"damaged_region_count": 1, "links": {}})
         self.assert_violations("damage")
 
     def test_disk_error_on_healthy_disk_fails(self):
