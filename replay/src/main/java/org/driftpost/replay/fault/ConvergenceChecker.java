@@ -75,6 +75,7 @@ final class ConvergenceChecker {
             Statistic.EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT);
         entry.pendingAuthors.clear();
         entry.additionPending = false;
+        entry.removalUnsigned &= members.isEmpty();
         if (entry.member == roster.contains(entry.owner) && !members.isEmpty()) {
           entry.witnesses.addAll(group.announceOnly ? List.of(group.creator) : members);
         }
@@ -113,7 +114,7 @@ final class ConvergenceChecker {
       Set<String> actual = accepted ? member.getRoster(group) : Set.of();
       // A member need not list a device to which it may have no channel.
       List<String> reachable =
-          members.stream().filter(member::mayConnect).map(other -> other.owner).toList();
+          members.stream().filter(member::mayConnectInGroup).map(other -> other.owner).toList();
       expected.removeIf(owner -> !actual.contains(owner) && !reachable.contains(owner));
       if (!expected.equals(actual)) {
         addPending("roster", "%s has %s at %s; expected %s", group, actual, member, expected);
@@ -132,8 +133,7 @@ final class ConvergenceChecker {
         post.requiredReaders.stream().filter(owner -> isReachable(post, owner)).toList();
     List<String> missing = reachable.stream().filter(owner -> !post.wasReadBy(owner)).toList();
     if (!missing.isEmpty()) {
-      heldPostCount +=
-          sent.state() == SentMessage.State.QUEUED && awaitsRosterTimeout(post) ? 1 : 0;
+      heldPostCount += awaitsRosterTimeout(post) ? 1 : 0;
       addPending("liveness", "%s is %s, and has not reached %s", post, sent.state(), missing);
     } else if (needsReceipt && sent.deliveredCount() < reachable.size()) {
       addPending("liveness", "%s has %s receipts of %s", post, sent.deliveredCount(), reachable);
@@ -141,19 +141,23 @@ final class ConvergenceChecker {
   }
 
   /** A restored node's group messages wait up to 24 h for a member that cannot send its roster. */
-  private static boolean awaitsRosterTimeout(Post post) {
+  private boolean awaitsRosterTimeout(Post post) {
     List<String> answering = post.author.peers.stream().map(peer -> peer.owner).toList();
     return post.group != null
-        && post.author.restored
+        && context.nowMillis < post.author.restoreMillis + SimulationContext.DAY_MILLIS
         && !answering.containsAll(post.author.getRoster(post.group));
   }
 
   private boolean isReachable(Post post, String owner) {
-    List<Phone> candidates =
-        post.group == null ? List.copyOf(post.author.peers) : listMembers(post.group);
-    return (post.group == null || candidates.contains(post.author))
-        && candidates.stream()
-            .anyMatch(phone -> phone.owner.equals(owner) && post.author.mayConnect(phone));
+    Phone author = post.author;
+    if (post.group == null) {
+      return author.peers.stream()
+          .anyMatch(peer -> peer.owner.equals(owner) && author.mayConnect(peer));
+    }
+    List<Phone> members = listMembers(post.group);
+    return members.contains(author)
+        && members.stream()
+            .anyMatch(member -> member.owner.equals(owner) && author.mayConnectInGroup(member));
   }
 
   /** A member must not be told that a cancelled message, or one that it has, is missing. */

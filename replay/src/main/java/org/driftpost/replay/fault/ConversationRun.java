@@ -206,7 +206,7 @@ final class ConversationRun {
       for (Phone author : group.announceOnly ? List.of(group.creator) : phones) {
         Post post = owners.send(author, group.name, group);
         if (post == null) {
-          if (members.contains(author) && members.stream().anyMatch(author::mayConnect)) {
+          if (members.contains(author) && members.stream().anyMatch(author::mayConnectInGroup)) {
             throw new Violation("roster", "%s cannot write to %s", author, group);
           }
         } else if (members.contains(author)) {

@@ -21,6 +21,9 @@ final class GroupModel {
     /** Whether an addition may still be on its way to a member that does not list the worker. */
     boolean additionPending;
 
+    /** Whether only a block excludes the worker, whom the creator's restored roster lacked. */
+    boolean removalUnsigned;
+
     Entry(String owner) {
       this.owner = owner;
     }
@@ -39,10 +42,11 @@ final class GroupModel {
     this.announceOnly = announceOnly;
   }
 
-  void recordChange(Phone author, String owner, boolean member) {
+  Entry recordChange(Phone author, String owner, boolean member) {
     Entry entry = entries.computeIfAbsent(owner, Entry::new);
     entry.member = member;
     entry.additionPending |= member;
+    entry.removalUnsigned = false;
     entry.witnesses.clear();
     entry.pendingAuthors.add(author);
     // A leave and an addition that cross may take effect in either order.
@@ -54,6 +58,7 @@ final class GroupModel {
           .filter(other -> other != entry)
           .forEach(other -> other.witnesses.removeIf(phone -> phone.owner.equals(owner)));
     }
+    return entry;
   }
 
   /** Returns whether {@code owner} is certain to be a member, or certain not to be one. */
@@ -67,9 +72,12 @@ final class GroupModel {
   /** Returns whether {@code phone} has applied the removal of {@code owner}, or none is needed. */
   boolean isRemovedAt(Phone phone, String owner) {
     Entry entry = entries.get(owner);
+    // A member that has neither an addition nor its removal does not list the worker either.
     return isKnownAs(owner, false)
-        && !phone.getRoster(this).contains(owner)
-        && (entry == null || !entry.additionPending || phone == creator);
+        && (entry == null
+            || entry.witnesses.contains(phone)
+            || (!phone.getRoster(this).contains(owner)
+                && (!entry.additionPending || phone == creator)));
   }
 
   boolean reachesCreator(Phone phone) {

@@ -101,15 +101,17 @@ final class Owners {
     }
     context.recordEvent(Statistic.BLOCKED_CONTACTS, "%s blocks %s", phone, other);
     cutOff(phone, other);
+    phone.blockedOwners.add(other.owner);
+    for (GroupModel group : groups) {
+      if (group.creator == phone) {
+        recordChange(group, phone, other.owner, false).removalUnsigned =
+            phone.restoreMillis > 0 && !phone.getRoster(group).contains(other.owner);
+      }
+    }
     phone.change(messenger -> messenger.removeContact(contact.name()));
     listPosts(post -> post.author == phone)
         .forEach(post -> post.requiredReaders.remove(other.owner));
     voidPendingPeers();
-    for (GroupModel group : groups) {
-      if (group.creator == phone) {
-        recordChange(group, phone, other.owner, false);
-      }
-    }
   }
 
   void unblock(Phone phone) {
@@ -121,6 +123,13 @@ final class Owners {
         context.recordEvent(Statistic.UNBLOCKED_CONTACTS, "%s unblocks %s", phone, other);
         phone.change(messenger -> messenger.unblockContact(contact.id()));
         phone.distrusted.remove(other);
+        phone.blockedOwners.remove(owner);
+        for (GroupModel group : groups) {
+          GroupModel.Entry entry = group.entries.get(owner);
+          if (group.creator == phone && entry != null && entry.removalUnsigned) {
+            entry.witnesses.clear();
+          }
+        }
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
         }
@@ -201,12 +210,13 @@ final class Owners {
     }
   }
 
-  private void recordChange(GroupModel group, Phone author, String owner, boolean member) {
-    group.recordChange(author, owner, member);
+  private GroupModel.Entry recordChange(
+      GroupModel group, Phone author, String owner, boolean member) {
     for (Post post : listPosts(post -> post.group == group && !member)) {
       post.requiredReaders.removeIf(
           reader -> reader.equals(owner) || post.author.owner.equals(owner));
     }
+    return group.recordChange(author, owner, member);
   }
 
   /** Sends to {@code group}, or else to {@code target}. Returns null if the node refuses. */
@@ -312,14 +322,21 @@ final class Owners {
     peers.removeIf(peer -> phone.findConnected(peer) == null || !phone.isEstablished(peer));
     phone.backup =
         new Phone.Backup(
-            phone.device.storage.copy(), peers, Set.copyOf(phone.distrusted), postCount);
+            phone.device.storage.copy(),
+            peers,
+            Set.copyOf(phone.distrusted),
+            Set.copyOf(phone.blockedOwners),
+            postCount);
   }
 
   void restore(Phone phone, Phone.Backup backup) {
     context.recordEvent(Statistic.RESTORED_DISKS, "%s is restored", phone);
     phone.device.restoreFrom(backup.storage());
-    phone.restored = true;
-    phone.distrusted.retainAll(backup.distrusted());
+    phone.restoreMillis = context.nowMillis;
+    phone.distrusted.clear();
+    phone.distrusted.addAll(backup.distrusted());
+    phone.blockedOwners.clear();
+    phone.blockedOwners.addAll(backup.blockedOwners());
     for (Phone peer : List.copyOf(phone.peers)) {
       if (context.countIf(
           !backup.peers().contains(peer), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK)) {

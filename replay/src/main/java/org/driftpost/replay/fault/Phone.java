@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's device in a {@link ConversationRun}, and what the checkers expect it to know. */
 final class Phone implements Device.Observer {
-  record Backup(FaultyStorage storage, Set<Phone> peers, Set<Phone> distrusted, int postCount) {}
+  record Backup(
+      FaultyStorage storage,
+      Set<Phone> peers,
+      Set<Phone> distrusted,
+      Set<String> blockedOwners,
+      int postCount) {}
 
   final Device device;
 
@@ -27,6 +32,9 @@ final class Phone implements Device.Observer {
   /** The devices that it has blocked, or knows to be replaced. */
   final Set<Phone> distrusted = new LinkedHashSet<>();
 
+  /** The workers whom it has blocked. No group connects it to their next device either. */
+  final Set<String> blockedOwners = new HashSet<>();
+
   /** The messages in its inbox at the last check. */
   Set<Post> inbox = new HashSet<>();
 
@@ -35,7 +43,9 @@ final class Phone implements Device.Observer {
   /** Whether another device has replaced this one. It keeps running, as a stolen phone does. */
   boolean replaced;
 
-  boolean restored;
+  /** The time of the latest restore, or 0. */
+  long restoreMillis;
+
   boolean changed;
 
   Phone(Device device, String owner) {
@@ -118,6 +128,12 @@ final class Phone implements Device.Observer {
         && !other.replaced
         && !distrusted.contains(other)
         && !other.distrusted.contains(this);
+  }
+
+  boolean mayConnectInGroup(Phone other) {
+    return mayConnect(other)
+        && !blockedOwners.contains(other.owner)
+        && !other.blockedOwners.contains(owner);
   }
 
   void addPeer(Phone other) {
