@@ -116,7 +116,7 @@ public final class Node implements AutoCloseable {
       loaded.copyTransientState(previous);
       networkUpdated = false;
     }
-    loaded.updateClock();
+    loaded.clock.update();
     return loaded;
   }
 

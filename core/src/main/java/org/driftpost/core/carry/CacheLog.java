@@ -353,13 +353,8 @@ final class CacheLog {
   }
 
   private boolean readFile(Segment segment, int position, byte[] target, int offset, int length) {
-    try {
-      if (!segment.failed) {
-        storage.read(segment.name, position, target, offset, length);
-      }
-    } catch (IOException e) {
-      segment.failed = true;
-    }
+    segment.failed =
+        segment.failed || !storage.tryRead(segment.name, position, target, offset, length);
     return !segment.failed;
   }
 

@@ -121,15 +121,20 @@ public final class SharedStorage extends ForwardingStorage {
   }
 
   /** Returns the content of a cache file, or no bytes if it is missing or unreadable. */
-  byte[] readFile(String name) {
+  public byte[] readFile(String name) {
     byte[] content = new byte[(int) getKnownSize(name)];
+    return content.length > 0 && tryRead(name, 0, content, 0, content.length)
+        ? content
+        : new byte[0];
+  }
+
+  /** Reads from a cache file, and returns false after an I/O error. */
+  public boolean tryRead(String name, int position, byte[] target, int offset, int length) {
     try {
-      if (content.length > 0) {
-        read(name, 0, content, 0, content.length);
-      }
-      return content;
+      read(name, position, target, offset, length);
+      return true;
     } catch (IOException unreadable) {
-      return new byte[0];
+      return false;
     }
   }
 

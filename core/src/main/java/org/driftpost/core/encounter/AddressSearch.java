@@ -4,15 +4,12 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.driftpost.core.channel.Endpoint;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Disclosure;
 
 /** The recipient's side of a round: turns its expected addresses into a query, or into requests. */
@@ -23,19 +20,15 @@ final class AddressSearch {
   /** In an announcement with a smaller margin, too many addresses match by chance. */
   private static final int MIN_MARGIN_BITS = 8;
 
-  private final Endpoint endpoint;
-  private final Counters counters;
-  private final RandomSource random;
+  private final NodeParts node;
   private final Role peerRole;
   private final LongArrayList addresses = new LongArrayList();
   private final LongArrayList hashes = new LongArrayList();
   private final BitSet matchedAddresses = new BitSet();
   private int maxTestCount;
 
-  AddressSearch(Endpoint endpoint, Counters counters, RandomSource random, Role peerRole) {
-    this.endpoint = endpoint;
-    this.counters = counters;
-    this.random = random;
+  AddressSearch(NodeParts node, Role peerRole) {
+    this.node = node;
     this.peerRole = peerRole;
   }
 
@@ -44,18 +37,18 @@ final class AddressSearch {
     IntArrayList zones = new IntArrayList();
     LongArrayList expected = new LongArrayList();
     if (disclosure.queries()) {
-      endpoint.collectReceivingZones(zones);
-      endpoint.collectExpectedAddresses(Role.RELAY, expected);
+      node.endpoint().collectReceivingZones(zones);
+      node.endpoint().collectExpectedAddresses(Role.RELAY, expected);
     }
     long[] inputs = Arrays.copyOf(expected.buffer, Math.min(maxCount, Query.MAX_VALUE_COUNT));
-    long seed = random.nextLong();
+    long seed = node.random().nextLong();
     if (expected.size() > inputs.length) {
       int fixedCount = inputs.length * 3 / 4;
       int start = fixedCount + (int) ((seed >>> 1) % (expected.size() - inputs.length + 1));
       System.arraycopy(expected.buffer, start, inputs, fixedCount, inputs.length - fixedCount);
     }
     for (int i = expected.size(); i < inputs.length; i++) {
-      inputs[i] = random.nextLong();
+      inputs[i] = node.random().nextLong();
     }
     salt.apply(inputs, 0, inputs.length, inputs, 0);
     int[] values = new int[inputs.length];
@@ -66,46 +59,43 @@ final class AddressSearch {
   /** Returns the request for the latest page: all matches, and a decoy half the time. */
   Request createRequest(ValueTable table, Page page, AddressPrf salt, boolean withDecoy) {
     if (maxTestCount == 0) {
-      endpoint.collectExpectedAddresses(peerRole, addresses);
+      node.endpoint().collectExpectedAddresses(peerRole, addresses);
       maxTestCount = addresses.size() + MAX_FOLLOWING_TESTS;
-      counters.add(Counter.ANNOUNCEMENTS_TESTED, 1);
+      node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
     }
-    IntArrayList positions = findMatches(table, salt);
-    positions.resize(Math.min(positions.size(), Request.MAX_ENTRY_COUNT - 1));
-    if (withDecoy && page.values().length > 0 && random.nextInt(2) == 0) {
-      positions.add(table.getSize() - 1 - random.nextInt(page.values().length));
+    LongArrayList entries = findMatches(table, salt);
+    entries.resize(Math.min(entries.size(), Request.MAX_ENTRY_COUNT - 1));
+    int[] values = page.values();
+    if (withDecoy && values.length > 0 && node.random().nextInt(2) == 0) {
+      int decoy = values[values.length - 1 - node.random().nextInt(values.length)];
+      entries.add(Request.toEntry((table.getSize() - 1) / Page.ENTRY_COUNT, decoy));
     }
     // Sorted, so that the order does not tell matches from decoys.
-    return new Request(
-        Arrays.stream(positions.toArray())
-            .mapToLong(
-                position -> Request.toEntry(position / Page.ENTRY_COUNT, table.getValue(position)))
-            .sorted()
-            .distinct()
-            .toArray());
+    return new Request(Arrays.stream(entries.toArray()).sorted().distinct().toArray());
   }
 
-  /** Returns the position of each new match. */
-  private IntArrayList findMatches(ValueTable table, AddressPrf salt) {
-    IntArrayList positions = new IntArrayList();
+  /** Returns the request entry of each new match. */
+  private LongArrayList findMatches(ValueTable table, AddressPrf salt) {
+    LongArrayList entries = new LongArrayList();
     if (table.getSize() > 1L << (table.valueBits - MIN_MARGIN_BITS)) {
-      return positions;
+      return entries;
     }
     for (int i = 0; i < addresses.size(); i++) {
       if (i == hashes.size()) {
-        counters.add(Counter.ADDRESS_TESTS, addresses.size() - i);
+        node.counters().add(Counter.ADDRESS_TESTS, addresses.size() - i);
         hashes.resize(addresses.size());
         salt.apply(addresses.buffer, i, addresses.size() - i, hashes.buffer, i);
       }
-      int position = table.find(Page.getValue(hashes.buffer[i], table.valueBits));
-      if (position != ValueTable.ABSENT && !matchedAddresses.get(i)) {
+      int value = Page.getValue(hashes.buffer[i], table.valueBits);
+      int pageIndex = table.findPage(value);
+      if (pageIndex != ValueTable.ABSENT && !matchedAddresses.get(i)) {
         matchedAddresses.set(i);
-        positions.add(position);
+        entries.add(Request.toEntry(pageIndex, value));
         if (addresses.size() < maxTestCount) {
-          endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+          node.endpoint().collectFollowingAddresses(addresses.get(i), addresses);
         }
       }
     }
-    return positions;
+    return entries;
   }
 }

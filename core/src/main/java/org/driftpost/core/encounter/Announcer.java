@@ -1,9 +1,10 @@
 package org.driftpost.core.encounter;
 
 import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
+import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
-import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.policy.Selection;
 
@@ -44,17 +45,18 @@ final class Announcer {
     }
     complete = sentCount == values.length;
     int[] pageValues = Arrays.copyOfRange(values, sentCount - hashes.length, sentCount);
-    return new Page(complete, valueBits, pageValues).encode(RecordKind.PAGE);
+    return new Page(complete, valueBits, pageValues).encode();
   }
 
-  void handleRequest(Request request, ReplySender replies) {
+  /** Passes the index and the address of each requested copy to {@code replies}. */
+  void handleRequest(Request request, ObjLongConsumer<CopyIndex> replies) {
     for (long entry : request.entries()) {
       int start = Request.getPageIndex(entry) * Page.ENTRY_COUNT;
       int end = Math.min(Math.min(sentCount, selection.getSize()), start + Page.ENTRY_COUNT);
       int replyCount = 0;
       for (int position = start; position < end && replyCount < MAX_REPLIES_PER_ENTRY; position++) {
         if (values[position] == Request.getValue(entry)) {
-          replies.add(selection.getIndex(position), selection.getAddresses()[position]);
+          replies.accept(selection.getIndex(position), selection.getAddresses()[position]);
           replyCount++;
         }
       }

@@ -3,16 +3,9 @@ package org.driftpost.core.encounter;
 import java.util.List;
 import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.link.LinkProperties;
-import org.driftpost.core.model.Role;
 
 /** The node, as its encounters see it outside their rounds. */
 public interface EncounterHost {
-  Role getRole();
-
-  /** Reads the host's clocks. */
-  void updateClock();
-
-  long getNowSeconds();
 
   /** Applies what time has made due. New own envelopes are durable before they can leave. */
   void runDueTasks();

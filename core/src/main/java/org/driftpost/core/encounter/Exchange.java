@@ -5,16 +5,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.encounter.relay.RelaySession;
+import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.Hello;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.platform.Platform;
+import org.driftpost.core.platform.Clock;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.policy.LinkClass;
 import org.jspecify.annotations.Nullable;
 
 /** The record protocol of one encounter: starts rounds, dispatches records, and orders its own. */
@@ -23,17 +26,14 @@ final class Exchange implements Link.Handler {
   private static final int MAX_CONTROL_RECORD_COUNT = 1024;
 
   private final EncounterHost host;
-  private final RoundFactory rounds;
-  private final CopyReceiver receiver;
-  private final Platform platform;
-  private final Counters counters;
+  private final NodeParts node;
+  private final Clock linkClock;
+  private final NodeListener listener;
   private final LinkProperties link;
   private final RoundTimer timer;
   private final ArrayDeque<byte[]> controlRecords = new ArrayDeque<>();
   private final List<Extension> extensions = new ArrayList<>();
-  private byte[] handshakeHash = new byte[0];
-  private boolean initiator;
-  private RoundFactory.@Nullable Session session;
+  private @Nullable LinkSession session;
   private @Nullable RelaySession relaySession;
 
   /** Until the peer's hello, its records still belong to this round, and this side sends none. */
@@ -49,43 +49,35 @@ final class Exchange implements Link.Handler {
   private boolean drained;
   private boolean lapsed;
 
-  Exchange(
-      EncounterHost host,
-      RoundFactory rounds,
-      CopyReceiver receiver,
-      Platform platform,
-      Counters counters,
-      LinkProperties link) {
+  Exchange(EncounterHost host, NodeParts node, Clock linkClock, LinkProperties link) {
     this.host = host;
-    this.rounds = rounds;
-    this.receiver = receiver;
-    this.platform = platform;
-    this.counters = counters;
+    this.node = node;
+    this.linkClock = linkClock;
     this.link = link;
+    listener = node.platform().listener();
     timer = new RoundTimer(link);
   }
 
   @Override
   public void handleEstablished(byte[] handshakeHash, boolean initiator) {
-    this.handshakeHash = handshakeHash;
-    this.initiator = initiator;
-    session = rounds.startSession(link, handshakeHash, initiator, this::addControlRecord);
-    counters.add(Counter.ENCOUNTERS, 1);
+    session = LinkSession.create(node, link, handshakeHash, initiator, this::addControlRecord);
+    node.counters().add(Counter.ENCOUNTERS, 1);
     startRound();
   }
 
   void startRound() {
-    timer.handleRoundStarted(platform.clock().getMonotonicMillis(), hasChanged());
+    timer.handleRoundStarted(linkClock.getMonotonicMillis(), hasChanged());
     lapsed |= host.hasStayLapsed();
     host.runDueTasks();
-    seenChangeCount = receiver.getChangeCount();
+    seenChangeCount = node.receiver().getChangeCount();
     roundNumber++;
-    LinkProof proof = getSession().createProof();
-    pendingProof = proof;
-    int coarseTime = Hello.toCoarseTime(host.getNowSeconds());
-    addControlRecord(
-        new Hello(host.getRole(), roundNumber, coarseTime, getSession().createCodes(proof))
-            .encode());
+    pendingProof = getSession().createProof();
+    byte[] codes =
+        node.policy().hasLinkClasses()
+            ? pendingProof.createCodes(node.random())
+            : new byte[Hello.PROOF_BYTES];
+    int coarseTime = Hello.toCoarseTime(node.clock().getNowSeconds());
+    addControlRecord(new Hello(node.role(), roundNumber, coarseTime, codes).encode());
   }
 
   /** Returns when the next round is due, or {@link Long#MAX_VALUE} while this one is running. */
@@ -95,7 +87,7 @@ final class Exchange implements Link.Handler {
             && pendingProof == null
             && endSent
             && endReceived
-            && !getSession().handoffs.giver.hasOpenBatch();
+            && !getSession().giver().hasOpenBatch();
     return finished ? timer.getDeadlineMillis(hasChanged()) : Long.MAX_VALUE;
   }
 
@@ -110,7 +102,7 @@ final class Exchange implements Link.Handler {
 
   @Override
   public void handleRecord(byte[] buffer, int offset, int length) {
-    platform.listener().onRecord(handshakeHash, false, buffer, offset, length);
+    listener.onRecord(getSession().handshakeHash(), false, buffer, offset, length);
     drained = false;
     if (controlRecords.size() > MAX_CONTROL_RECORD_COUNT) {
       throw new MalformedDataException(
@@ -123,15 +115,16 @@ final class Exchange implements Link.Handler {
       if (kind == RecordKind.HELLO) {
         handleHello(Hello.decode(body));
       } else {
-        int changeCount = receiver.getChangeCount();
+        int changeCount = node.receiver().getChangeCount();
         dispatchRecord(kind, body);
         // What this peer has brought is a change for the node's other encounters, not for this one.
-        seenChangeCount += kind == RecordKind.DIRECT ? 0 : receiver.getChangeCount() - changeCount;
+        seenChangeCount +=
+            kind == RecordKind.DIRECT ? 0 : node.receiver().getChangeCount() - changeCount;
       }
     } catch (BufferUnderflowException e) {
       throw new MalformedDataException("record of " + length + " bytes is truncated");
     }
-    receiver.commitIfDue();
+    node.receiver().commitIfDue();
   }
 
   private void dispatchRecord(byte kind, ByteBuffer body) {
@@ -140,9 +133,9 @@ final class Exchange implements Link.Handler {
     }
     int extension = kind - RecordKind.FIRST_EXTENSION;
     if (kind == RecordKind.ACKNOWLEDGMENT) {
-      getSession().handoffs.handleAcknowledgment(body);
+      getSession().giver().handleAcknowledgment(BatchAnswer.decode(body));
     } else if (kind == RecordKind.CONFIRMATION) {
-      getSession().handoffs.handleConfirmation(body);
+      getSession().receiver().handleConfirmation(BatchAnswer.decode(body));
     } else if (kind == RecordKind.END) {
       endReceived = true;
       round.handlePeerEnd();
@@ -165,7 +158,8 @@ final class Exchange implements Link.Handler {
     if (round == null) {
       host.handlePeer(hello.coarseTime());
       for (Extension.Factory factory : host.getExtensions()) {
-        extensions.add(factory.create(handshakeHash, initiator, hello.role()));
+        extensions.add(
+            factory.create(getSession().handshakeHash(), getSession().initiator(), hello.role()));
       }
     }
     round = lapsed ? Round.EMPTY : createRound(proof, hello);
@@ -176,9 +170,15 @@ final class Exchange implements Link.Handler {
 
   private Round createRound(LinkProof proof, Hello hello) {
     if (!host.getRelayLinks().isRelayLink(hello.role())) {
-      return getSession().createRound(roundNumber, proof, hello);
+      LinkClass peerClass =
+          node.policy().hasLinkClasses()
+              ? proof.verifyCodes(hello.proof(), link.isGateway())
+              : LinkClass.RESIDENT;
+      return peerClass == LinkClass.RELAY
+          ? Round.EMPTY
+          : new PhoneRound(getSession(), roundNumber, proof, peerClass, hello.role());
     }
-    if (hello.role() == host.getRole()) {
+    if (hello.role() == node.role()) {
       return Round.EMPTY;
     }
     if (relaySession == null) {
@@ -190,8 +190,8 @@ final class Exchange implements Link.Handler {
 
   /** A phone's timer ignores its store unless the peer is proved, or a relay could query it. */
   private boolean hasChanged() {
-    return (hasProvedPeer() || host.getRole() == Role.RELAY)
-        && seenChangeCount != receiver.getChangeCount();
+    return (hasProvedPeer() || node.role() == Role.RELAY)
+        && seenChangeCount != node.receiver().getChangeCount();
   }
 
   /** Returns whether the peer has proved the worker key, or the network asks for no proof. */
@@ -201,17 +201,17 @@ final class Exchange implements Link.Handler {
 
   @Override
   public byte @Nullable [] pollRecord() {
-    return platform.listener().pollRecord(this::pollOwnRecord);
+    return listener.pollRecord(this::pollOwnRecord);
   }
 
   private byte @Nullable [] pollOwnRecord() {
     byte[] record = selectRecord();
     drained = record == null;
     if (record != null) {
-      receiver.commitIfDue();
+      node.receiver().commitIfDue();
       timer.handleRecord(record[0], record.length);
-      counters.add(getCounter(record[0]), record.length);
-      platform.listener().onRecord(handshakeHash, true, record, 0, record.length);
+      node.counters().add(getCounter(record[0]), record.length);
+      listener.onRecord(getSession().handshakeHash(), true, record, 0, record.length);
     }
     return record;
   }
@@ -237,7 +237,8 @@ final class Exchange implements Link.Handler {
   /** Ends the open handoffs, and commits what the encounter staged. */
   void close() {
     if (session != null) {
-      session.handoffs.close();
+      session.giver().close();
+      session.receiver().close();
     }
     if (relaySession != null) {
       relaySession.commit();
@@ -251,11 +252,8 @@ final class Exchange implements Link.Handler {
     drained = false;
   }
 
-  private RoundFactory.Session getSession() {
-    if (session == null) {
-      throw new IllegalStateException("the link is not established");
-    }
-    return session;
+  private LinkSession getSession() {
+    return Objects.requireNonNull(session, "the link is not established");
   }
 
   private static Counter getCounter(byte kind) {

@@ -4,49 +4,56 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Query;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Forwarding;
 import org.jspecify.annotations.Nullable;
 
 /** Both sides of how recipients find their envelopes in a round: by queries, or announcements. */
 final class Fetcher {
-  private final CopyStore copies;
-  private final CopyReceiver receiver;
-  private final RoundLink link;
+  private static final int MAX_REPLY_COUNT = 1024;
+
+  /** A copy that the peer's request or query has matched. The holder keeps it. */
+  private record Reply(CopyIndex index, long address) {}
+
+  private final NodeParts node;
+  private final boolean firstRound;
+  private final AddressPrf ownSalt;
+  private final AddressPrf peerSalt;
   private final Forwarding forwarding;
   private final AddressSearch search;
   private final VaccineSender vaccines;
-  private final ReplySender replies;
-  private final PeerAnnouncement peerAnnouncement = new PeerAnnouncement();
+  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
   private @Nullable Announcer announcer;
   private byte @Nullable [] query;
   private boolean queryReceived;
+  private @Nullable ValueTable announcedValues;
+  private boolean lastPageReceived;
 
   Fetcher(
-      CopyStore copies,
-      CopyReceiver receiver,
-      RoundLink link,
+      LinkSession session,
+      int roundNumber,
+      Role peerRole,
       Forwarding forwarding,
-      AddressSearch search,
       VaccineSender vaccines) {
-    this.copies = copies;
-    this.receiver = receiver;
-    this.link = link;
     this.forwarding = forwarding;
-    this.search = search;
     this.vaccines = vaccines;
-    replies = new ReplySender(copies, receiver);
+    node = session.node();
+    firstRound = roundNumber == 0;
+    ownSalt = session.createSalt(roundNumber, true);
+    peerSalt = session.createSalt(roundNumber, false);
+    search = new AddressSearch(node, peerRole);
     int queryCount = forwarding.getListing().queryCount();
     if (queryCount > 0) {
-      query = search.createQuery(forwarding.getDisclosure(), queryCount, link.ownSalt()).encode();
+      query = search.createQuery(forwarding.getDisclosure(), queryCount, ownSalt).encode();
     } else {
       startAnnouncement();
     }
@@ -54,12 +61,9 @@ final class Fetcher {
 
   private void startAnnouncement() {
     Forwarding.Listing listing = forwarding.getListing();
+    int paddedCount = firstRound && listing.isPadded() ? listing.announcedCount() : 0;
     announcer =
-        new Announcer(
-            forwarding.selectAnnounced(),
-            link.ownSalt(),
-            link.number() == 0 && listing.isPadded() ? listing.announcedCount() : 0,
-            listing.marginBits());
+        new Announcer(forwarding.selectAnnounced(), ownSalt, paddedCount, listing.marginBits());
   }
 
   void handleRecord(byte kind, ByteBuffer body) {
@@ -68,7 +72,7 @@ final class Fetcher {
     } else if (kind == RecordKind.PAGE) {
       handlePage(Page.decode(body));
     } else if (kind == RecordKind.REQUEST && announcer != null) {
-      announcer.handleRequest(Request.decode(body), replies);
+      announcer.handleRequest(Request.decode(body), this::addReply);
     } else if (kind == RecordKind.REPLY) {
       handleReply(body);
     }
@@ -83,27 +87,41 @@ final class Fetcher {
       startAnnouncement();
     } else if (query.zones().length > 0) {
       ValueTable table = new ValueTable(Query.VALUE_BITS);
-      table.addAll(query.values());
+      table.addPage(query.values());
       for (Label label : forwarding.getDisclosure().labels()) {
-        CopyIndex index = copies.getCopies(label);
+        CopyIndex index = node.copies().getCopies(label);
         IntArrayList slots = forwarding.findTested(index, query.zones());
-        table.scan(
-            index, slots, link.peerSalt(), slot -> replies.add(index, index.getAddress(slot)));
+        table.scan(index, slots, peerSalt, slot -> addReply(index, index.getAddress(slot)));
       }
     }
   }
 
   private void handlePage(Page page) {
-    ValueTable table = peerAnnouncement.addPage(page);
+    ValueTable table = announcedValues == null ? new ValueTable(page.valueBits()) : announcedValues;
+    if (lastPageReceived
+        || page.valueBits() != table.valueBits
+        || table.getSize() == Page.MAX_PAGE_COUNT * Page.ENTRY_COUNT) {
+      throw new MalformedDataException(
+          "a page after " + table.getSize() + " values does not continue the announcement");
+    }
+    announcedValues = table;
+    lastPageReceived = page.last();
+    table.addPage(page.values());
     if (forwarding.getDisclosure().resident()) {
       boolean withDecoy = forwarding.getListing().isPadded();
-      Request request = search.createRequest(table, page, link.peerSalt(), withDecoy);
+      Request request = search.createRequest(table, page, peerSalt, withDecoy);
       if (request.entries().length > 0) {
         requests.add(request.encode());
       }
     }
     if (page.last()) {
-      vaccines.addAnnounced(table, link.peerSalt());
+      vaccines.addAnnounced(table, peerSalt);
+    }
+  }
+
+  private void addReply(CopyIndex index, long address) {
+    if (replies.size() < MAX_REPLY_COUNT) {
+      replies.add(new Reply(index, address));
     }
   }
 
@@ -112,7 +130,7 @@ final class Fetcher {
       throw new MalformedDataException(
           "reply of " + body.remaining() + " bytes is not one envelope");
     }
-    receiver.deliverIfOwn(body.array(), body.position());
+    node.receiver().deliverIfOwn(body.array(), body.position());
   }
 
   byte @Nullable [] pollQuery() {
@@ -123,7 +141,15 @@ final class Fetcher {
 
   /** Returns the next request or reply. */
   byte @Nullable [] pollUrgent() {
-    return requests.isEmpty() ? replies.pollRecord() : requests.remove();
+    byte[] record = requests.poll();
+    while (record == null && !replies.isEmpty()) {
+      Reply reply = replies.remove();
+      int slot = reply.index.find(reply.address);
+      if (slot != CopyIndex.ABSENT) {
+        record = node.createCopyRecord(RecordKind.REPLY, reply.index, slot);
+      }
+    }
+    return record;
   }
 
   byte @Nullable [] pollPage() {

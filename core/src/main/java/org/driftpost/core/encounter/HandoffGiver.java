@@ -3,7 +3,7 @@ package org.driftpost.core.encounter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.carry.HandoffLedger;
+import java.util.function.Consumer;
 import org.driftpost.core.carry.HandoffLedger.Handoff;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.encounter.wire.Batch;
@@ -13,15 +13,15 @@ import org.driftpost.core.model.MalformedDataException;
 
 /** The giver's side of an encounter's handoffs: steps 1 and 3. */
 final class HandoffGiver {
-  private final HandoffLedger ledger;
-  private final CopyReceiver receiver;
+  private final NodeParts node;
+  private final Consumer<byte[]> answers;
   private final ArrayDeque<List<Handoff>> openBatches = new ArrayDeque<>();
   private List<Handoff> nextBatch = new ArrayList<>();
   private long nextHandoffId;
 
-  HandoffGiver(HandoffLedger ledger, CopyReceiver receiver, long firstHandoffId) {
-    this.ledger = ledger;
-    this.receiver = receiver;
+  HandoffGiver(NodeParts node, long firstHandoffId, Consumer<byte[]> answers) {
+    this.node = node;
+    this.answers = answers;
     nextHandoffId = firstHandoffId;
   }
 
@@ -35,7 +35,7 @@ final class HandoffGiver {
 
   /** Step 1: reserves copies for the next item of the batch that is being written. */
   void reserve(Label label, long address, int givenCount) {
-    nextBatch.add(ledger.reserve(nextHandoffId++, label, address, givenCount));
+    nextBatch.add(node.ledger().reserve(nextHandoffId++, label, address, givenCount));
   }
 
   /** Records that the batch with the reserved copies goes to the link now. */
@@ -44,8 +44,8 @@ final class HandoffGiver {
     nextBatch = new ArrayList<>();
   }
 
-  /** Step 3: durably subtracts what the peer stored, and returns the confirmation. */
-  byte[] handleAcknowledgment(BatchAnswer stored) {
+  /** Step 3: durably subtracts what the peer stored, and queues the confirmation. */
+  void handleAcknowledgment(BatchAnswer stored) {
     List<Handoff> handoffs = openBatches.poll();
     if (handoffs == null) {
       throw new MalformedDataException("acknowledgment without an open batch");
@@ -54,18 +54,18 @@ final class HandoffGiver {
     for (int item = 0; item < handoffs.size(); item++) {
       Handoff handoff = handoffs.get(item);
       if (stored.isSet(item)) {
-        keptBits |= ledger.subtract(handoff) ? 1 << item : 0;
+        keptBits |= node.ledger().subtract(handoff) ? 1 << item : 0;
       } else {
-        ledger.releaseReservation(handoff);
+        node.ledger().releaseReservation(handoff);
       }
     }
-    receiver.commit();
-    return new BatchAnswer(keptBits).encode(RecordKind.CONFIRMATION);
+    node.receiver().commit();
+    answers.accept(new BatchAnswer(keptBits).encode(RecordKind.CONFIRMATION));
   }
 
   void close() {
     handleBatchSent();
-    openBatches.forEach(handoffs -> handoffs.forEach(ledger::releaseReservation));
+    openBatches.forEach(handoffs -> handoffs.forEach(node.ledger()::releaseReservation));
     openBatches.clear();
   }
 }

@@ -1,80 +1,67 @@
 package org.driftpost.core.encounter;
 
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.CountedRecords;
-import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.HandoffLedger.Handoff;
 import org.driftpost.core.carry.Label;
+import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
 import org.driftpost.core.encounter.wire.BatchAnswer;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.policy.Forwarding;
-import org.driftpost.core.policy.RoutingPolicy;
 import org.jspecify.annotations.Nullable;
 
 /** The receiver's side of an encounter's handoffs: steps 2 and 4. */
 final class HandoffReceiver {
-  private final CopyStore copies;
-  private final HandoffLedger ledger;
-  private final RoutingPolicy policy;
-  private final CopyReceiver receiver;
-  private final Counters counters;
+  private final NodeParts node;
+  private final Consumer<byte[]> answers;
 
   /** An element is null for a declined item. */
   private final ArrayDeque<@Nullable Handoff[]> openBatches = new ArrayDeque<>();
 
   private long nextHandoffId;
 
-  HandoffReceiver(
-      CopyStore copies,
-      HandoffLedger ledger,
-      RoutingPolicy policy,
-      CopyReceiver receiver,
-      Counters counters,
-      long firstHandoffId) {
-    this.copies = copies;
-    this.ledger = ledger;
-    this.policy = policy;
-    this.receiver = receiver;
-    this.counters = counters;
+  HandoffReceiver(NodeParts node, long firstHandoffId, Consumer<byte[]> answers) {
+    this.node = node;
+    this.answers = answers;
     nextHandoffId = firstHandoffId;
   }
 
-  /** Step 2: durably stores the admitted items, and returns the acknowledgment. */
-  byte[] handleBatch(Batch batch, Forwarding forwarding) {
+  /** Step 2: durably stores the admitted items, and queues the acknowledgment. */
+  void handleBatch(Batch batch, Forwarding forwarding) {
     if (openBatches.size() == Batch.MAX_OPEN_COUNT) {
       throw new MalformedDataException(
           "more than " + Batch.MAX_OPEN_COUNT + " unconfirmed batches");
     }
     @Nullable Handoff[] handoffs = new Handoff[batch.offsets().length];
     openBatches.add(handoffs);
-    CopyIndex index = copies.getCopies(Label.LOCAL);
     int storedBits = 0;
     for (int item = 0; item < handoffs.length; item++) {
-      int offset = batch.offsets()[item];
       // A recipient carries its own envelope like any other, so the giver learns nothing.
-      receiver.deliverIfOwn(batch.buffer(), offset);
-      Handoff handoff = admit(nextHandoffId++, batch, item);
-      handoffs[item] = handoff;
-      storedBits |= handoff == null ? 0 : 1 << item;
-      int slot =
-          handoff == null
-              ? receiver.storeCached(batch.buffer(), offset, batch.getShare(item).weight())
-              : index.find(handoff.address());
-      if (slot != CopyIndex.ABSENT) {
-        forwarding.handleReceived(index, slot, batch.getShare(item), batch.getHint(item));
-      }
+      node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
+      handoffs[item] = admit(nextHandoffId++, batch, item);
+      storedBits |= handoffs[item] == null ? 0 : 1 << item;
+      storeCopy(batch, item, forwarding);
     }
-    counters.add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));
-    receiver.commit();
-    return new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT);
+    node.counters().add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));
+    node.receiver().commit();
+    answers.accept(new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT));
+  }
+
+  /** Gives the item's share to its local copy, which is a new cache copy if there is none. */
+  void storeCopy(Batch batch, int item, Forwarding forwarding) {
+    Share share = batch.getShare(item);
+    int slot = node.receiver().storeCached(batch.buffer(), batch.offsets()[item], share.weight());
+    if (slot != CopyIndex.ABSENT) {
+      forwarding.handleReceived(
+          node.copies().getCopies(Label.LOCAL), slot, share, batch.getHint(item));
+    }
   }
 
   private @Nullable Handoff admit(long id, Batch batch, int item) {
@@ -82,9 +69,9 @@ final class HandoffReceiver {
     int length = Envelope.getLength(batch.buffer()[offset]);
     try {
       return batch.getGivenCount(item) > 0
-              && receiver.isAdmissible(batch.buffer(), offset)
-              && policy.reserveCounted(CountedRecords.getChargedBytes(length))
-          ? ledger.addProvisional(id, batch.buffer(), offset, batch.getGivenCount(item))
+              && node.receiver().isAdmissible(batch.buffer(), offset)
+              && node.policy().reserveCounted(CountedRecords.getChargedBytes(length))
+          ? node.ledger().addProvisional(id, batch.buffer(), offset, batch.getGivenCount(item))
           : null;
     } catch (RefusedException commitIsFull) {
       // A very small store cannot stage a whole batch beside its live records.
@@ -101,8 +88,8 @@ final class HandoffReceiver {
     for (int item = 0; item < handoffs.length; item++) {
       Handoff handoff = handoffs[item];
       if (handoff != null) {
-        ledger.addRemainder(handoff, giverKeptCopy.isSet(item));
-        receiver.handleChange();
+        node.ledger().addRemainder(handoff, giverKeptCopy.isSet(item));
+        node.receiver().handleChange();
       }
     }
   }
@@ -111,7 +98,7 @@ final class HandoffReceiver {
     for (@Nullable Handoff[] handoffs : openBatches) {
       for (Handoff handoff : handoffs) {
         if (handoff != null) {
-          ledger.releaseProvisional(handoff);
+          node.ledger().releaseProvisional(handoff);
         }
       }
     }

@@ -3,10 +3,8 @@ package org.driftpost.core.encounter;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.platform.Clock;
-import org.driftpost.core.platform.Platform;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,28 +14,27 @@ import org.jspecify.annotations.Nullable;
 public final class LinkEncounter implements Encounter {
   private final EncounterHost host;
   private final Clock clock;
-  private final Counters counters;
+  private final NodeParts node;
   private final LinkProperties properties;
   private final Exchange exchange;
   private final Link link;
   private boolean closed;
   private Runnable closeListener = () -> {};
 
+  /** {@code clock} times the link and its rounds. */
   public LinkEncounter(
       EncounterHost host,
-      RoundFactory rounds,
-      CopyReceiver receiver,
-      Platform platform,
-      Counters counters,
+      NodeParts node,
+      Clock clock,
       LinkProperties properties,
       byte[] networkKey,
       boolean initiator) {
     this.host = host;
-    this.counters = counters;
+    this.node = node;
+    this.clock = clock;
     this.properties = properties;
-    clock = platform.clock();
-    exchange = new Exchange(host, rounds, receiver, platform, counters, properties);
-    link = new Link(initiator, networkKey, properties, clock, platform.random(), exchange);
+    exchange = new Exchange(host, node, clock, properties);
+    link = new Link(initiator, networkKey, properties, clock, node.random(), exchange);
   }
 
   /** Sets the action that each call of {@link #close} runs. */
@@ -50,10 +47,10 @@ public final class LinkEncounter implements Encounter {
     if (isClosed()) {
       return false;
     }
-    host.updateClock();
+    node.clock().update();
     try {
       boolean authentic = link.handleFrame(frame, length);
-      counters.add(Counter.FRAME_BYTES_RECEIVED, authentic ? length : 0);
+      node.counters().add(Counter.FRAME_BYTES_RECEIVED, authentic ? length : 0);
       host.handleFrame(properties, authentic ? length : 0);
       closeIfLapsed();
       return authentic;
@@ -80,8 +77,8 @@ public final class LinkEncounter implements Encounter {
     }
     if (length > 0) {
       host.handleFrame(properties, length);
-      counters.add(Counter.FRAMES_SENT, 1);
-      counters.add(Counter.FRAME_BYTES_SENT, length);
+      node.counters().add(Counter.FRAMES_SENT, 1);
+      node.counters().add(Counter.FRAME_BYTES_SENT, length);
     }
     return length;
   }
@@ -102,7 +99,7 @@ public final class LinkEncounter implements Encounter {
     if (isClosed()) {
       return;
     }
-    host.updateClock();
+    node.clock().update();
     try {
       if (clock.getMonotonicMillis() >= getRoundDeadlineMillis()) {
         exchange.startRound();
@@ -162,7 +159,7 @@ public final class LinkEncounter implements Encounter {
   }
 
   private void handleProtocolError() {
-    counters.add(Counter.PROTOCOL_ERRORS, 1);
+    node.counters().add(Counter.PROTOCOL_ERRORS, 1);
     close();
   }
 }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkProof {
   private static final byte[] SIGNATURE_LABEL = "driftpost/3/link/resident".getBytes(UTF_8);
+  private static final String WORKER_LABEL = "driftpost/3/link/worker";
+  private static final String INSTANCE_LABEL = "driftpost/3/link/instance";
 
   private final Keyring keyring;
   private final long nowSeconds;
@@ -48,14 +50,14 @@ public final class LinkProof {
   public byte[] createCodes(RandomSource random) {
     ByteBuffer codes = ByteBuffer.wrap(random.nextBytes(Hello.PROOF_BYTES));
     if (!workerKeys.isEmpty()) {
-      codes.putLong(computeWorkerCode(workerKeys.get(0), initiator));
+      codes.putLong(computeCode(workerKeys.get(0), WORKER_LABEL, initiator));
       codes.putLong(computePositionCode(workerKeys.get(0), initiator, zone));
       if (!zoneKeys.isEmpty()) {
         codes.putLong(computeZoneCode(initiator));
       }
     }
     if (instanceKey != null) {
-      codes.putLong(3 * Long.BYTES, computeInstanceCode(instanceKey, initiator));
+      codes.putLong(3 * Long.BYTES, computeCode(instanceKey, INSTANCE_LABEL, initiator));
     }
     return codes.array();
   }
@@ -67,11 +69,11 @@ public final class LinkProof {
   public LinkClass verifyCodes(byte[] codes, boolean remote) {
     if (instanceKey != null
         && Pack.bigEndianToLong(codes, 3 * Long.BYTES)
-            == computeInstanceCode(instanceKey, !initiator)) {
+            == computeCode(instanceKey, INSTANCE_LABEL, !initiator)) {
       return LinkClass.RELAY;
     }
     for (byte[] key : workerKeys) {
-      if (Pack.bigEndianToLong(codes, 0) != computeWorkerCode(key, !initiator)) {
+      if (Pack.bigEndianToLong(codes, 0) != computeCode(key, WORKER_LABEL, !initiator)) {
         continue;
       }
       long positionCode = Pack.bigEndianToLong(codes, Long.BYTES);
@@ -100,27 +102,18 @@ public final class LinkProof {
         && keyring.verifyZoneSignature(zone, createMessage(!initiator), signature, nowSeconds);
   }
 
-  private long computeWorkerCode(byte[] key, boolean prover) {
-    return toCode(Kdf.derive(key, "driftpost/3/link/worker", handshakeHash, toByte(prover)));
+  private long computeCode(byte[] key, String label, boolean prover) {
+    return Pack.bigEndianToLong(Kdf.derive(key, label, handshakeHash, toByte(prover)), 0);
   }
 
   private long computePositionCode(byte[] key, boolean prover, int proverZone) {
-    return toCode(
-        Kdf.derive(
-            key,
-            "driftpost/3/link/position",
-            handshakeHash,
-            toByte(prover),
-            Pack.intToBigEndian(proverZone)));
+    byte[][] context = {handshakeHash, toByte(prover), Pack.intToBigEndian(proverZone)};
+    return Pack.bigEndianToLong(Kdf.derive(key, "driftpost/3/link/position", context), 0);
   }
 
   private long computeZoneCode(boolean prover) {
-    return toCode(
-        zoneKeys.get(0).deriveKey("driftpost/3/link/zone", handshakeHash, toByte(prover)));
-  }
-
-  private long computeInstanceCode(byte[] key, boolean prover) {
-    return toCode(Kdf.derive(key, "driftpost/3/link/instance", handshakeHash, toByte(prover)));
+    byte[] hash = zoneKeys.get(0).deriveKey("driftpost/3/link/zone", handshakeHash, toByte(prover));
+    return Pack.bigEndianToLong(hash, 0);
   }
 
   private byte[] createMessage(boolean prover) {
@@ -130,10 +123,6 @@ public final class LinkProof {
         .put(toByte(prover))
         .putInt(zone)
         .array();
-  }
-
-  private static long toCode(byte[] hash) {
-    return Pack.bigEndianToLong(hash, 0);
   }
 
   private static byte[] toByte(boolean value) {

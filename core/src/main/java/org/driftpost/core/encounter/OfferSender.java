@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
@@ -13,7 +12,6 @@ import org.driftpost.core.encounter.wire.RecordBuilder;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.Forwarding;
 import org.driftpost.core.policy.OfferQueue;
 import org.driftpost.core.policy.Selection;
@@ -26,11 +24,9 @@ final class OfferSender {
 
   private static final int MEAN_COPY_BYTES = 150;
 
-  private final CopyStore copies;
-  private final CopyReceiver receiver;
+  private final NodeParts node;
   private final HandoffGiver giver;
   private final Forwarding forwarding;
-  private final RandomSource random;
   private final RecordBuilder cached;
   private final RecordBuilder counted;
   private final int pipelineCount;
@@ -44,25 +40,18 @@ final class OfferSender {
   private int nextOfferCount;
   private long remainingBytes;
 
-  OfferSender(
-      CopyStore copies,
-      CopyReceiver receiver,
-      Forwarding forwarding,
-      RandomSource random,
-      RoundLink link) {
-    this.copies = copies;
-    this.receiver = receiver;
+  OfferSender(LinkSession session, int roundNumber, Forwarding forwarding) {
     this.forwarding = forwarding;
-    this.random = random;
-    giver = link.handoffs().giver;
+    node = session.node();
+    giver = session.giver();
     queue = forwarding.selectOffered(false);
     remainingBytes = forwarding.getPayloadBudgetBytes();
-    LinkProperties properties = link.properties();
-    cached = new RecordBuilder(RecordKind.COPIES, properties);
-    counted = new RecordBuilder(RecordKind.BATCH, properties);
-    pipelineCount = 1 + (int) (properties.bytesPerSecond() * PIPELINE_SECONDS / MEAN_COPY_BYTES);
+    LinkProperties link = session.link();
+    cached = new RecordBuilder(RecordKind.COPIES, link);
+    counted = new RecordBuilder(RecordKind.BATCH, link);
+    pipelineCount = 1 + (int) (link.bytesPerSecond() * PIPELINE_SECONDS / MEAN_COPY_BYTES);
     nextOfferCount = forwarding.getListing().firstOfferCount();
-    padding = link.number() == 0 && forwarding.getListing().isPadded();
+    padding = roundNumber == 0 && forwarding.getListing().isPadded();
   }
 
   boolean isComplete() {
@@ -84,7 +73,7 @@ final class OfferSender {
     IntArrayList positions = queue.pollOffered(nextOfferCount, padding);
     int count = padding ? nextOfferCount : positions.size();
     Offer offer = new Offer(new int[count], new byte[count]);
-    Arrays.fill(offer.shares(), Share.NONE.encode(random));
+    Arrays.fill(offer.shares(), Share.NONE.encode(node.random()));
     openWeights = new float[count];
     Selection selection = queue.getSelection();
     for (int i = 0; i < positions.size(); i++) {
@@ -95,7 +84,7 @@ final class OfferSender {
               ? Share.NONE
               : forwarding.getShare(selection.getIndex(position), slot);
       offer.prefixes()[i] = CopyIndex.getPrefix(selection.getAddresses()[position]);
-      offer.shares()[i] = share.encode(random);
+      offer.shares()[i] = share.encode(node.random());
       openWeights[i] = share.weight();
     }
     openPositions = positions;
@@ -121,11 +110,8 @@ final class OfferSender {
       } else {
         int slot = selection.findSlot(position);
         if (slot != CopyIndex.ABSENT) {
-          forwarding.handlePeerHolds(
-              selection.getIndex(position),
-              slot,
-              openWeights[i],
-              answers[i] == Offer.HELD_AT_RELAY);
+          boolean atRelay = answers[i] == Offer.HELD_AT_RELAY;
+          forwarding.handlePeerHolds(selection.getIndex(position), slot, openWeights[i], atRelay);
         }
       }
     }
@@ -153,7 +139,8 @@ final class OfferSender {
     Selection selection = queue.getSelection();
     CopyIndex index = selection.getIndex(position);
     int slot = selection.findSlot(position);
-    int availableCount = slot == CopyIndex.ABSENT ? 0 : copies.getAvailableCount(index, slot);
+    int availableCount =
+        slot == CopyIndex.ABSENT ? 0 : node.copies().getAvailableCount(index, slot);
     int givenCount =
         Math.min(HandoffLedger.MAX_GIVEN_COUNT, forwarding.getGivenCount(availableCount));
     if (givenCount > 0 && !giver.canReserve()) {
@@ -163,21 +150,21 @@ final class OfferSender {
     int prefixBytes = givenCount > 0 ? Batch.HANDOFF_PREFIX_BYTES : Batch.COPY_PREFIX_BYTES;
     byte[] buffer = record.getBuffer();
     int offset = record.getSize() + prefixBytes;
-    int length = slot == CopyIndex.ABSENT ? 0 : copies.read(index, slot, buffer, offset);
+    int length = slot == CopyIndex.ABSENT ? 0 : node.copies().read(index, slot, buffer, offset);
     queue.handleSent(position, length);
     if (length == 0) {
       return true;
     }
     Share share = forwarding.getShare(index, slot);
     forwarding.handleSent(index, slot, share);
-    Batch.writeAttributes(buffer, offset, share.encode(random), index.getHint(slot));
+    Batch.writeAttributes(buffer, offset, share.encode(node.random()), index.getHint(slot));
     record.addBytes(prefixBytes + length);
     remainingBytes -= length;
     if (givenCount > 0) {
       buffer[offset - 3] = (byte) givenCount;
       giver.reserve(selection.getLabel(position), index.getAddress(slot), givenCount);
     }
-    receiver.markSent(index, slot);
+    node.receiver().markSent(index, slot);
     return true;
   }
 }

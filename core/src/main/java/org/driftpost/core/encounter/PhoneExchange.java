@@ -2,7 +2,6 @@ package org.driftpost.core.encounter;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Share;
 import org.driftpost.core.encounter.wire.Batch;
@@ -10,14 +9,14 @@ import org.driftpost.core.encounter.wire.Offer;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Forwarding;
 import org.jspecify.annotations.Nullable;
 
 /** What follows the claims between two carriers: fetching, offers, copies and vaccines. */
 final class PhoneExchange implements Round {
-  private final CopyStore copies;
-  private final CopyReceiver receiver;
-  private final Handoffs handoffs;
+  private final NodeParts node;
+  private final HandoffReceiver handoffs;
   private final Forwarding forwarding;
   private final Fetcher fetcher;
   private final OfferSender offers;
@@ -27,20 +26,13 @@ final class PhoneExchange implements Round {
   /** Announcement bytes minus all other bulk bytes; the kind that is behind goes next. */
   private long announcementLeadBytes;
 
-  PhoneExchange(
-      CopyStore copies,
-      CopyReceiver receiver,
-      RoundLink link,
-      Forwarding forwarding,
-      AddressSearch search,
-      OfferSender offers) {
-    this.copies = copies;
-    this.receiver = receiver;
+  PhoneExchange(LinkSession session, int roundNumber, Role peerRole, Forwarding forwarding) {
     this.forwarding = forwarding;
-    this.offers = offers;
-    handoffs = link.handoffs();
-    vaccines = new VaccineSender(copies, forwarding, link.properties());
-    fetcher = new Fetcher(copies, receiver, link, forwarding, search, vaccines);
+    node = session.node();
+    handoffs = session.receiver();
+    offers = new OfferSender(session, roundNumber, forwarding);
+    vaccines = new VaccineSender(node.copies(), forwarding, session.link());
+    fetcher = new Fetcher(session, roundNumber, peerRole, forwarding, vaccines);
   }
 
   @Override
@@ -62,35 +54,27 @@ final class PhoneExchange implements Round {
     byte[] codes = new byte[offer.prefixes().length];
     vaccines.addOffered(offer, codes);
     for (Label label : forwarding.getDisclosure().labels()) {
-      mergeHeld(copies.getCopies(label), offer, codes);
+      mergeHeld(node.copies().getCopies(label), offer, codes);
     }
     answer = Offer.encodeAnswers(codes);
   }
 
-  /**
-   * Answers the entries that are still wanted and that {@code index} holds, and takes their weight.
-   */
+  /** Answers the wanted entries that {@code index} holds, and takes their weight. */
   private void mergeHeld(CopyIndex index, Offer offer, byte[] codes) {
     int[] slots = index.findPrefixes(offer.prefixes());
     for (int i = 0; i < slots.length; i++) {
       if (slots[i] != CopyIndex.ABSENT && codes[i] == Offer.WANTED) {
-        codes[i] =
-            (byte)
-                (forwarding.getShare(index, slots[i]).atRelay() ? Offer.HELD_AT_RELAY : Offer.HELD);
+        boolean atRelay = forwarding.getShare(index, slots[i]).atRelay();
+        codes[i] = (byte) (atRelay ? Offer.HELD_AT_RELAY : Offer.HELD);
         forwarding.mergeOffer(index, slots[i], Share.decode(offer.shares()[i]));
       }
     }
   }
 
   private void handleCopies(Batch batch) {
-    CopyIndex index = copies.getCopies(Label.LOCAL);
     for (int item = 0; item < batch.offsets().length; item++) {
-      Share share = batch.getShare(item);
-      receiver.deliverIfOwn(batch.buffer(), batch.offsets()[item]);
-      int slot = receiver.storeCached(batch.buffer(), batch.offsets()[item], share.weight());
-      if (slot != CopyIndex.ABSENT) {
-        forwarding.handleReceived(index, slot, share, batch.getHint(item));
-      }
+      node.receiver().deliverIfOwn(batch.buffer(), batch.offsets()[item]);
+      handoffs.storeCopy(batch, item, forwarding);
     }
   }
 
@@ -99,7 +83,7 @@ final class PhoneExchange implements Round {
       throw new MalformedDataException(body.remaining() + " bytes are not whole vaccines");
     }
     for (int offset = body.position(); offset < body.limit(); offset += Vaccine.BYTES) {
-      receiver.applyVaccine(body.array(), offset);
+      node.receiver().applyVaccine(body.array(), offset);
     }
   }
 

@@ -6,8 +6,9 @@ import org.driftpost.core.channel.direct.DirectExchange;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.model.Role;
 import org.driftpost.core.policy.Claim;
+import org.driftpost.core.policy.Forwarding;
 import org.driftpost.core.policy.LinkClass;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +17,12 @@ import org.jspecify.annotations.Nullable;
  * rest. A claim waits for the peer's signature, because only a resident gets the true one.
  */
 final class PhoneRound implements Round {
-  /** Creates the parts that depend on the peer's final class. */
-  interface Parts {
-    /** {@code enrolled} is whether this side has proved the zone key. */
-    Claim createClaim(LinkClass peerClass, boolean enrolled);
-
-    Round createExchange(LinkClass peerClass, Claim own, Claim peer);
-  }
 
   private final LinkProof proof;
-  private final int zoneCount;
+  private final LinkSession session;
+  private final int number;
+  private final Role peerRole;
   private final DirectExchange direct;
-  private final Parts parts;
   private final boolean enrolled;
   private final ArrayDeque<byte[]> records = new ArrayDeque<>();
   private LinkClass peerClass;
@@ -35,18 +30,14 @@ final class PhoneRound implements Round {
   private @Nullable Round exchange;
 
   PhoneRound(
-      LinkProof proof,
-      LinkClass provedClass,
-      int zoneCount,
-      DirectExchange direct,
-      Parts parts,
-      RandomSource random) {
+      LinkSession session, int number, LinkProof proof, LinkClass provedClass, Role peerRole) {
+    this.session = session;
+    this.number = number;
     this.proof = proof;
-    this.zoneCount = zoneCount;
-    this.direct = direct;
-    this.parts = parts;
+    this.peerRole = peerRole;
     peerClass = provedClass;
-    byte[] padding = random.nextBytes(ZoneKey.SIGNATURE_BYTES);
+    direct = session.startDirectExchange(number);
+    byte[] padding = session.node().random().nextBytes(ZoneKey.SIGNATURE_BYTES);
     // Only a peer without the zone key could not verify this side's code.
     byte[] signature = provedClass == LinkClass.WORKER ? proof.createSignature() : null;
     enrolled = provedClass == LinkClass.RESIDENT || signature != null;
@@ -59,7 +50,7 @@ final class PhoneRound implements Round {
     if (kind == RecordKind.SIGNATURE) {
       handleSignature(RecordKind.readBytes(body, ZoneKey.SIGNATURE_BYTES));
     } else if (kind == RecordKind.CLAIM) {
-      handleClaim(Claim.decode(body, zoneCount));
+      handleClaim(Claim.decode(body, session.node().network().getZoneMap().getZoneCount()));
     } else if (kind == RecordKind.DIRECT) {
       direct.handleRecord(body.array(), body.position(), body.remaining());
     } else if (exchange != null) {
@@ -77,10 +68,9 @@ final class PhoneRound implements Round {
     if (peerClass == LinkClass.WORKER && proof.verifySignature(signature)) {
       peerClass = LinkClass.RESIDENT;
     }
-    Claim claim = parts.createClaim(peerClass, enrolled);
-    ownClaim = claim;
+    ownClaim = session.node().policy().createClaim(session.link(), peerClass, enrolled);
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
-    claim.encode(record);
+    ownClaim.encode(record);
     records.add(record.array());
   }
 
@@ -88,7 +78,9 @@ final class PhoneRound implements Round {
     if (ownClaim == null || exchange != null) {
       throw new MalformedDataException("a claim must follow the signature, once in a round");
     }
-    exchange = parts.createExchange(peerClass, ownClaim, peerClaim);
+    Forwarding forwarding =
+        session.node().policy().createForwarding(session.link(), peerClass, ownClaim, peerClaim);
+    exchange = new PhoneExchange(session, number, peerRole, forwarding);
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.driftpost.core.encounter.EncounterHost;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.encounter.LinkEncounter;
-import org.driftpost.core.encounter.RoundFactory;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.encounter.relay.RelayLinks;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.link.LinkProperties;
@@ -66,7 +66,7 @@ public final class LoadedNode implements EncounterHost {
   private final RoutingPolicy policy;
   private final OwnCopies ownCopies;
   private final ReceivedCopies receivedCopies;
-  private final RoundFactory rounds;
+  private final NodeParts parts;
   private List<Extension.Factory> extensions = List.of();
   private Preferences preferences;
 
@@ -133,8 +133,8 @@ public final class LoadedNode implements EncounterHost {
             ownCopies);
     receivedCopies =
         new ReceivedCopies(network, copies, policy, endpoint, ownCopies, committer, clock);
-    rounds =
-        new RoundFactory(
+    parts =
+        new NodeParts(
             network,
             keyring,
             movement,
@@ -146,20 +146,7 @@ public final class LoadedNode implements EncounterHost {
             clock,
             platform,
             counters);
-    relayLinks =
-        new RelayLinks(
-            role,
-            storage,
-            network,
-            keyring,
-            movement,
-            policy,
-            copies,
-            endpoint,
-            receivedCopies,
-            clock,
-            platform,
-            counters);
+    relayLinks = new RelayLinks(parts, storage);
     encounters = new EncounterTable(platform.clock());
     encounters.setPrefersProvedPeers(role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();
@@ -286,10 +273,7 @@ public final class LoadedNode implements EncounterHost {
 
   public LinkEncounter createEncounter(
       LinkProperties link, byte[] networkKey, boolean initiator, Clock linkClock) {
-    Platform linkPlatform =
-        new Platform(platform.storage(), linkClock, platform.random(), platform.listener());
-    return new LinkEncounter(
-        this, rounds, receivedCopies, linkPlatform, counters, link, networkKey, initiator);
+    return new LinkEncounter(this, parts, linkClock, link, networkKey, initiator);
   }
 
   private void startStay() {
@@ -363,21 +347,6 @@ public final class LoadedNode implements EncounterHost {
     if (isStateSaveDue()) {
       saveState();
     }
-  }
-
-  @Override
-  public Role getRole() {
-    return role;
-  }
-
-  @Override
-  public void updateClock() {
-    clock.update();
-  }
-
-  @Override
-  public long getNowSeconds() {
-    return clock.getNowSeconds();
   }
 
   @Override

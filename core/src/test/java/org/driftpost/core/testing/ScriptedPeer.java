@@ -245,7 +245,7 @@ public final class ScriptedPeer extends LinkAdapter implements Link.Handler {
             .mapToInt(address -> Page.getValue(salt.apply(address), Query.VALUE_BITS))
             .toArray();
     records.addFirst(new Query(queriedZones, values.length == 0, values).encode());
-    records.addFirst(announcement.encode(RecordKind.PAGE));
+    records.addFirst(announcement.encode());
     records.addFirst(claim.array());
     byte[] signature = proof.createSignature();
     records.addFirst(

@@ -53,16 +53,12 @@ public final class BlockCipher {
 
   private static byte @Nullable [] open(List<byte[]> keys, byte[] buffer, int offset, int length) {
     long nonce = Pack.bigEndianToLong(buffer, offset);
+    int start = offset + NONCE_BYTES;
     byte[] plaintext = null;
     for (int i = 0; plaintext == null && i < keys.size(); i++) {
       plaintext =
           ChaChaPoly.open(
-              keys.get(i),
-              nonce,
-              NO_ASSOCIATED_DATA,
-              buffer,
-              offset + NONCE_BYTES,
-              length - NONCE_BYTES);
+              keys.get(i), nonce, NO_ASSOCIATED_DATA, buffer, start, length - NONCE_BYTES);
     }
     return plaintext;
   }

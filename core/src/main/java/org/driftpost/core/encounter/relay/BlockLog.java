@@ -12,12 +12,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
+import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SharedStorage;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,9 +114,7 @@ final class BlockLog {
   }
 
   private final SharedStorage storage;
-  private final NodeClock clock;
-  private final Counters counters;
-  private final LongSupplier budgetBytes;
+  private final NodeParts node;
 
   /** Oldest first. */
   private final List<Period> periods = new ArrayList<>();
@@ -130,11 +127,9 @@ final class BlockLog {
   private int indexCount;
 
   /** Loads the files of earlier runs, which get no further appends. */
-  BlockLog(SharedStorage storage, NodeClock clock, Counters counters, LongSupplier budgetBytes) {
+  BlockLog(NodeParts node, SharedStorage storage) {
+    this.node = node;
     this.storage = storage;
-    this.clock = clock;
-    this.counters = counters;
-    this.budgetBytes = budgetBytes;
     TreeSet<String> unusedNames = new TreeSet<>(Arrays.asList(storage.listCacheFiles()));
     for (String name : storage.listCacheFiles()) {
       if (name.matches(INDEX_PREFIX + "[0-9]{10}")) {
@@ -152,8 +147,8 @@ final class BlockLog {
   }
 
   private @Nullable Segment loadSegment(String indexFile) {
-    byte[] records = new byte[(int) storage.getKnownSize(indexFile)];
-    if (records.length < INDEX_RECORD_BYTES || !tryRead(indexFile, 0, records, 0, records.length)) {
+    byte[] records = storage.readFile(indexFile);
+    if (records.length < INDEX_RECORD_BYTES) {
       return null;
     }
     // A damaged or future time must not keep the files after it from expiring.
@@ -188,7 +183,7 @@ final class BlockLog {
   }
 
   void removeExpired() {
-    long firstNumber = clock.getConfirmedSeconds() / PERIOD_SECONDS - LIFETIME_PERIODS;
+    long firstNumber = node.clock().getConfirmedSeconds() / PERIOD_SECONDS - LIFETIME_PERIODS;
     while (!periods.isEmpty() && periods.get(0).number < firstNumber) {
       removeSegment(periods.get(0).segments.getFirst());
     }
@@ -196,7 +191,8 @@ final class BlockLog {
 
   /** Appends the index and the block in {@code upload}, the {@code position}th of its round. */
   void append(byte[] upload, int position, long linkNumber) {
-    long limitBytes = budgetBytes.getAsLong();
+    long limitBytes =
+        node.copies().getCacheBudgetBytes() - node.copies().getCacheBytes(Label.PRIVATE);
     if (!reserveSpace(limitBytes)) {
       return;
     }
@@ -216,7 +212,7 @@ final class BlockLog {
       storage.append(segment.indexFile, record.array(), 0, INDEX_RECORD_BYTES);
       addEntry(segment, position, index, linkNumber);
       changeBlockCount(segment, 1);
-      counters.add(Counter.ENVELOPES_STORED, BlockFormat.ENTRY_COUNT);
+      node.counters().add(Counter.ENVELOPES_STORED, BlockFormat.ENTRY_COUNT);
     } catch (IOException e) {
       removeSegment(segment);
     }
@@ -226,14 +222,15 @@ final class BlockLog {
   boolean read(Entry entry, byte[] target, int offset) {
     Segment segment = entry.segment;
     if (!entry.isDropped()
-        && !tryRead(segment.blockFile, entry.slot * BLOCK_BYTES, target, offset, BLOCK_BYTES)) {
+        && !storage.tryRead(
+            segment.blockFile, entry.slot * BLOCK_BYTES, target, offset, BLOCK_BYTES)) {
       dropBlocks(segment);
     }
     return !entry.isDropped();
   }
 
   private int getPeriodNumber() {
-    return (int) (clock.getNowSeconds() / PERIOD_SECONDS);
+    return (int) (node.clock().getNowSeconds() / PERIOD_SECONDS);
   }
 
   private boolean reserveSpace(long limitBytes) {
@@ -244,7 +241,8 @@ final class BlockLog {
         removeSegment(droppedSegments.getFirst());
       } else if (blockCount > 0) {
         Segment victim = findVictim();
-        counters.add(Counter.ENVELOPES_EVICTED, (long) victim.blockCount * BlockFormat.ENTRY_COUNT);
+        node.counters()
+            .add(Counter.ENVELOPES_EVICTED, (long) victim.blockCount * BlockFormat.ENTRY_COUNT);
         dropBlocks(victim);
       } else {
         return false;
@@ -307,15 +305,6 @@ final class BlockLog {
     segment.period.segments.remove(segment);
     if (segment.period.segments.isEmpty()) {
       periods.remove(segment.period);
-    }
-  }
-
-  private boolean tryRead(String name, int position, byte[] target, int offset, int length) {
-    try {
-      storage.read(name, position, target, offset, length);
-      return true;
-    } catch (IOException e) {
-      return false;
     }
   }
 }

@@ -8,19 +8,19 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
-import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.encounter.wire.RecordKind;
-import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
 
 /** Requests blocks in one round on a slow link: those with expected addresses, and decoys. */
 final class BlockRequester {
   /** Bounds the work that following a chain of matches can cause. */
   private static final int MAX_FOLLOWING_COUNT = 4096;
 
-  private final Endpoint endpoint;
-  private final RandomSource random;
+  private final NodeParts node;
   private final LongPredicate limiter;
-  private final LongArrayList addresses;
+  private final LongArrayList addresses = new LongArrayList();
   private final int maxAddressCount;
   private final boolean anyPage;
   private final BitSet matchedAddresses = new BitSet();
@@ -30,17 +30,15 @@ final class BlockRequester {
    * @param limiter counts a request for an address, and returns whether it is allowed
    * @param anyPage whether to request blocks of earlier pages too, which no decoy hides
    */
-  BlockRequester(
-      Endpoint endpoint,
-      RandomSource random,
-      LongPredicate limiter,
-      LongArrayList addresses,
-      boolean anyPage) {
-    this.endpoint = endpoint;
-    this.random = random;
+  BlockRequester(NodeParts node, LongPredicate limiter, boolean anyPage) {
+    this.node = node;
     this.limiter = limiter;
-    this.addresses = addresses;
     this.anyPage = anyPage;
+    if (node.movement().isInReceivingZone()) {
+      node.endpoint().collectExpectedAddresses(Role.RELAY, addresses);
+      node.counters().add(Counter.ANNOUNCEMENTS_TESTED, 1);
+      node.counters().add(Counter.ADDRESS_TESTS, addresses.size());
+    }
     maxAddressCount = addresses.size() + MAX_FOLLOWING_COUNT;
   }
 
@@ -56,7 +54,7 @@ final class BlockRequester {
       if (position >= 0 && !matchedAddresses.get(i)) {
         matchedAddresses.set(i);
         if (addresses.size() < maxAddressCount) {
-          endpoint.collectFollowingAddresses(addresses.get(i), addresses);
+          node.endpoint().collectFollowingAddresses(addresses.get(i), addresses);
         }
         if ((anyPage || position >= positions.get(0))
             && !requestedPositions.get(position)
@@ -67,7 +65,7 @@ final class BlockRequester {
       }
     }
     while (chosen.size() < count) {
-      chosen.add(positions.get(random.nextInt(positions.size())));
+      chosen.add(positions.get(node.random().nextInt(positions.size())));
     }
     ByteBuffer request = ByteBuffer.allocate(1 + count * Short.BYTES).put(RecordKind.BLOCK_REQUEST);
     chosen.forEach(position -> request.putShort(position.shortValue()));

@@ -5,6 +5,7 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.encounter.CopyReceiver;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.network.ZoneMap;
@@ -22,11 +23,11 @@ final class Downloader {
   /** The newest blocks come first, so a vaccine precedes its envelope. */
   private final LongHashSet vaccinatedAddresses = new LongHashSet();
 
-  Downloader(CopyStore copies, CopyReceiver receiver, RelayVisit visit, ZoneMap zones) {
-    this.copies = copies;
-    this.receiver = receiver;
+  Downloader(NodeParts node, RelayVisit visit) {
     this.visit = visit;
-    this.zones = zones;
+    copies = node.copies();
+    receiver = node.receiver();
+    zones = node.network().getZoneMap();
   }
 
   /** Handles the {@code content} of a block that {@code streamCount} phones have had before. */

@@ -6,19 +6,23 @@ import static org.driftpost.core.encounter.relay.BlockFormat.PAGE_ITEM_BYTES;
 import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.encounter.LinkProof;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.platform.Platform;
-import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.model.Position;
+import org.driftpost.core.policy.RelayVisit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A phone's end of a link with a blind relay. It alone decides which records leave and when, from
  * the link, the relay's records and whether it has the site's key. The store, through {@link
- * RelayLinks.Visit}, decides only what is inside blocks, and which ones a slow link requests.
+ * RelayVisit}, decides only what is inside blocks, and which ones a slow link requests.
  */
 final class PhoneEnd implements RelaySession {
   /** Requests name positions in 16 bits. */
@@ -26,7 +30,7 @@ final class PhoneEnd implements RelaySession {
 
   private final RelayLinks links;
   private final LinkProperties link;
-  private final RandomSource random;
+  private final NodeParts node;
   private final LinkAllowance allowance;
   private final IndexTable indexes = new IndexTable();
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
@@ -34,26 +38,36 @@ final class PhoneEnd implements RelaySession {
   /** Null until a round starts in which the phone has a fix and the zone's key. */
   private @Nullable BlockCipher cipher;
 
-  private RelayLinks.@Nullable Visit visit;
+  // The parts of one round that use the store. Each is created when first needed.
+  private @Nullable RelayVisit visit;
+  private @Nullable Downloader downloader;
+  private @Nullable Uploader uploader;
+  private @Nullable BlockRequester requester;
+
   private int nextPosition;
   private int uploadCount;
 
-  PhoneEnd(RelayLinks links, LinkProperties link, Platform platform) {
+  PhoneEnd(NodeParts node, RelayLinks links, LinkProperties link) {
+    this.node = node;
     this.links = links;
     this.link = link;
-    random = platform.random();
-    allowance = new LinkAllowance(link, platform.clock());
+    allowance = new LinkAllowance(link, node.platform().clock());
   }
 
   @Override
   public void startRound(LinkProof proof) {
     visit = null;
+    downloader = null;
+    uploader = null;
+    requester = null;
     nextPosition = 0;
     if (cipher == null) {
-      BlockCipher siteCipher = links.createCipher();
-      byte[] signature = siteCipher == null ? null : proof.createSignature();
+      boolean oneZone = node.movement().hasOneZone();
+      List<ZoneKey> keys = oneZone || node.movement().getSite() != null ? getZoneKeys() : List.of();
+      byte[] signature = keys.isEmpty() ? null : proof.createSignature();
       if (signature != null) {
-        cipher = siteCipher;
+        // A network with one zone needs no fix, so its phones cannot agree on a site.
+        cipher = new BlockCipher(keys, oneZone ? 0 : findSite());
         urgentRecords.add(RecordKind.createRecord(RecordKind.VISIT, signature));
       }
     }
@@ -67,7 +81,7 @@ final class PhoneEnd implements RelaySession {
           && CacheItem.isEnvelope(envelope[0])
           && CacheItem.getLength(envelope[0]) == envelope.length
           && links.tryTakeReport()) {
-        getVisit().downloader.handleReport(envelope, 0);
+        getDownloader().handleReport(envelope, 0);
       }
     } else if (cipher == null) {
       return;
@@ -82,10 +96,10 @@ final class PhoneEnd implements RelaySession {
       int streamCount = body.get() & 0xff;
       byte[] content = cipher.openBlock(body.array(), body.position());
       if (content == null && body.getLong() == 0) {
-        content = links.unwrapMigratedBlock(body);
+        content = WrappedItemMigration.unwrap(body, getZoneKeys(), findSite());
       }
       if (content != null) {
-        getVisit().downloader.handleBlock(content, streamCount);
+        getDownloader().handleBlock(content, streamCount);
       }
     }
   }
@@ -110,7 +124,10 @@ final class PhoneEnd implements RelaySession {
       }
     }
     if (!link.isFast() && !heldPositions.isEmpty()) {
-      urgentRecords.add(getVisit().getRequester().createRequest(indexes, heldPositions));
+      if (requester == null) {
+        requester = new BlockRequester(node, links::tryTakeRequest, getVisit().isIsolated());
+      }
+      urgentRecords.add(requester.createRequest(indexes, heldPositions));
     }
   }
 
@@ -125,14 +142,35 @@ final class PhoneEnd implements RelaySession {
       return null;
     }
     uploadCount--;
-    BlockContent block = getVisit().getUploader(indexes, allowance.getVisitCount()).createBlock();
-    return cipher.seal(block, random.nextLong());
+    if (uploader == null) {
+      uploader = new Uploader(node, getVisit(), indexes, allowance.getVisitCount());
+    }
+    BlockContent block = uploader.createBlock();
+    return cipher.seal(block, node.random().nextLong());
   }
 
-  private RelayLinks.Visit getVisit() {
+  private RelayVisit getVisit() {
     if (visit == null) {
-      visit = links.new Visit(link);
+      visit = Objects.requireNonNull(node.policy().createRelayVisit(link));
     }
     return visit;
+  }
+
+  private Downloader getDownloader() {
+    if (downloader == null) {
+      downloader = new Downloader(node, getVisit());
+    }
+    return downloader;
+  }
+
+  private List<ZoneKey> getZoneKeys() {
+    return node.keyring()
+        .getZoneKeys(node.movement().getCurrentZone(), node.clock().getNowSeconds());
+  }
+
+  /** Returns the site of the phone's own fix, or 0 without one. */
+  private int findSite() {
+    Position position = node.movement().getSite();
+    return position == null ? 0 : node.network().getZoneMap().findSite(position);
   }
 }

@@ -15,14 +15,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.encounter.LinkProof;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.encounter.relay.BlockLog.Entry;
 import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
-import org.driftpost.core.platform.Clock;
+import org.driftpost.core.policy.RelayReports;
+import org.driftpost.core.policy.Selection;
 import org.jspecify.annotations.Nullable;
 
 /** A blind relay's end of a link: sends indexes, appends the phone's upload, and streams. */
@@ -43,10 +44,9 @@ final class RelayEnd implements RelaySession {
   }
 
   private final BlockLog log;
-  private final HealthReports reports;
+  private final NodeParts node;
   private final Consumer<Changes> committer;
   private final LinkAllowance allowance;
-  private final Clock clock;
   private final long linkNumber;
   private final boolean fast;
   private final int maxIndexCount;
@@ -72,26 +72,23 @@ final class RelayEnd implements RelaySession {
   private int remainingUploadCount;
 
   RelayEnd(
+      NodeParts node,
       BlockLog log,
-      HealthReports reports,
       Consumer<Changes> committer,
-      NetworkFile network,
       LinkProperties link,
-      Clock clock,
       long linkNumber) {
+    this.node = node;
     this.log = log;
-    this.reports = reports;
     this.committer = committer;
-    this.clock = clock;
     this.linkNumber = linkNumber;
-    allowance = new LinkAllowance(link, clock);
+    allowance = new LinkAllowance(link, node.platform().clock());
     fast = link.isFast();
     double indexSeconds =
-        fast ? FAST_INDEX_SECONDS : network.get(Setting.RELAY_ANNOUNCEMENT_SECONDS);
+        fast ? FAST_INDEX_SECONDS : node.network().get(Setting.RELAY_ANNOUNCEMENT_SECONDS);
     maxIndexCount = allowance.countItems(indexSeconds, PAGE_ITEM_BYTES);
     maxStreamCount =
         Math.min(
-            network.getInt(Setting.RELAY_STREAM_BYTES) / BLOCK_BYTES,
+            node.network().getInt(Setting.RELAY_STREAM_BYTES) / BLOCK_BYTES,
             allowance.countItems(fast ? FAST_STREAM_SECONDS : SLOW_STREAM_SECONDS, BLOCK_BYTES));
   }
 
@@ -103,9 +100,22 @@ final class RelayEnd implements RelaySession {
     if (signed) {
       startStream();
     }
-    if (clock.getMonotonicMillis() >= reportMillis) {
-      reportMillis = clock.getMonotonicMillis() + BlockFormat.REPORT_PERIOD_MILLIS;
-      urgentRecords.addAll(reports.createRecords());
+    long nowMillis = node.platform().clock().getMonotonicMillis();
+    if (nowMillis >= reportMillis) {
+      reportMillis = nowMillis + BlockFormat.REPORT_PERIOD_MILLIS;
+      addReports();
+    }
+  }
+
+  /** Queues the relay's own envelopes, which it has no key to put in a block. */
+  private void addReports() {
+    Selection reports = RelayReports.take(node.copies(), BlockFormat.MAX_REPORT_COUNT);
+    for (int i = 0; i < reports.getSize(); i++) {
+      byte[] record =
+          node.createCopyRecord(RecordKind.REPORT, reports.getIndex(i), reports.findSlot(i));
+      if (record != null) {
+        urgentRecords.add(record);
+      }
     }
   }
 

@@ -2,10 +2,8 @@ package org.driftpost.core.encounter.relay;
 
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
-import org.driftpost.core.encounter.CopyReceiver;
+import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.policy.RelayVisit;
 import org.driftpost.core.policy.RelayVisit.Listing;
 import org.driftpost.core.policy.Selection;
@@ -17,9 +15,7 @@ final class Uploader {
 
   private static final int MAX_VACCINE_COUNT = 32;
 
-  private final CopyStore copies;
-  private final CopyReceiver receiver;
-  private final Counters counters;
+  private final NodeParts node;
   private final RelayVisit visit;
   private final IndexTable indexes;
   private final Selection envelopes;
@@ -28,16 +24,8 @@ final class Uploader {
   private int envelopePosition;
   private int vaccinePosition;
 
-  Uploader(
-      CopyStore copies,
-      CopyReceiver receiver,
-      Counters counters,
-      RelayVisit visit,
-      IndexTable indexes,
-      int blockCount) {
-    this.copies = copies;
-    this.receiver = receiver;
-    this.counters = counters;
+  Uploader(NodeParts node, RelayVisit visit, IndexTable indexes, int blockCount) {
+    this.node = node;
     this.visit = visit;
     this.indexes = indexes;
     // Later pages may list some of the selected envelopes.
@@ -64,14 +52,14 @@ final class Uploader {
 
   private void addEnvelope(BlockContent block, CopyIndex index, int slot) {
     Listing listing = indexes.getListing(index.getAddress(slot));
-    if (listing != Listing.HELD && copies.read(index, slot, item, 0) > 0) {
+    if (listing != Listing.HELD && node.copies().read(index, slot, item, 0) > 0) {
       if (listing == Listing.ABSENT) {
-        counters.add(Counter.PAYLOAD_BYTES_RECEIVED, index.getLength(slot));
+        node.counters().add(Counter.PAYLOAD_BYTES_RECEIVED, index.getLength(slot));
       }
       block.addEnvelope(
           item, visit.handleUpload(index, slot), index.hasFlag(slot, CopyIndex.URGENT));
       indexes.add(BlockFormat.toEntry(index.getAddress(slot)), IndexTable.UPLOADED);
-      receiver.markSent(index, slot);
+      node.receiver().markSent(index, slot);
     }
   }
 
@@ -81,7 +69,7 @@ final class Uploader {
         i++) {
       CopyIndex index = vaccines.getIndex(vaccinePosition);
       int slot = vaccines.findSlot(vaccinePosition++);
-      if (slot != CopyIndex.ABSENT && copies.read(index, slot, item, 0) > 0) {
+      if (slot != CopyIndex.ABSENT && node.copies().read(index, slot, item, 0) > 0) {
         block.addVaccine(item, 1);
         index.setFlag(slot, CopyIndex.AT_RELAY, true);
       }

@@ -4,7 +4,6 @@ import static org.driftpost.core.encounter.relay.BlockFormat.BLOCK_BYTES;
 import static org.driftpost.core.encounter.relay.BlockFormat.INDEX_BYTES;
 import static org.driftpost.core.encounter.relay.BlockFormat.NONCE_BYTES;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.bouncycastle.util.Pack;
@@ -34,13 +33,7 @@ final class WrappedItemMigration {
   static void migrate(SharedStorage storage, BlockLog log) {
     for (String name : storage.listCacheFiles()) {
       if (name.matches(SharedStorage.CACHE_PREFIX + "[0-9]{10}\\.log")) {
-        byte[] content = new byte[(int) storage.getKnownSize(name)];
-        try {
-          storage.read(name, 0, content, 0, content.length);
-          migrateFile(ByteBuffer.wrap(content), () -> storage.tryDelete(name), log);
-        } catch (IOException unreadable) {
-          // The cache drops such a file too.
-        }
+        migrateFile(ByteBuffer.wrap(storage.readFile(name)), () -> storage.tryDelete(name), log);
       }
     }
     storage.tryDelete(SharedStorage.CACHE_PREFIX + "evicted");

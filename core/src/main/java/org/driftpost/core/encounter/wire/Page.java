@@ -25,10 +25,10 @@ public record Page(boolean last, int valueBits, int[] values) {
         RicePage.MIN_VALUE_BITS, Math.min(RicePage.MAX_VALUE_BITS, countBits + marginBits));
   }
 
-  public byte[] encode(byte kind) {
+  public byte[] encode() {
     byte[] content = RicePage.encode(values, 0, values.length, valueBits);
     return ByteBuffer.allocate(2 + content.length)
-        .put(kind)
+        .put(RecordKind.PAGE)
         .put((byte) (valueBits | (last ? LAST_FLAG : 0)))
         .put(content)
         .array();
