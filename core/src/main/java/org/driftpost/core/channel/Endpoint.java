@@ -173,7 +173,7 @@ public final class Endpoint {
     ContactDevices devices = new ContactDevices(receipts, channels, groupChannels, outbox);
     PairHandshakes pairs =
         new PairHandshakes(
-            store, clock, transmitter, identity, zones, channels, handshaker, handshakes, devices);
+            store, clock, identity, zones, channels, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(
             store,
@@ -196,7 +196,7 @@ public final class Endpoint {
     TeamRosters rosters = new TeamRosters(clock, random, identity, zones, channels);
     TeamSync teams = new TeamSync(clock, random, identity, channels, referrals, rosters, notices);
     ListOwner listOwner = new ListOwner(clock, random, channels, outbox, notices);
-    ListSubscriber subscriber = new ListSubscriber(clock, channels, referrals, notices);
+    ListSubscriber subscriber = new ListSubscriber(clock, identity, channels, referrals, notices);
     ListSender lists =
         new ListSender(store, clock, zones, channels, outbox, transmitter, listOwner);
     HeldPackets held = new HeldPackets(store, clock, identity, channels);
@@ -210,7 +210,6 @@ public final class Endpoint {
             messages,
             held,
             referrals,
-            rosters,
             teams,
             listOwner,
             subscriber,

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A removed contact stays removed until the owner undoes that, and can then reconnect. */
@@ -75,17 +76,23 @@ class BlockTest extends GroupFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupFromBeforeAnUnblockReconnects(boolean restoresBlocker) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void backupFromBeforeAnUnblockReconnects(boolean restoresBlocker, boolean keepsEnvelopes) {
     connect(ben, "ben", cai, "cai");
     TestEndpoint restored = restoresBlocker ? cai : ben;
     var backup = restored.storage.copy();
+    // The restored node can open this notice, which does not prove that the channel still works.
+    TestEndpoint other = restoresBlocker ? ben : cai;
+    other.getMessenger().cancelMessage(other.send(restoresBlocker ? "cai" : "ben", "cancelled"));
+    inFlight.addAll(other.takeEnvelopes());
     long benId = cai.getContact("ben").id();
     cai.getMessenger().removeContact("ben");
     exchangeAll(1);
     cai.getMessenger().unblockContact(benId);
     exchangeAll(3);
-    inFlight.clear();
+    if (!keepsEnvelopes) {
+      inFlight.clear();
+    }
     restore(restored, backup);
     exchangeAll(6);
     ben.send("cai", "question");
@@ -181,5 +188,29 @@ class BlockTest extends GroupFixture {
     assertThat(cai.getMessenger().listBlockedContacts())
         .extracting(Contact::id)
         .containsExactly(id);
+  }
+
+  @Test
+  void restoredNodeTakesAnIntroductionThatMayBeADuplicate() {
+    MemoryStorage backup = ben.storage.copy();
+    alice.getMessenger().introduceContacts("ben", "cai");
+    inFlight.addAll(alice.takeEnvelopes());
+    restore(ben, backup);
+    exchangeAll(3);
+    assertThat(ben.getContact("cai").state()).isEqualTo(Contact.State.INTRODUCED);
+  }
+
+  @Test
+  void lateReportOfAReplacementKeepsTheOfferOfTheNewDevice() {
+    connect(ben, "ben", cai, "cai");
+    replaceDevice("ben");
+    alice
+        .getMessenger()
+        .reportReplacement(alice.getContact("ben").id(), alice.getContact("cai").id());
+    List<byte[]> report = alice.takeEnvelopes();
+    alice.getMessenger().introduceContacts("ben", "cai");
+    cai.fetch(alice.takeEnvelopes());
+    cai.fetch(report);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
 }

@@ -207,15 +207,51 @@ class GroupMessageTest extends GroupFixture {
   }
 
   @Test
-  void messageThatLeftForARemovedContactStaysSentAfterARestart() {
+  void messageDoesNotTakeThePositionOfADeletedOne() {
     createGroup(false, "ben");
-    long id = alice.send("group", "text");
+    long id = alice.send("group", "first");
+    ben.fetch(alice.takeEnvelopes());
+    alice.getMessenger().deleteMessage(id);
+    alice.restart();
+    alice.send("group", "second");
+    exchangeAll(1);
+    assertThat(describeInbox(ben)).containsExactly("group: first", "group: second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageThatHasLeftForARemovedMemberStaysSentAcrossARestart(boolean blocks) {
+    createGroup(false, "ben");
+    long id = alice.send("group", "hello");
     alice.takeEnvelopes();
-    alice.getMessenger().removeContact("ben");
+    if (blocks) {
+      alice.getMessenger().removeContact("ben");
+    } else {
+      setMembers("carol");
+    }
     alice.restart();
     alice.runDueTasks();
-
     assertThat(listStates(alice, id)).containsExactly("ben SENT");
-    assertRefused("already_sent", () -> alice.getMessenger().cancelMessage(id));
+    assertThat(getState(alice, id)).isEqualTo(SentMessage.State.SENT);
+  }
+
+  @Test
+  void queuedMessageOfARemovedMemberLeavesOnceItIsAddedAgain() {
+    createGroup(false, "ben", "carol");
+    setMembers("carol");
+    ben.send("group", "hello");
+    ben.fetch(alice.takeEnvelopes());
+    setMembers("ben", "carol");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeInbox(carol)).containsExactly("group: hello");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contactThatWasSilentBeforeItsAdditionIsInvited(boolean announceOnly) {
+    alice.send("ben", "lost");
+    exchangeAll(8 * 24, ben);
+    createGroup(announceOnly, "ben");
+    assertThat(listMemberNames(ben)).containsExactly("alice");
   }
 }

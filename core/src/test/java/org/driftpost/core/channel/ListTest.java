@@ -279,6 +279,21 @@ class ListTest extends GroupFixture {
     assertThat(describeInbox(ben)).singleElement().asString().endsWith(": text");
   }
 
+  @Test
+  void removalSurvivesABackupFromBeforeTheMemberConnected() {
+    TestEndpoint eli = createEndpoint();
+    eli.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("eli"));
+    alice.getMessenger().createGroup("group", List.of("ben", "eli"), true);
+    var backup = alice.storage.copy();
+    inFlight.addAll(eli.takeEnvelopes());
+    setMembers("ben");
+    alice.fetch(inFlight);
+    inFlight.addAll(alice.takeEnvelopes());
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+  }
+
   /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
   private void acknowledgeNotices(Set<Long> recipientIds) {
     for (Channel contact : alice.endpoint.channels.getAll()) {

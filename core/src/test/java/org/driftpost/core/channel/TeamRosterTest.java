@@ -337,4 +337,71 @@ class TeamRosterTest extends GroupFixture {
                 .isAuthentic(team.id, team.signatureKey))
         .isFalse();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void creatorLearnsOfADeclineThatPrecedesTheRoster(boolean rosterArrives) {
+    MemoryStorage backup = ben.storage.copy();
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    List<byte[]> notices = alice.takeEnvelopes();
+    if (rosterArrives) {
+      inFlight.addAll(notices);
+    } else {
+      ben.fetch(notices);
+      exchangeAll(RECEIPT_HOURS);
+      inFlight.clear();
+      restore(ben, backup);
+    }
+    ben.fetch(notices.subList(0, 1));
+    ben.getMessenger().declineContact(ben.getContact("group").id());
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("carol");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberKeepsAPairHandshakeWhoseRepliesAreDelayed(boolean benIsOffline) {
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    exchangeAll(1);
+    TestEndpoint online = benIsOffline ? carol : ben;
+    String name = benIsOffline ? "ben" : "carol";
+    byte[] rootKey = online.endpoint.channels.get(name).session.rootKey;
+    exchangeAll(4 * 24, benIsOffline ? ben : carol);
+    assertThat(online.endpoint.channels.get(name).session.rootKey).isEqualTo(rootKey);
+
+    exchangeAll(RECEIPT_HOURS);
+    ben.send("carol", "hello");
+    exchangeAll(1);
+    assertThat(describeInbox(carol)).containsExactly("ben: hello");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaveAfterARestoreAlsoEndsAMembershipThatTheBackupLacks(boolean announceOnly) {
+    createGroup(announceOnly, "ben", "carol");
+    MemoryStorage backup = ben.storage.copy();
+    setMembers("carol");
+    setMembers("ben", "carol");
+    exchangeAll(RECEIPT_HOURS);
+    inFlight.clear();
+    restore(ben, backup);
+    ben.getMessenger().leaveGroup(ben.getContact("group").id());
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(getMembership(ben)).isEqualTo(Contact.Membership.LEFT);
+    assertThat(listMemberNames(alice)).containsExactly("carol");
+  }
+
+  @Test
+  void memberThatErasedTheRosterGetsTheEntriesThatPrecedeItsNewAddition() {
+    createGroup(false, "ben", "carol");
+    carol.getMessenger().removeContact("group");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "carol");
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(carol)).containsExactly("alice", "ben");
+  }
 }

@@ -348,12 +348,16 @@ public final class GroupManager {
     if (channel.isTeam()) {
       group.leavePending |= wasActive;
       rosters.updateMembership(group);
+      if (group.leavePending) {
+        // This asks for the entry that the leave must sign.
+        group.members.get(0).addDueItem(GroupNotices.INVENTORY);
+      }
       teamContacts.discardOffered(channel);
     } else if (group.isOwned()) {
       listOwner.setMembers(channel, Collections.emptySet());
       group.sendChain = null;
     } else if (wasActive) {
-      subscriber.reportStatus(group);
+      subscriber.leave(group);
     }
   }
 

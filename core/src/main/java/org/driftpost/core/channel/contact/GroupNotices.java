@@ -112,9 +112,7 @@ public final class GroupNotices {
     Group group = channel.getGroup();
     for (GroupMember member : group.members) {
       Channel contact = member.getDueItems().length == 0 ? null : findRecipient(channel, member);
-      if (contact == null
-          || contact.isUnansweredSince(
-              clock.getConfirmedSeconds() - ContactViews.UNANSWERED_SECONDS)) {
+      if (contact == null || isSilent(group, member, contact)) {
         continue;
       }
       for (int item : member.getDueItems()) {
@@ -170,6 +168,13 @@ public final class GroupNotices {
     backlog = false;
     counted = false;
     return hadBacklog;
+  }
+
+  /** Returns whether the contact has not answered for a week of its membership. */
+  private boolean isSilent(Group group, GroupMember member, Channel contact) {
+    long limitSeconds = clock.getConfirmedSeconds() - ContactViews.UNANSWERED_SECONDS;
+    long changeSeconds = group.announceOnly ? Group.getVersionSeconds(member.term) : member.term;
+    return changeSeconds <= limitSeconds && contact.isUnansweredSince(limitSeconds);
   }
 
   private boolean hasSpareEntry() {

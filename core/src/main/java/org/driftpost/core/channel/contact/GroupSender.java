@@ -123,7 +123,7 @@ public final class GroupSender {
     int entryCount = 1 + (channel.isTeam() ? progress.listOutstanding().length : 0);
     outbox.requireSpace(entryCount, entryCount * text.length + progress.getMaxEncodedBytes());
     if (channel.isTeam()) {
-      progress.orderKey = progress.orderKey != 0 ? progress.orderKey : selectOrderKey(channel);
+      progress.orderKey = progress.orderKey != 0 ? progress.orderKey : takeOrderKey(channel);
       do {
         entry.setMessageId(random.nextLong());
       } while (!outbox.isIdAvailable(entry.messageId));
@@ -169,7 +169,7 @@ public final class GroupSender {
       GroupMember member = group.members.get(index);
       Channel contact = notices.findRecipient(channel, member);
       if (!canSendTo(group, member)) {
-        changed |= (!isRecipient(member) || member.isActive()) && progress.dropRecipient(index);
+        changed |= !isRecipient(member) && progress.dropRecipient(index);
       } else if (contact != null
           && !progress.copies.containsKey(contact.id)
           && (!progress.isCovered(index)
@@ -252,15 +252,18 @@ public final class GroupSender {
         && (contact == null || !contact.removed);
   }
 
-  private long selectOrderKey(Channel team) {
-    long latestKey = TeamOrder.getKeyAfter(identity.restoreSeconds);
+  /** A member takes a writer's second message at one position for a resend, and hides it. */
+  private long takeOrderKey(Channel team) {
+    Group group = team.getGroup();
+    store.requireSpace(group.getMaxEncodedBytes(0));
+    long latestKey = Math.max(group.lastOrderKey, TeamOrder.getKeyAfter(identity.restoreSeconds));
     for (InboxEntry entry : inbox.entries.select(candidate -> team.equals(candidate.group))) {
       latestKey = Math.max(latestKey, entry.orderKey);
     }
-    for (OutboxEntry entry : outbox.entries.select(candidate -> team.equals(candidate.channel))) {
-      latestKey = Math.max(latestKey, entry.getProgress().orderKey);
-    }
-    return TeamOrder.selectKey(latestKey, clock.getWallSeconds(), identity.getPublicKey());
+    group.lastOrderKey =
+        TeamOrder.selectKey(latestKey, clock.getWallSeconds(), identity.getPublicKey());
+    group.save(store, team);
+    return group.lastOrderKey;
   }
 
   private static @Nullable String findBlockReason(Channel channel, GroupProgress progress) {

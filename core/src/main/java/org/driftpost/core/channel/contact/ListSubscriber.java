@@ -8,6 +8,7 @@ import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -24,13 +25,19 @@ public final class ListSubscriber {
   private static final int MAX_ENDED_TERMS = 26;
 
   private final NodeClock clock;
+  private final Identity identity;
   private final Channels channels;
   private final Referrals referrals;
   private final GroupNotices notices;
 
   public ListSubscriber(
-      NodeClock clock, Channels channels, Referrals referrals, GroupNotices notices) {
+      NodeClock clock,
+      Identity identity,
+      Channels channels,
+      Referrals referrals,
+      GroupNotices notices) {
     this.clock = clock;
+    this.identity = identity;
     this.channels = channels;
     this.referrals = referrals;
     this.notices = notices;
@@ -44,7 +51,16 @@ public final class ListSubscriber {
     }
   }
 
-  void reportStatus(Group list) {
+  /** The leave also ends each term that a restore has lost. */
+  void leave(Group list) {
+    GroupMember owner = getOwner(list);
+    if (owner.term != 0) {
+      owner.term = Math.max(owner.term, Group.getFirstVersion(identity.restoreSeconds));
+    }
+    reportStatus(list);
+  }
+
+  private void reportStatus(Group list) {
     notices.repeat(list, getOwner(list), GroupNotices.LIST_STATUS);
   }
 
@@ -110,6 +126,8 @@ public final class ListSubscriber {
       owner.term = term;
       if (channel.getGroup().isActive()) {
         referrals.setMembership(channel, Contact.Membership.REMOVED, sender, "");
+        // The owner may have restored a backup since, without asking this node.
+        reportStatus(channel.getGroup());
       }
     }
   }

@@ -38,7 +38,6 @@ public final class MessageRouter implements PacketHandler {
   private final MessageHandler messages;
   private final HeldPackets held;
   private final Referrals referrals;
-  private final TeamRosters rosters;
   private final TeamSync teams;
   private final ListOwner listOwner;
   private final ListSubscriber subscriber;
@@ -53,7 +52,6 @@ public final class MessageRouter implements PacketHandler {
       MessageHandler messages,
       HeldPackets held,
       Referrals referrals,
-      TeamRosters rosters,
       TeamSync teams,
       ListOwner listOwner,
       ListSubscriber subscriber,
@@ -66,7 +64,6 @@ public final class MessageRouter implements PacketHandler {
     this.messages = messages;
     this.held = held;
     this.referrals = referrals;
-    this.rosters = rosters;
     this.teams = teams;
     this.listOwner = listOwner;
     this.subscriber = subscriber;
@@ -154,7 +151,8 @@ public final class MessageRouter implements PacketHandler {
       return Outcome.DEFERRED;
     }
     Outcome outcome = messages.deliver(sender, null, packet);
-    if (isNewNotice && outcome == Outcome.APPLIED && !referrals.applyNotice(sender, packet.body)) {
+    // A repeated notice only asks the owner again, so a restored node applies one that it refuses.
+    if (isNewNotice && outcome != Outcome.DEFERRED && !referrals.applyNotice(sender, packet.body)) {
       counters.add(Counter.PROTOCOL_ERRORS, 1);
     }
     return outcome;
@@ -213,8 +211,7 @@ public final class MessageRouter implements PacketHandler {
       teams.handleHeader(sender, channel, id, code == GroupNotices.INVITATION, input);
     } else if (channel != null && code == GroupNotices.ENTRY) {
       teams.handleEntry(sender, channel, input);
-      referrals.setMembership(
-          channel, rosters.updateMembership(channel.getGroup()), sender, "team");
+
     } else if (channel != null && code == GroupNotices.HEADER_REQUEST) {
       teams.handleHeaderRequest(sender, channel.getGroup());
     } else if (channel != null

@@ -5,7 +5,6 @@ import java.util.Objects;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.PacketHandler;
-import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
@@ -18,7 +17,6 @@ import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
 import org.driftpost.core.channel.state.ZoneResolver;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
@@ -34,15 +32,11 @@ import org.driftpost.core.time.NodeClock;
  * which of them has removed the other, restored an older backup, or joined a team first.
  */
 public final class PairHandshakes implements PacketHandler {
-  /** After this many unconfirmed replies, the message 1 may have been an abandoned one. */
-  private static final int MAX_REPLY_COUNT = 3;
-
-  /** A recovery that is unanswered this long may use a root key that the contact has dropped. */
+  /** A handshake that is unanswered this long may use a root key that the contact has dropped. */
   private static final int PROBE_DELAY_SECONDS = 2 * Durations.HOUR_SECONDS;
 
   private final ChannelStore store;
   private final NodeClock clock;
-  private final Transmitter transmitter;
   private final Identity identity;
   private final ZoneResolver zones;
   private final Channels channels;
@@ -53,7 +47,6 @@ public final class PairHandshakes implements PacketHandler {
   public PairHandshakes(
       ChannelStore store,
       NodeClock clock,
-      Transmitter transmitter,
       Identity identity,
       ZoneResolver zones,
       Channels channels,
@@ -62,7 +55,6 @@ public final class PairHandshakes implements PacketHandler {
       ContactDevices devices) {
     this.store = store;
     this.clock = clock;
-    this.transmitter = transmitter;
     this.identity = identity;
     this.zones = zones;
     this.channels = channels;
@@ -92,50 +84,47 @@ public final class PairHandshakes implements PacketHandler {
     listen(channel);
   }
 
-  /** Listens to each contact whose static key has become known, and restarts stalled handshakes. */
+  /** Listens to each contact whose static key has become known, and queues the due probes. */
   void scanContacts() {
     for (Channel channel : channels.getAll()) {
-      Session session = channel.session;
-      byte[] key = session.peerStaticKey;
-      PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
-      boolean stalled =
-          reply != null && reply.sendCount > MAX_REPLY_COUNT && session.usedInvitation == null;
-      if (key != null
-          && channel.isOpen()
-          && (stalled || session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null)) {
+      byte[] key = channel.session.peerStaticKey;
+      if (key == null || !channel.isOpen()) {
+        continue;
+      }
+      if (needsProbe(channel)
+          || channel.session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null) {
         store.commitIfStagingIsFull();
         if (!store.reserveSpace(0)) {
           return;
         }
-        if (stalled) {
-          // A new session could answer the same message 1 again, with other keys under one ID.
-          handshaker.startRecovery(session);
-          sendProbe(channel, key);
-        } else {
-          listen(channel);
+        if (needsProbe(channel)) {
+          queueProbe(channel.session, key);
         }
+        listen(channel);
         channels.save(channel);
-      }
-      if (key != null && channel.isOpen() && takeProbe(channel)) {
-        store.commitIfStagingIsFull();
-        sendProbe(channel, key);
       }
     }
   }
 
-  /** Returns true once a day while the contact does not answer a reset. */
-  private boolean takeProbe(Channel channel) {
-    PendingHandshake reset = channel.session.findHandshake(ReceiveChain.Kind.RECOVERY);
-    return reset != null
-        && channel.isUnansweredSince(clock.getNowSeconds() - PROBE_DELAY_SECONDS)
-        && identity.restoreSeconds <= clock.getNowSeconds() - PROBE_DELAY_SECONDS
-        && reset.takeProbe(Epochs.getEpoch(clock.getNowSeconds()));
+  /** Returns whether a reset, or the reply to a pair handshake, has timed out without a probe. */
+  private boolean needsProbe(Channel channel) {
+    Session session = channel.session;
+    long limitSeconds = clock.getNowSeconds() - PROBE_DELAY_SECONDS;
+    // A reset's serial is the time of its start.
+    boolean timedOut =
+        session.findHandshake(ReceiveChain.Kind.REPLY) != null
+            ? session.usedInvitation == null && channel.zones.peerSeconds <= limitSeconds
+            : session.findHandshake(ReceiveChain.Kind.RECOVERY) != null
+                && session.recovery.ownId.serial() <= limitSeconds;
+    return timedOut && session.findHandshake(ReceiveChain.Kind.PAIR) == null;
   }
 
-  /** Tells the contact which root key this node has. */
-  private void sendProbe(Channel channel, byte[] key) {
+  /** Tells a contact which root key this node has, until the pending handshake ends. */
+  private void queueProbe(Session session, byte[] key) {
     SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
-    transmitter.sendToSender(channel, chain, channel.zones.peer, createProbe(channel.session));
+    handshaker.queueHandshake(
+        session,
+        new PendingHandshake(ReceiveChain.Kind.PAIR, 0, chain, createProbe(session), new byte[0]));
   }
 
   private static byte[] createProbe(Session session) {
@@ -151,7 +140,8 @@ public final class PairHandshakes implements PacketHandler {
     if (packet.kind != Packet.Kind.HANDSHAKE
         || zone == Zones.NONE
         || (isProbe
-            && (session.rootKey == null || Arrays.equals(packet.body, createProbe(session))))) {
+            && session.rootKey != null
+            && Arrays.equals(packet.body, createProbe(session)))) {
       return Outcome.REFUSED;
     }
     byte[] key = Objects.requireNonNull(session.peerStaticKey);

@@ -70,7 +70,7 @@ public final class Referrals {
       }
     } else if (known != null && invitation != null && !ContactManager.isIntroduced(known)) {
       repeatIntroduction(known, invitation);
-    } else {
+    } else if (invitation != null || !isOvertaken(notice, subject)) {
       Referral pending = subject.referral;
       // The owner must not confirm an offer other than the one shown.
       if (pending == null
@@ -176,6 +176,14 @@ public final class Referrals {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
       channels.save(channel);
     }
+  }
+
+  /** Returns whether the contact's next device is on offer, and {@code report} is not about it. */
+  private static boolean isOvertaken(Notice report, Channel subject) {
+    Invitation offer = findInvitation(subject);
+    return offer != null
+        && !org.bouncycastle.util.Arrays.contains(
+            report.replacedKeyHashes(), Fields.hash64(offer.staticKey()));
   }
 
   /** Of two introductions, the other side may accept either, so neither secret serves. */

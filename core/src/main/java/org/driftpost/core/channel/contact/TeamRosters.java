@@ -113,7 +113,7 @@ public final class TeamRosters {
       if (!hasMember(team, contact)) {
         int index = team.findIndex(contact.id);
         GroupMember member = index < 0 ? team.addMember(contact.id) : team.members.get(index);
-        member.added = identity.restoreSeconds != 0;
+        member.decided = identity.restoreSeconds != 0;
         admit(team, member, contact);
       }
     }
@@ -167,15 +167,16 @@ public final class TeamRosters {
       member.contactId = isOwn ? GroupMember.SELF_ID : 0;
     }
     setEntry(team, member, entry);
+    // The owner's decision is later than an entry that the restore had lost, but could not name it.
+    boolean reverses = previous != null && previous.isEnded() != entry.isEnded();
+    member.decided &= !reverses || predatesRestore(entry);
+    boolean undoesDecision = reverses && member.decided;
+    team.leavePending |= undoesDecision && isOwn;
     Channel contact = channels.find(member.contactId);
     if (team.isOwned() && previous != null && isUndoneByLostEntry(previous, entry)) {
       revoke(team, member, RosterEntry.Kind.REMOVED);
-    } else if (member.added
-        && entry.isEnded()
-        && predatesRestore(entry)
-        && contact != null
-        && canJoin(contact)) {
-      // The addition is the later decision, and could not name an end that the restore had lost.
+    } else if (undoesDecision && entry.isEnded() && contact != null && canJoin(contact)) {
+
       admit(team, member, contact);
     } else if (team.isOwned()) {
       // A member that leaves may have a channel only to the creator.
@@ -203,6 +204,7 @@ public final class TeamRosters {
     if (team.leavePending && entry.isActive()) {
       setEntry(
           team, own, entry.createLeave(deriveLeaveToken(team, team.creatorKey, entry.version())));
+      own.decided = identity.restoreSeconds != 0;
       announce(team, own);
     }
     team.leavePending = false;

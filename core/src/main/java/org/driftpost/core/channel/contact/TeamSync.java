@@ -86,8 +86,7 @@ public final class TeamSync {
       return subject == null ? null : encodeEntry(team, subject);
     }
     if (item == GroupNotices.INVENTORY_REPLY
-        && (Arrays.stream(member.getDueItems()).anyMatch(other -> other < 0)
-            || !takePull(team, channels.find(member.contactId)))) {
+        && (hasDueEntry(member) || !takePull(team, channels.find(member.contactId)))) {
       // The reply tells a restored node that it has all of this node's entries.
       return null;
     }
@@ -165,6 +164,7 @@ public final class TeamSync {
       return;
     }
     GroupMember subject = rosters.merge(channel, entry);
+    referrals.setMembership(channel, rosters.updateMembership(team), sender, "team");
     if (subject != null
         && subject.getEntryHash() != entry.computeHash()
         && (findPeer(team, sender) != null || subject.matches(sender) || isOwn)) {
@@ -189,9 +189,16 @@ public final class TeamSync {
         peer.addDueItem(Group.getItem(member.getEntryHash()));
       }
     }
-    peer.answered |= isReply;
     if (!isReply) {
       peer.addDueItem(GroupNotices.INVENTORY_REPLY);
+    } else if (digest == team.computeDigest()
+        || hasDueEntry(peer)
+        || team.members.size() >= Group.MAX_TEAM_INDEXES
+        || team.signatureKey.length == 0) {
+      peer.answered = true;
+    } else {
+      // The filter hid an entry, or the peer relied on a receipt for one that this node dropped.
+      notices.repeat(team, peer, GroupNotices.INVENTORY);
     }
   }
 
@@ -208,12 +215,14 @@ public final class TeamSync {
     if (peer == null) {
       sendMemberships(team, sender);
     }
-    if (digest == team.computeDigest() || !team.isActive() || team.signatureKey.length == 0) {
+    if (digest == team.computeDigest()
+        || !(team.isActive() || team.leavePending)
+        || team.signatureKey.length == 0) {
       return;
     }
     if (peer != null && takePull(team, sender)) {
       peer.addDueItem(GroupNotices.INVENTORY);
-    } else if (team.findMember(member -> member.matches(sender)) == null
+    } else if ((team.leavePending || team.findMember(member -> member.matches(sender)) == null)
         && takePull(team, sender)) {
       notices.send(
           sender,
@@ -266,6 +275,10 @@ public final class TeamSync {
     }
     team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
     return true;
+  }
+
+  private static boolean hasDueEntry(GroupMember member) {
+    return Arrays.stream(member.getDueItems()).anyMatch(item -> item < 0);
   }
 
   private static byte @Nullable [] encodeEntry(Group team, GroupMember subject) {

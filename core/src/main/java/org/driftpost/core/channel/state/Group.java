@@ -78,6 +78,9 @@ public final class Group {
 
   public long keyVersion;
 
+  /** The order key of this node's latest message to a team, which outlives that message. */
+  public long lastOrderKey;
+
   /** At a list's member, the terms of some removed members, for an owner that restores a backup. */
   public long[] endedTerms = Fields.NO_LONGS;
 
@@ -151,8 +154,7 @@ public final class Group {
     long step = 1L + random.nextInt(Short.MAX_VALUE);
     lastVersion =
         Math.max(
-            lastVersion + step,
-            nowSeconds << VERSION_RANDOM_BITS | random.nextInt(Integer.MAX_VALUE));
+            lastVersion + step, getFirstVersion(nowSeconds) | random.nextInt(Integer.MAX_VALUE));
     return lastVersion;
   }
 
@@ -162,6 +164,10 @@ public final class Group {
 
   public void raiseVersion(long version) {
     lastVersion = Math.max(lastVersion, version);
+  }
+
+  public static long getFirstVersion(long seconds) {
+    return seconds << VERSION_RANDOM_BITS;
   }
 
   public static long getVersionSeconds(long version) {
@@ -174,7 +180,7 @@ public final class Group {
     catchUpSeconds = announceOnly && !isOwned() ? 0 : nowSeconds;
     for (GroupMember member : members) {
       member.answered = false;
-      member.added = false;
+      member.decided = false;
       member.askedSeconds = 0;
     }
   }
@@ -236,7 +242,10 @@ public final class Group {
     output.put((byte) VERSION).putLong(channel.id).put((byte) (announceOnly ? 1 : 0));
     output.putLong(ownerId).putInt(tag).putLong(id);
     Fields.putVariable(output, signatureKey);
-    output.putInt(keyId).putLong(keyVersion).put((byte) (sendChain == null ? 0 : 1));
+    output
+        .putInt(keyId)
+        .putLong(announceOnly ? keyVersion : lastOrderKey)
+        .put((byte) (sendChain == null ? 0 : 1));
     if (sendChain != null) {
       sendChain.encode(output);
     }
@@ -289,13 +298,13 @@ public final class Group {
     Group group = new Group(announceOnly, ownerId, version == 1 ? tag : input.getLong(), tag);
     group.signatureKey = Fields.getVariable(input);
     group.keyId = input.getInt();
-    group.keyVersion =
-        version == 1 ? Fields.getSeconds(input) << VERSION_RANDOM_BITS : input.getLong();
+    group.keyVersion = version == 1 ? getFirstVersion(Fields.getSeconds(input)) : input.getLong();
     group.sendChain = input.get() == 0 ? null : SendChain.decode(input);
     if (version == 1) {
       group.decodeVersion1Members(input);
       return group;
     }
+    group.lastOrderKey = announceOnly ? 0 : group.keyVersion;
     group.lastVersion = input.getLong();
     group.catchUpSeconds = Fields.getSeconds(input);
     group.creatorKey = Fields.getVariable(input);

@@ -20,7 +20,7 @@ public final class GroupMember {
   private static final int ENDED = 1;
   private static final int ANSWERED = 2;
   private static final int HAS_ENTRY = 4;
-  private static final int ADDED = 8;
+  private static final int DECIDED = 8;
 
   /** 0 while no contact has the member's device. */
   public long contactId;
@@ -45,8 +45,8 @@ public final class GroupMember {
   /** When this node last asked it for that, or 0. Not stored. */
   long askedSeconds;
 
-  /** At a team's creator, whether the owner has added it since this node's latest restore. */
-  public boolean added;
+  /** In a team, whether the owner has added it, or left as it, since this node's latest restore. */
+  public boolean decided;
 
   private @Nullable RosterEntry entry;
   private long entryHash;
@@ -134,7 +134,7 @@ public final class GroupMember {
   void encode(ByteBuffer output) {
     output.putLong(contactId).putLong(term).putInt(deviceHash).putInt(sessionMark).putInt(zones);
     output.putShort((short) firstEpoch);
-    int flags = (ended ? ENDED : 0) | (answered ? ANSWERED : 0) | (added ? ADDED : 0);
+    int flags = (ended ? ENDED : 0) | (answered ? ANSWERED : 0) | (decided ? DECIDED : 0);
     output.put((byte) (flags | (entry != null ? HAS_ENTRY : 0)));
     if (entry != null) {
       entry.encode(output);
@@ -154,7 +154,7 @@ public final class GroupMember {
     member.setEntry((flags & HAS_ENTRY) != 0 ? RosterEntry.decode(input) : null);
     member.ended = (flags & ENDED) != 0;
     member.answered = (flags & ANSWERED) != 0;
-    member.added = (flags & ADDED) != 0;
+    member.decided = (flags & DECIDED) != 0;
     member.dueItems = Fields.getInts(input, Fields.getVarint(input));
     return member;
   }

@@ -21,8 +21,6 @@ public final class PendingHandshake {
   /** Not stored. */
   private int retractedCount;
 
-  private int probedEpoch;
-
   public PendingHandshake(
       ReceiveChain.Kind kind,
       long sessionId,
@@ -34,13 +32,6 @@ public final class PendingHandshake {
     this.chain = chain;
     this.message = message;
     this.initiatorSecrets = initiatorSecrets;
-  }
-
-  /** Returns true once for each {@code epoch}, and again after a restart. */
-  public boolean takeProbe(int epoch) {
-    boolean due = probedEpoch != epoch;
-    probedEpoch = epoch;
-    return due;
   }
 
   void encode(ByteBuffer output) {
