@@ -16,18 +16,7 @@ import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
 
 /** Ends a contact's session, and blocks devices. Every method only stages. */
-public final class ContactDevices {
-  private final Receipts receipts;
-  private final Channels channels;
-  private final Groups groups;
-  private final Outbox outbox;
-
-  public ContactDevices(Receipts receipts, Channels channels, Groups groups, Outbox outbox) {
-    this.receipts = receipts;
-    this.channels = channels;
-    this.groups = groups;
-    this.outbox = outbox;
-  }
+public record ContactDevices(Receipts receipts, Channels channels, Groups groups, Outbox outbox) {
 
   /** Cuts the contact's device off, and keeps the pending messages for the next one. */
   void forgetDevice(Channel channel) {

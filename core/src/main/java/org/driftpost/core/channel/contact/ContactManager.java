@@ -32,57 +32,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner's changes to contacts. Every method only stages, and a refusal precedes every change.
  */
-public final class ContactManager {
+public record ContactManager(
+    ChannelStore store,
+    NodeClock clock,
+    RandomSource random,
+    ZoneResolver zones,
+    Identity identity,
+    Channels channels,
+    Outbox outbox,
+    Drafts drafts,
+    Handshaker handshaker,
+    ResetHandler resets,
+    Scheduler scheduler,
+    MessageComposer composer,
+    NetworkFile network,
+    ContactDevices devices,
+    PairHandshakes pairs) {
   private static final int MIN_SECRET_BYTES = 16;
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final ZoneResolver zones;
-  private final Identity identity;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final Drafts drafts;
-  private final Handshaker handshaker;
-  private final ResetHandler resets;
-  private final Scheduler scheduler;
-  private final MessageComposer composer;
-  private final NetworkFile network;
-  private final ContactDevices devices;
-  private final PairHandshakes pairs;
-
-  public ContactManager(
-      ChannelStore store,
-      NodeClock clock,
-      RandomSource random,
-      ZoneResolver zones,
-      Identity identity,
-      Channels channels,
-      Outbox outbox,
-      Drafts drafts,
-      Handshaker handshaker,
-      ResetHandler resets,
-      Scheduler scheduler,
-      MessageComposer composer,
-      NetworkFile network,
-      ContactDevices devices,
-      PairHandshakes pairs) {
-    this.store = store;
-    this.clock = clock;
-    this.random = random;
-    this.zones = zones;
-    this.identity = identity;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.drafts = drafts;
-    this.handshaker = handshaker;
-    this.resets = resets;
-    this.scheduler = scheduler;
-    this.composer = composer;
-    this.network = network;
-    this.devices = devices;
-    this.pairs = pairs;
-  }
 
   String createInvitation(String name) {
     prepareHandshake();

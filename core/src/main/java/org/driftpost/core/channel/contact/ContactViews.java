@@ -22,18 +22,8 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Describes channels as the owner sees them. */
-final class ContactViews {
+record ContactViews(NodeClock clock, Identity identity, Channels channels) {
   static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
-
-  private final NodeClock clock;
-  private final Identity identity;
-  private final Channels channels;
-
-  ContactViews(NodeClock clock, Identity identity, Channels channels) {
-    this.clock = clock;
-    this.identity = identity;
-    this.channels = channels;
-  }
 
   List<Contact> describeAll(Collection<Channel> selected) {
     List<Contact> contacts = new ArrayList<>();

@@ -35,69 +35,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner's commands on groups, and the scan that sends what is due. Every method only stages.
  */
-public final class GroupManager {
+public record GroupManager(
+    ChannelStore store,
+    NodeClock clock,
+    RandomSource random,
+    Channels channels,
+    Groups groups,
+    Outbox outbox,
+    MessageComposer composer,
+    ContactManager contacts,
+    PairHandshakes pairs,
+    TeamRosters rosters,
+    TeamContacts teamContacts,
+    TeamSync teams,
+    ListOwner listOwner,
+    ListSubscriber subscriber,
+    GroupNotices notices,
+    GroupSender sender,
+    MessageRouter router) {
   /** Each pair of a team has a channel, and each message goes to every member by itself. */
   private static final int MAX_TEAM_MEMBERS = 64;
 
   private static final int MAX_LIST_MEMBERS = 4000;
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Channels channels;
-  private final Groups groups;
-  private final Outbox outbox;
-  private final MessageComposer composer;
-  private final ContactManager contacts;
-  private final PairHandshakes pairs;
-  private final TeamRosters rosters;
-  private final TeamContacts teamContacts;
-  private final TeamSync teams;
-  private final ListOwner listOwner;
-  private final ListSubscriber subscriber;
-  private final GroupNotices notices;
-  private final GroupSender sender;
-  private final MessageRouter router;
-  private int scannedKeyVersion;
-  private long scanSeconds;
-  private int scanIntervalSeconds;
-
-  public GroupManager(
-      ChannelStore store,
-      NodeClock clock,
-      RandomSource random,
-      Channels channels,
-      Groups groups,
-      Outbox outbox,
-      MessageComposer composer,
-      ContactManager contacts,
-      PairHandshakes pairs,
-      TeamRosters rosters,
-      TeamContacts teamContacts,
-      TeamSync teams,
-      ListOwner listOwner,
-      ListSubscriber subscriber,
-      GroupNotices notices,
-      GroupSender sender,
-      MessageRouter router) {
-    this.store = store;
-    this.clock = clock;
-    this.random = random;
-    this.channels = channels;
-    this.groups = groups;
-    this.outbox = outbox;
-    this.composer = composer;
-    this.contacts = contacts;
-    this.pairs = pairs;
-    this.rosters = rosters;
-    this.teamContacts = teamContacts;
-    this.teams = teams;
-    this.listOwner = listOwner;
-    this.subscriber = subscriber;
-    this.notices = notices;
-    this.sender = sender;
-    this.router = router;
-  }
 
   long create(String name, List<String> memberNames, boolean announceOnly) {
     Channel channel = channels.create(name);
@@ -242,9 +201,7 @@ public final class GroupManager {
   /** Stages what follows from new entries, keys and contacts. Cheap if there are none. */
   public void runDueTasks() {
     long nowSeconds = clock.getNowSeconds();
-    if (!groups.takeScanRequest()
-        && scannedKeyVersion == channels.keyVersion
-        && Math.abs(nowSeconds - scanSeconds) < scanIntervalSeconds) {
+    if (!groups.takeDueScan(channels.keyVersion, nowSeconds)) {
       return;
     }
     router.releaseHeld();
@@ -260,10 +217,9 @@ public final class GroupManager {
       }
     }
     pairs.scanContacts();
-    scannedKeyVersion = channels.keyVersion;
-    scanSeconds = nowSeconds;
-    scanIntervalSeconds =
-        done && !notices.takeBacklog() ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
+    done &= !notices.takeBacklog();
+    groups.finishScan(
+        channels.keyVersion, nowSeconds, done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS);
   }
 
   private void scanGroup(Channel channel, @Nullable DeviceIndex devices) {

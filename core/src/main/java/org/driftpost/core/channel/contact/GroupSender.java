@@ -28,43 +28,18 @@ import org.jspecify.annotations.Nullable;
  * Stores messages to groups, and gives each recipient that needs one a copy on its own channel,
  * where it is sent, acknowledged and refused like a direct message. Every method only stages.
  */
-public final class GroupSender {
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Identity identity;
-  private final Channels channels;
-  private final Inbox inbox;
-  private final Outbox outbox;
-  private final Transmitter transmitter;
-  private final Resender resender;
-  private final ListSender lists;
-  private final GroupNotices notices;
-
-  public GroupSender(
-      ChannelStore store,
-      NodeClock clock,
-      RandomSource random,
-      Identity identity,
-      Channels channels,
-      Inbox inbox,
-      Outbox outbox,
-      Transmitter transmitter,
-      Resender resender,
-      ListSender lists,
-      GroupNotices notices) {
-    this.store = store;
-    this.clock = clock;
-    this.random = random;
-    this.identity = identity;
-    this.channels = channels;
-    this.inbox = inbox;
-    this.outbox = outbox;
-    this.transmitter = transmitter;
-    this.resender = resender;
-    this.lists = lists;
-    this.notices = notices;
-  }
+public record GroupSender(
+    ChannelStore store,
+    NodeClock clock,
+    RandomSource random,
+    Identity identity,
+    Channels channels,
+    Inbox inbox,
+    Outbox outbox,
+    Transmitter transmitter,
+    Resender resender,
+    ListSender lists,
+    GroupNotices notices) {
 
   /** Returns a message for the group's present members, or refuses if it cannot be written to. */
   OutboxEntry createMessage(Channel channel, int ttlSeconds) {

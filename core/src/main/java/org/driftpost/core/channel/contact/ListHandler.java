@@ -11,14 +11,7 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Ed25519;
 
 /** Delivers the messages of an announcement list that its owner has signed. */
-public final class ListHandler implements PacketHandler {
-  private final Channels channels;
-  private final MessageHandler messages;
-
-  public ListHandler(Channels channels, MessageHandler messages) {
-    this.channels = channels;
-    this.messages = messages;
-  }
+public record ListHandler(Channels channels, MessageHandler messages) implements PacketHandler {
 
   /** Any member can seal a packet on the chain, so an unsigned one must not retire its address. */
   @Override

@@ -24,25 +24,8 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The members and the key of a list that this node created. The caller saves the group. */
-public final class ListOwner {
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final GroupNotices notices;
-
-  public ListOwner(
-      NodeClock clock,
-      RandomSource random,
-      Channels channels,
-      Outbox outbox,
-      GroupNotices notices) {
-    this.clock = clock;
-    this.random = random;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.notices = notices;
-  }
+public record ListOwner(
+    NodeClock clock, RandomSource random, Channels channels, Outbox outbox, GroupNotices notices) {
 
   /** Identifies the device of a contact; 0 if it must not be given a key now. */
   static int computeDeviceHash(@Nullable Channel contact) {

@@ -30,34 +30,16 @@ import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
 
 /** Seals a list's message once for each zone with members. Every method only stages. */
-public final class ListSender {
+public record ListSender(
+    ChannelStore store,
+    NodeClock clock,
+    ZoneResolver zones,
+    Channels channels,
+    Outbox outbox,
+    Transmitter transmitter,
+    ListOwner owner) {
   /** In place of a session ID, which is 0 while an entry needs envelopes. */
   static final long SEALED = 1;
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final ZoneResolver zones;
-  private final Channels channels;
-  private final Outbox outbox;
-  private final Transmitter transmitter;
-  private final ListOwner owner;
-
-  public ListSender(
-      ChannelStore store,
-      NodeClock clock,
-      ZoneResolver zones,
-      Channels channels,
-      Outbox outbox,
-      Transmitter transmitter,
-      ListOwner owner) {
-    this.store = store;
-    this.clock = clock;
-    this.zones = zones;
-    this.channels = channels;
-    this.outbox = outbox;
-    this.transmitter = transmitter;
-    this.owner = owner;
-  }
 
   /** Returns the ID of a message, which its recipients derive from the signed content. */
   static long computeMessageId(OutboxEntry entry, byte[] text) {

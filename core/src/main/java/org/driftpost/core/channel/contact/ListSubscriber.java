@@ -20,28 +20,14 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** This node's membership of other nodes' lists. The caller saves the group. */
-public final class ListSubscriber {
+public record ListSubscriber(
+    NodeClock clock,
+    Identity identity,
+    Channels channels,
+    Referrals referrals,
+    GroupNotices notices) {
   /** What one status notice holds. */
   private static final int MAX_ENDED_TERMS = 26;
-
-  private final NodeClock clock;
-  private final Identity identity;
-  private final Channels channels;
-  private final Referrals referrals;
-  private final GroupNotices notices;
-
-  public ListSubscriber(
-      NodeClock clock,
-      Identity identity,
-      Channels channels,
-      Referrals referrals,
-      GroupNotices notices) {
-    this.clock = clock;
-    this.identity = identity;
-    this.channels = channels;
-    this.referrals = referrals;
-    this.notices = notices;
-  }
 
   /** Tells an owner that has restored a backup what it may have forgotten. */
   void markDueItems(Group list) {

@@ -26,49 +26,22 @@ import org.jspecify.annotations.Nullable;
  * Passes each message and notice on a contact's channel to its conversation or its handler. One for
  * a group is shown in that group or nowhere, and is acknowledged only once it has had its effect.
  */
-public final class MessageRouter implements PacketHandler {
+public record MessageRouter(
+    ChannelStore store,
+    Counters counters,
+    Channels channels,
+    Groups groups,
+    Inbox inbox,
+    MessageHandler messages,
+    HeldPackets held,
+    Referrals referrals,
+    TeamSync teams,
+    ListOwner listOwner,
+    ListSubscriber subscriber,
+    GroupNotices notices)
+    implements PacketHandler {
   /** A pending contact or group. */
   private static final int MAX_ADDED_BYTES = 2048;
-
-  private final ChannelStore store;
-  private final Counters counters;
-  private final Channels channels;
-  private final Groups groups;
-  private final Inbox inbox;
-  private final MessageHandler messages;
-  private final HeldPackets held;
-  private final Referrals referrals;
-  private final TeamSync teams;
-  private final ListOwner listOwner;
-  private final ListSubscriber subscriber;
-  private final GroupNotices notices;
-
-  public MessageRouter(
-      ChannelStore store,
-      Counters counters,
-      Channels channels,
-      Groups groups,
-      Inbox inbox,
-      MessageHandler messages,
-      HeldPackets held,
-      Referrals referrals,
-      TeamSync teams,
-      ListOwner listOwner,
-      ListSubscriber subscriber,
-      GroupNotices notices) {
-    this.store = store;
-    this.counters = counters;
-    this.channels = channels;
-    this.groups = groups;
-    this.inbox = inbox;
-    this.messages = messages;
-    this.held = held;
-    this.referrals = referrals;
-    this.teams = teams;
-    this.listOwner = listOwner;
-    this.subscriber = subscriber;
-    this.notices = notices;
-  }
 
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {

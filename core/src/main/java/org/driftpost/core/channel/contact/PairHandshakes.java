@@ -31,37 +31,18 @@ import org.driftpost.core.time.NodeClock;
  * the channel starts a first handshake, and each contact listens for one, so it does not matter
  * which of them has removed the other, restored an older backup, or joined a team first.
  */
-public final class PairHandshakes implements PacketHandler {
+public record PairHandshakes(
+    ChannelStore store,
+    NodeClock clock,
+    Identity identity,
+    ZoneResolver zones,
+    Channels channels,
+    Handshaker handshaker,
+    HandshakeHandler handshakes,
+    ContactDevices devices)
+    implements PacketHandler {
   /** A handshake that is unanswered this long may use a root key that the contact has dropped. */
   private static final int PROBE_DELAY_SECONDS = 2 * Durations.HOUR_SECONDS;
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Identity identity;
-  private final ZoneResolver zones;
-  private final Channels channels;
-  private final Handshaker handshaker;
-  private final HandshakeHandler handshakes;
-  private final ContactDevices devices;
-
-  public PairHandshakes(
-      ChannelStore store,
-      NodeClock clock,
-      Identity identity,
-      ZoneResolver zones,
-      Channels channels,
-      Handshaker handshaker,
-      HandshakeHandler handshakes,
-      ContactDevices devices) {
-    this.store = store;
-    this.clock = clock;
-    this.identity = identity;
-    this.zones = zones;
-    this.channels = channels;
-    this.handshaker = handshaker;
-    this.handshakes = handshakes;
-    this.devices = devices;
-  }
 
   /** Returns what stands for an invitation of the device with {@code staticKey}. */
   Invitation createInvitation(byte[] staticKey, int zone) {

@@ -24,31 +24,15 @@ import org.jspecify.annotations.Nullable;
  * Stages what a notice says about other contacts as a {@link Referral}. It adds no channel and
  * changes no key before the owner confirms it.
  */
-public final class Referrals {
+public record Referrals(
+    Identity identity,
+    Channels channels,
+    Groups groups,
+    Outbox outbox,
+    ContactDevices devices,
+    PairHandshakes pairs) {
   /** The most contacts that one contact can add to this node. */
   private static final int MAX_PER_INTRODUCER = 1000;
-
-  private final Identity identity;
-  private final Channels channels;
-  private final Groups groups;
-  private final Outbox outbox;
-  private final ContactDevices devices;
-  private final PairHandshakes pairs;
-
-  public Referrals(
-      Identity identity,
-      Channels channels,
-      Groups groups,
-      Outbox outbox,
-      ContactDevices devices,
-      PairHandshakes pairs) {
-    this.identity = identity;
-    this.channels = channels;
-    this.groups = groups;
-    this.outbox = outbox;
-    this.devices = devices;
-    this.pairs = pairs;
-  }
 
   /** Returns false if the notice is invalid. */
   boolean applyNotice(Channel sender, byte[] body) {

@@ -13,28 +13,13 @@ import org.driftpost.core.channel.wire.RosterEntry;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each member of a team a contact, and connects those of an accepted team. */
-public final class TeamContacts {
-  private final ChannelStore store;
-  private final Channels channels;
-  private final Referrals referrals;
-  private final ContactDevices devices;
-  private final PairHandshakes pairs;
-  private final ContactManager contacts;
-
-  public TeamContacts(
-      ChannelStore store,
-      Channels channels,
-      Referrals referrals,
-      ContactDevices devices,
-      PairHandshakes pairs,
-      ContactManager contacts) {
-    this.store = store;
-    this.channels = channels;
-    this.referrals = referrals;
-    this.devices = devices;
-    this.pairs = pairs;
-    this.contacts = contacts;
-  }
+public record TeamContacts(
+    ChannelStore store,
+    Channels channels,
+    Referrals referrals,
+    ContactDevices devices,
+    PairHandshakes pairs,
+    ContactManager contacts) {
 
   /** Stages the changes, and refuses if there is no space or home zone. */
   void updateContacts(Channel channel, DeviceIndex index) {

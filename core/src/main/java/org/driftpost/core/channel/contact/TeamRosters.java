@@ -26,26 +26,12 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and merges the entries of teams. The caller saves the group. */
-public final class TeamRosters {
-
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Identity identity;
-  private final ZoneResolver zones;
-  private final Channels channels;
-
-  public TeamRosters(
-      NodeClock clock,
-      RandomSource random,
-      Identity identity,
-      ZoneResolver zones,
-      Channels channels) {
-    this.clock = clock;
-    this.random = random;
-    this.identity = identity;
-    this.zones = zones;
-    this.channels = channels;
-  }
+public record TeamRosters(
+    NodeClock clock,
+    RandomSource random,
+    Identity identity,
+    ZoneResolver zones,
+    Channels channels) {
 
   Group createTeam() {
     int tag = random.nextInt(Integer.MAX_VALUE);

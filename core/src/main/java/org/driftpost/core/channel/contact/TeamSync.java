@@ -25,7 +25,14 @@ import org.jspecify.annotations.Nullable;
  * The notices that bring the rosters of a team's members to the same state. The creator sends each
  * change, and a digest that differs starts an exchange of inventories, which repairs any loss.
  */
-public final class TeamSync {
+public record TeamSync(
+    NodeClock clock,
+    RandomSource random,
+    Identity identity,
+    Channels channels,
+    Referrals referrals,
+    TeamRosters rosters,
+    GroupNotices notices) {
   /** An inventory is a Bloom filter of the entries' hashes, with a salt against repeated misses. */
   private static final int FILTER_BYTES_PER_ENTRY = 4;
 
@@ -34,31 +41,6 @@ public final class TeamSync {
 
   /** While the creator's entries are in transit, every member would otherwise send them too. */
   private static final int INCOMPLETE_PULL_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
-
-  private final NodeClock clock;
-  private final RandomSource random;
-  private final Identity identity;
-  private final Channels channels;
-  private final Referrals referrals;
-  private final TeamRosters rosters;
-  private final GroupNotices notices;
-
-  public TeamSync(
-      NodeClock clock,
-      RandomSource random,
-      Identity identity,
-      Channels channels,
-      Referrals referrals,
-      TeamRosters rosters,
-      GroupNotices notices) {
-    this.clock = clock;
-    this.random = random;
-    this.identity = identity;
-    this.channels = channels;
-    this.referrals = referrals;
-    this.rosters = rosters;
-    this.notices = notices;
-  }
 
   /** Marks what a restore of this node, or of a member, has made due. */
   void markDueItems(Group team) {

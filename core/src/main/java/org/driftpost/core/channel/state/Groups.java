@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public final class Groups {
   private final List<Channel> all;
   private boolean scanRequested = true;
+  private int scannedKeyVersion;
+  private long scanSeconds;
+  private int scanIntervalSeconds;
 
   public Groups(ChannelStore store, Channels channels) {
     all = Group.loadAll(store, channels);
@@ -54,10 +57,16 @@ public final class Groups {
     scanRequested = true;
   }
 
-  /** Returns whether a scan was requested since the last call. */
-  public boolean takeScanRequest() {
-    boolean requested = scanRequested;
+  /** Returns whether a request, a new key or the time makes a scan due. */
+  public boolean takeDueScan(int keyVersion, long nowSeconds) {
+    boolean requested = scanRequested || keyVersion != scannedKeyVersion;
     scanRequested = false;
-    return requested;
+    return requested || Math.abs(nowSeconds - scanSeconds) >= scanIntervalSeconds;
+  }
+
+  public void finishScan(int keyVersion, long nowSeconds, int intervalSeconds) {
+    scannedKeyVersion = keyVersion;
+    scanSeconds = nowSeconds;
+    scanIntervalSeconds = intervalSeconds;
   }
 }
