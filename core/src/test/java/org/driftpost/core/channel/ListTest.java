@@ -294,6 +294,26 @@ class ListTest extends GroupFixture {
     assertThat(listMemberNames(alice)).containsExactly("ben");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ben", "group"})
+  void resendOfACancelledMessageIsShownOnceIfARestoreUndoesBoth(String conversation) {
+    createGroup(true, "ben");
+    long id = alice.send(conversation, "text");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().cancelMessage(id);
+    for (int count = 0; count < 20; count++) {
+      alice.getMessenger().cancelMessage(alice.send(conversation, "other"));
+    }
+    exchangeAll(2);
+    alice.getMessenger().resendMessage(id);
+    exchangeAll(2);
+    assertThat(describeInbox(ben)).hasSize(1);
+
+    restore(alice, backup);
+    exchangeAll(6);
+    assertThat(describeInbox(ben)).singleElement().asString().endsWith(": text");
+  }
+
   /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
   private void acknowledgeNotices(Set<Long> recipientIds) {
     for (Channel contact : alice.endpoint.channels.getAll()) {

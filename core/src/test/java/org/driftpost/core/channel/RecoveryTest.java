@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
@@ -271,5 +273,30 @@ class RecoveryTest extends EndpointPairFixture {
 
     assertThat(bob.receiveTexts()).hasSize(1);
     assertThat(alice.receiveTexts()).containsExactly("short");
+  }
+
+  @Test
+  void repeatOfAnAnswerAvoidsTheAddressesOfRequests() {
+    MemoryStorage backup = alice.storage.copy();
+    Set<Long> occupied = new HashSet<>();
+    while (occupied.size() < SendChain.RECOVERY_INDEX_COUNT) {
+      clock.advanceSeconds(1);
+      alice.restore(backup);
+      alice.takeEnvelopes().forEach(envelope -> occupied.add(Envelope.getAddress(envelope, 0)));
+    }
+    bob.restore(bob.storage);
+    clock.advanceSeconds(1);
+    alice.restore(backup);
+    alice.fetch(bob.takeEnvelopes());
+    List<byte[]> answers = alice.takeEnvelopes();
+    for (int repeat = 0; repeat < 2; repeat++) {
+      alice.endpoint.resealPending();
+      answers.addAll(alice.takeEnvelopes());
+    }
+    answers.removeIf(envelope -> occupied.contains(Envelope.getAddress(envelope, 0)));
+
+    bob.fetch(answers);
+
+    assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.state.Recovery;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
@@ -167,8 +168,10 @@ final class AddressRanking {
               ? 1.0 / SendChain.RECOVERY_INDEX_COUNT
               : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
       addReusableCursor(window, 0, SendChain.RECOVERY_INDEX_COUNT, weight * probability);
+      Recovery recovery = session.recovery;
       // A serial is a time. Resets that used up the contact's addresses caused one of this node's.
-      int resetEpoch = Epochs.getEpoch(session.recovery.ownId.serial());
+      int resetEpoch =
+          Epochs.getEpoch(Math.max(recovery.ownId.serial(), recovery.peerRestoreNoticeSeconds));
       if (!isPair && (awaitsAnswer || Math.abs(window.getEpoch() - resetEpoch) <= 1)) {
         addReusableCursor(
             window,

@@ -67,6 +67,9 @@ public record GroupSender(
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
     if (original.getState(clock.getWallSeconds()) == SentMessage.State.CANCELLED
         && !original.repeat) {
+      // A restore can undo the cancellation, and the position then detects the duplicate.
+      entry.getProgress().orderKey = original.getProgress().orderKey;
+      entry.repeatMessage(original);
       return entry;
     }
     GroupProgress previous = original.getProgress();

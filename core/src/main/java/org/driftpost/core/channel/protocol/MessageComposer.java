@@ -75,7 +75,6 @@ public record MessageComposer(
     if (repeated != null) {
       return repeated.messageId;
     }
-    SentMessage.State state = original.getState(clock.getWallSeconds());
     Channel channel = original.channel;
     checkWritable(channel);
     byte[] text = original.readText(store);
@@ -83,8 +82,7 @@ public record MessageComposer(
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setIdempotencyHash(Outbox.hashKey(getResendKey(original)));
     entry.setUrgent(original.urgent);
-    if ((state == SentMessage.State.CANCELLED && !original.repeat)
-        || channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
+    if (channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
       channel.sendOrder.assignNext(entry);
     } else {
       entry.repeatMessage(original);

@@ -29,6 +29,7 @@ import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.time.NodeClock;
+import org.jspecify.annotations.Nullable;
 
 /** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
 public record Transmitter(
@@ -58,7 +59,7 @@ public record Transmitter(
     entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
     int sequence = channel.sendOrder.getWireSequence(entry.stream, entry.sequence);
     entry.setMessageId(
-        channel.session.rootKey == null || entry.sequence == 0
+        channel.session.rootKey == null || entry.hasAnyFlag(OutboxEntry.NOTICE)
             ? random.nextLong()
             : HandshakeKeys.deriveMessageId(
                 channel.session, true, entry.stream, sequence, entry.createdSeconds));
@@ -130,7 +131,7 @@ public record Transmitter(
   /** Wraps a Noise message or a reset at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
     return sendHandshakePackets(
-        channel, handshake.chain, zones.getDestinations(channel), handshake.message);
+        channel, handshake.chain, zones.getDestinations(channel), handshake.message, handshake);
   }
 
   /** Sends a list's signed packet to one zone, and returns its address. */
@@ -148,25 +149,44 @@ public record Transmitter(
   /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
   public void sendToSender(Channel channel, SendChain chain, int senderZones, byte[] body) {
     if (Zones.getHome(senderZones) != Zones.NONE) {
-      sendHandshakePackets(channel, chain, new int[] {Zones.getHome(senderZones)}, body);
+      sendHandshakePackets(channel, chain, new int[] {Zones.getHome(senderZones)}, body, null);
     }
   }
 
   private boolean sendHandshakePackets(
-      Channel channel, SendChain chain, int[] destinations, byte[] body) {
+      Channel channel,
+      SendChain chain,
+      int[] destinations,
+      byte[] body,
+      @Nullable PendingHandshake pending) {
     if (!canSend(chain, destinations)) {
       return false;
     }
+    boolean isRecovery = chain.equals(channel.session.recoverySendChain);
+    boolean isAnswer = isRecovery && body[0] != Reset.Type.REQUEST.ordinal();
+    // A node can lose the counts of a recovery or a pair chain.
+    boolean drawsIndex = isRecovery || (pending != null && !chain.keys.isRatcheted());
     for (int zone : destinations) {
-      byte[] envelope =
-          seal(channel, chain, packets.createHandshake(channel, body), zone, false).envelope();
-      // A recovery address may still hold an earlier reset.
-      carrier.removeOwnEnvelope(Envelope.getAddress(envelope, 0));
-      carrier.addOwnEnvelope(envelope, Priority.ORDINARY);
-      for (PendingHandshake handshake : channel.session.handshakes) {
-        if (channel.session.drawsIndexes(chain) && Arrays.equals(handshake.message, body)) {
-          unsentResets.addEnvelope(Envelope.getAddress(envelope, 0), channel.session, handshake);
-        }
+      if (!drawsIndex) {
+        Sealed sealed = seal(channel, chain, packets.createHandshake(channel, body), zone, false);
+        carrier.removeOwnEnvelope(Envelope.getAddress(sealed.envelope(), 0));
+        carrier.addOwnEnvelope(sealed.envelope(), Priority.ORDINARY);
+        continue;
+      }
+      int space =
+          isAnswer ? getSpace(chain, zone) : chain.selectRecoverySpace(getSpace(chain, zone));
+      int index =
+          isAnswer && chain.isExhausted(space)
+              ? SendChain.drawAnswerIndex(random)
+              : chain.drawRecoveryIndex(space, random);
+      long address = sendHandshakeAt(channel, chain, body, zone, space, index);
+      if (pending != null) {
+        unsentResets.addEnvelope(address, channel.session, pending);
+      }
+      if (pending != null && isAnswer && pending.sendCount > 0) {
+        // The envelopes of a lost disk may occupy all of today's addresses.
+        int nextSpace = AddressSpace.addEpochs(space, 1);
+        sendHandshakeAt(channel, chain, body, zone, nextSpace, SendChain.drawAnswerIndex(random));
       }
     }
     return true;
@@ -203,22 +223,29 @@ public record Transmitter(
 
   private Sealed seal(
       Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
-    boolean isRecovery = chain.equals(channel.session.recoverySendChain);
     int space = getSpace(chain, zone);
-    int index;
-    if (isRecovery && packet.body[0] != Reset.Type.REQUEST.ordinal() && chain.isExhausted(space)) {
-      index = SendChain.RECOVERY_INDEX_COUNT + random.nextInt(SendChain.ANSWER_INDEX_COUNT);
-    } else if (channel.session.drawsIndexes(chain)) {
-      space = chain.selectRecoverySpace(space);
-      index = chain.drawRecoveryIndex(space, random);
-    } else {
-      index = chain.getCount(space);
-      chain.setCount(space, index + 1);
-      int previousSpace = AddressSpace.addEpochs(space, -1);
-      packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
-    }
+    int index = chain.getCount(space);
+    chain.setCount(space, index + 1);
+    int previousSpace = AddressSpace.addEpochs(space, -1);
+    packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
     int sizeClass =
         withOptions ? addOptions(channel, packet) : selectSizeClass(packet.getEncodedBytes());
+    return sealAt(chain, packet, zone, sizeClass, space, index);
+  }
+
+  /** Sends a handshake to one address, in place of an earlier reset there, and returns it. */
+  private long sendHandshakeAt(
+      Channel channel, SendChain chain, byte[] body, int zone, int space, int index) {
+    Packet packet = packets.createHandshake(channel, body);
+    int sizeClass = selectSizeClass(packet.getEncodedBytes());
+    byte[] envelope = sealAt(chain, packet, zone, sizeClass, space, index).envelope();
+    carrier.removeOwnEnvelope(Envelope.getAddress(envelope, 0));
+    carrier.addOwnEnvelope(envelope, Priority.ORDINARY);
+    return Envelope.getAddress(envelope, 0);
+  }
+
+  private Sealed sealAt(
+      SendChain chain, Packet packet, int zone, int sizeClass, int space, int index) {
     byte[] epochKey = chain.keys.deriveEpochKey(AddressSpace.getEpoch(space));
     long secret = computeSecret(epochKey, space, index);
     Transmission.Address address = new Transmission.Address(space, secret);

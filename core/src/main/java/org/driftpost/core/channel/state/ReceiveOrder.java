@@ -2,6 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -90,12 +91,13 @@ public final class ReceiveOrder {
 
   public void markCancelled(long stream, int sequence) {
     if (sequence != 0 && !hasArrived(stream, sequence)) {
+      long key = getOrderKey(stream, sequence);
       cancelledKeys =
-          LongStream.concat(
-                  LongStream.of(getOrderKey(stream, sequence)), LongStream.of(cancelledKeys))
-              .distinct()
-              .limit(MAX_CANCELLED_COUNT)
-              .toArray();
+          LongStream.concat(LongStream.of(cancelledKeys), LongStream.of(key)).distinct().toArray();
+      if (cancelledKeys.length > MAX_CANCELLED_COUNT) {
+        firstCompleteKey = Math.max(firstCompleteKey, cancelledKeys[0] + 1);
+        cancelledKeys = Arrays.copyOfRange(cancelledKeys, 1, cancelledKeys.length);
+      }
     }
     markArrived(stream, sequence);
   }

@@ -87,6 +87,10 @@ public final class SendChain {
     return index;
   }
 
+  public static int drawAnswerIndex(RandomSource random) {
+    return RECOVERY_INDEX_COUNT + random.nextInt(ANSWER_INDEX_COUNT);
+  }
+
   public long getDirectAddress(int epoch) {
     if (epoch != directEpoch) {
       AddressPrf prf = KeyChain.createAddressPrf(keys.deriveEpochKey(epoch));

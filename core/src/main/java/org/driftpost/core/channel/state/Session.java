@@ -272,13 +272,6 @@ public final class Session {
     return null;
   }
 
-  /** Returns whether {@code chain} is a recovery or pair chain, whose count a node can lose. */
-  public boolean drawsIndexes(SendChain chain) {
-    return chain.equals(recoverySendChain)
-        || (!chain.keys.isRatcheted()
-            && handshakes.stream().anyMatch(handshake -> handshake.chain.equals(chain)));
-  }
-
   /**
    * Returns what a message states if no copy of it left before this node knew the contact's present
    * generation. Without a restore, that is the start of the session.
