@@ -19,8 +19,8 @@ import org.driftpost.replay.distributed.LocalWorkers;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LoadScaler;
 import org.driftpost.replay.engine.LocalReplay;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
-import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.report.ReportWriter;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;
@@ -159,10 +159,9 @@ public final class ReplayCommand implements Callable<Integer> {
         reportFields.put("privacy", measured.privacy());
         return measured.result();
       }
-      Coordinator.CoordinatorOptions options =
+      Coordinator coordinator =
           workers.prepareWorkers(localWorkers, resources, outputDirectory.resolve("workers"));
-      Coordinator.DistributedResult outcome =
-          Coordinator.run(scenario, settings, options, progress);
+      Coordinator.DistributedResult outcome = coordinator.run(scenario, settings, progress);
       reportFields.put("distribution", outcome.figures());
       return outcome.result();
     }

@@ -51,18 +51,18 @@ final class WorkerOptions {
   }
 
   /** Reads the list of workers, or starts them in {@code localWorkers} under {@code directory}. */
-  Coordinator.CoordinatorOptions prepareWorkers(
-      LocalWorkers localWorkers, ResourceOptions resources, Path directory) throws IOException {
+  Coordinator prepareWorkers(LocalWorkers localWorkers, ResourceOptions resources, Path directory)
+      throws IOException {
     int timeoutMillis = timeoutSeconds * 1000;
     if (workersFile != null) {
-      return new Coordinator.CoordinatorOptions(
+      return new Coordinator(
           WorkerAddress.readFile(workersFile), token.readToken(), timeoutMillis, !noCheckpoints);
     }
     List<List<String>> commands =
         IntStream.range(0, localWorkerCount)
             .mapToObj(index -> createCommand(resources, directory.resolve("worker-" + index)))
             .toList();
-    return new Coordinator.CoordinatorOptions(
+    return new Coordinator(
         localWorkers.start(commands), localWorkers.getToken(), timeoutMillis, !noCheckpoints);
   }
 

@@ -1,17 +1,25 @@
 package org.driftpost.replay.distributed;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import org.driftpost.replay.distributed.Messages.Status;
+import org.driftpost.replay.distributed.WorkerPool.PooledWorker;
 import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.ProgressListener;
 
 /** The coordinator's side of one try to run from a checkpoint to the end on a set of workers. */
@@ -35,53 +43,96 @@ final class Attempt implements AutoCloseable {
     }
   }
 
-  private final long runId;
-  private final List<WorkerPool.PooledWorker> members;
+  private final long startNanos = System.nanoTime();
+  private final Coordinator.Run run;
+  private final List<PooledWorker> members;
   private final ProgressListener progress;
   private final CompletableFuture<FailedException> firstFailure = new CompletableFuture<>();
-  private List<Messages.Status> statuses = List.of();
+  private List<Status> statuses = List.of();
+  private long moveCount;
 
-  Attempt(long runId, List<WorkerPool.PooledWorker> members, ProgressListener progress) {
-    this.runId = runId;
+  Attempt(Coordinator.Run run, List<PooledWorker> members, ProgressListener progress) {
+    this.run = run;
     this.members = members;
     this.progress = progress;
   }
 
   /** Runs the attempt, and returns the log of every node. */
-  List<NodeLog> run(IntFunction<Messages.Assignment> assignments, PeriodPlanner planner)
-      throws FailedException, InterruptedException {
-    // No events flow until every worker has started, so no turn reaches a worker too early.
-    callAll(
-        worker ->
-            call(worker, MessageType.START_ATTEMPT, Messages.encode(assignments.apply(worker))));
-    FutureTask<Void> feeding =
-        new FutureTask<>(
-            () -> {
-              planner.sendPeriods();
-              return null;
-            });
-    Thread feederThread = new Thread(feeding, "replay-feeder");
-    feederThread.setDaemon(true);
-    feederThread.start();
-    try {
-      waitUntilFinished(planner, feeding);
-    } finally {
-      feeding.cancel(true);
-      feederThread.join();
+  List<NodeLog> runToEnd(Coordinator coordinator) throws FailedException, InterruptedException {
+    List<Messages.Inventory> inventories = members.stream().map(PooledWorker::inventory).toList();
+    Checkpoint checkpoint = Checkpoint.findNewest(inventories, run.nodes().size());
+    String start = checkpoint.period() == 0 ? "the start" : "checkpoint " + checkpoint.period();
+    progress.onNotice("running on " + members.size() + " workers from " + start);
+    try (PeriodPlanner planner = new PeriodPlanner(run, members, checkpoint)) {
+      // No events flow until every worker has started, so no turn reaches a worker too early.
+      startWorkers(coordinator, planner.firstPlan, checkpoint);
+      FutureTask<Long> feeding = new FutureTask<>(planner::sendPeriods);
+      Thread feederThread = new Thread(feeding, "replay-feeder");
+      feederThread.setDaemon(true);
+      feederThread.start();
+      try {
+        waitUntilFinished(planner, feeding);
+        moveCount = getFeederResult(feeding);
+      } finally {
+        feeding.cancel(true);
+        feederThread.join();
+      }
     }
     List<NodeLog> logs = new ArrayList<>();
     callAll(worker -> fetchLogs(worker, new ArrayList<>())).forEach(logs::addAll);
     return logs;
   }
 
-  /** Returns the latest status of each worker. */
-  List<Messages.Status> getStatuses() {
-    return statuses;
+  private void startWorkers(Coordinator coordinator, int[] workerByNode, Checkpoint checkpoint)
+      throws FailedException, InterruptedException {
+    int[] relays = run.scenario().listNodes(run.scenario()::isRelay);
+    int[] holders = checkpoint.findHolders(workerByNode.length);
+    long attemptId = new SecureRandom().nextLong();
+    callAll(
+        worker -> {
+          List<NodeSpec> share =
+              run.nodes().stream().filter(node -> workerByNode[node.index()] == worker).toList();
+          Messages.Assignment assignment =
+              new Messages.Assignment(
+                  run.id(),
+                  attemptId,
+                  run.settings(),
+                  members.stream().map(PooledWorker::address).toList(),
+                  worker,
+                  relays,
+                  share,
+                  checkpoint.period(),
+                  share.stream().collect(toMap(NodeSpec::index, node -> holders[node.index()])),
+                  coordinator.checkpoints(),
+                  coordinator.timeoutMillis());
+          return call(worker, MessageType.START_ATTEMPT, Messages.encode(assignment));
+        });
+  }
+
+  /** Returns the statistics of {@code field} over the latest status of each worker. */
+  LongSummaryStatistics summarizeStatuses(ToLongFunction<Status> field) {
+    return statuses.stream().mapToLong(field).summaryStatistics();
+  }
+
+  /** Returns the {@code distribution} object of report.json. */
+  Map<String, Number> createFigures(int attemptCount) {
+    Map<String, Number> figures = new LinkedHashMap<>();
+    figures.put("workers", members.size());
+    figures.put("attempts", attemptCount);
+    figures.put("last_attempt_s", (System.nanoTime() - startNanos) / 1e9);
+    double remoteCount = (double) summarizeStatuses(Status::remoteSideCount).getSum();
+    long localCount = summarizeStatuses(Status::localSideCount).getSum();
+    figures.put("remote_encounter_share", remoteCount / Math.max(1, remoteCount + localCount));
+    figures.put("turn_batches", summarizeStatuses(Status::batchCount).getSum());
+    figures.put("node_moves", moveCount);
+    figures.put("mean_worker_busy_s", summarizeStatuses(Status::busyNanos).getAverage() / 1e9);
+    figures.put("busiest_worker_cpu_s", summarizeStatuses(Status::cpuNanos).getMax() / 1e9);
+    return figures;
   }
 
   /** Deletes the snapshots before {@code period}. A failure only leaves files behind. */
   CompletableFuture<?> pruneSnapshots(int period) {
-    byte[] range = Messages.encode(new Messages.SnapshotRange(runId, period));
+    byte[] range = Messages.encode(new Messages.SnapshotRange(run.id(), period));
     return CompletableFuture.allOf(
             members.stream()
                 .map(member -> member.connection().call(MessageType.PRUNE_SNAPSHOTS, range))
@@ -89,44 +140,43 @@ final class Attempt implements AutoCloseable {
         .handle((unused, failure) -> true);
   }
 
-  private void waitUntilFinished(PeriodPlanner planner, FutureTask<Void> feeding)
+  private void waitUntilFinished(PeriodPlanner planner, FutureTask<Long> feeding)
       throws FailedException, InterruptedException {
     int checkpointPeriod = 0;
     while (true) {
       statuses = callAll(this::fetchStatus);
       planner.recordStatuses(statuses);
-      progress.onProgress(
-          statuses.stream().mapToInt(Messages.Status::progressSeconds).min().orElse(0));
-      int period = statuses.stream().mapToInt(Messages.Status::checkpointPeriod).min().orElse(0);
+      progress.onProgress((int) summarizeStatuses(Status::progressSeconds).getMin());
+      int period = (int) summarizeStatuses(Status::checkpointPeriod).getMin();
       if (period > checkpointPeriod) {
         checkpointPeriod = period;
         progress.onNotice("checkpoint " + period + " is complete");
         pruneSnapshots(period);
       }
-      if (statuses.stream().allMatch(Messages.Status::finished)) {
+      if (statuses.stream().allMatch(Status::finished)) {
         return;
       }
-      waitForNextPoll(feeding);
+      if (feeding.isDone()) {
+        getFeederResult(feeding);
+      }
+      Thread.sleep(Math.max(MIN_POLL_MILLIS, (long) POLL_MILLIS_PER_WORKER * members.size()));
     }
   }
 
   /** Rethrows what the feeder threw, such as the error for a bad row of the scenario. */
-  private void waitForNextPoll(FutureTask<Void> feeding) throws InterruptedException {
+  private static long getFeederResult(FutureTask<Long> feeding) throws InterruptedException {
     try {
-      feeding.get(0, TimeUnit.MILLISECONDS);
-    } catch (TimeoutException expected) {
-      // The feeder is still reading.
+      return feeding.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
-    Thread.sleep(Math.max(MIN_POLL_MILLIS, (long) POLL_MILLIS_PER_WORKER * members.size()));
   }
 
-  private CompletableFuture<Messages.Status> fetchStatus(int worker) {
+  private CompletableFuture<Status> fetchStatus(int worker) {
     return call(worker, MessageType.GET_STATUS, Connection.EMPTY)
         .thenApply(
             payload -> {
-              Messages.Status status = Messages.decode(payload, Messages.Status.class);
+              Status status = Messages.decode(payload, Status.class);
               Messages.Failure failure = status.failure();
               if (failure != null) {
                 fail(worker, failure.message(), failure.peer());
@@ -140,7 +190,9 @@ final class Attempt implements AutoCloseable {
         .thenCompose(
             page -> {
               for (ByteBuf source = Unpooled.wrappedBuffer(page); source.isReadable(); ) {
-                logs.add(NodeLog.read(source));
+                NodeLog log = new NodeLog(source.readInt());
+                log.read(source);
+                logs.add(log);
               }
               return page.length == 0
                   ? CompletableFuture.completedFuture(logs)
@@ -159,14 +211,9 @@ final class Attempt implements AutoCloseable {
     for (int index = 0; index < members.size(); index++) {
       int worker = index;
       responses.add(
-          request
-              .apply(worker)
-              .whenComplete(
-                  (response, failure) -> {
-                    if (failure != null) {
-                      fail(worker, "failed: " + RpcTransport.describeFailure(failure), -1);
-                    }
-                  }));
+          RpcTransport.observeFailure(
+              request.apply(worker),
+              failure -> fail(worker, "failed: " + RpcTransport.describeFailure(failure), -1)));
     }
     CompletableFuture<?> all =
         CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new));

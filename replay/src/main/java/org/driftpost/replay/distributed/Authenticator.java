@@ -1,6 +1,7 @@
 package org.driftpost.replay.distributed;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -54,7 +55,7 @@ final class Authenticator extends ByteToMessageDecoder {
     if (outcome.isDone()) {
       input.skipBytes(input.readableBytes());
     } else if (hello == null && input.readableBytes() >= HELLO_BYTES) {
-      hello = read(input, HELLO_BYTES);
+      hello = ByteBufUtil.getBytes(input.readSlice(HELLO_BYTES));
       peerHello = hello;
       if (ByteBuffer.wrap(hello).getInt() != PROTOCOL_VERSION) {
         reject("it is not a replay worker of protocol version " + PROTOCOL_VERSION);
@@ -63,7 +64,8 @@ final class Authenticator extends ByteToMessageDecoder {
       }
     } else if (hello != null && input.readableBytes() >= PROOF_BYTES) {
       if (!MessageDigest.isEqual(
-          read(input, PROOF_BYTES), computeProof(!client, hello, ownHello))) {
+          ByteBufUtil.getBytes(input.readSlice(PROOF_BYTES)),
+          computeProof(!client, hello, ownHello))) {
         reject("it holds another token");
         return;
       }
@@ -92,12 +94,6 @@ final class Authenticator extends ByteToMessageDecoder {
     mac.update((byte) (ofClient ? 1 : 0));
     mac.update(proverHello);
     return mac.doFinal(verifierHello);
-  }
-
-  private static byte[] read(ByteBuf input, int length) {
-    byte[] bytes = new byte[length];
-    input.readBytes(bytes);
-    return bytes;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.

@@ -4,9 +4,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.URISyntaxException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.CodeSource;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -14,6 +15,8 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipFile;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Sha256;
+import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.replay.scenario.Scenario;
 
 /** Identifies builds and runs, so that a snapshot is never resumed by another one. */
 final class Checksums {
@@ -21,13 +24,8 @@ final class Checksums {
 
   /** Returns a checksum of the classes in the running jar, or 0 if they are not in a jar. */
   static long computeBuildChecksum() throws IOException {
-    Path location;
-    try {
-      location =
-          Path.of(Checksums.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    } catch (URISyntaxException e) {
-      throw new IOException("cannot locate the running jar", e);
-    }
+    CodeSource source = Checksums.class.getProtectionDomain().getCodeSource();
+    Path location = Path.of(URI.create(source.getLocation().toString()));
     if (!Files.isRegularFile(location)) {
       return 0;
     }
@@ -40,13 +38,12 @@ final class Checksums {
   }
 
   /** Returns an ID of everything that determines a replay's result. */
-  static long computeRunId(long buildChecksum, byte[] parameters, Path scenarioDirectory)
-      throws IOException {
+  static long computeRunId(Scenario scenario, RunSettings settings) throws IOException {
     ByteArrayOutputStream inputs = new ByteArrayOutputStream();
-    inputs.write(parameters);
-    inputs.write(Pack.longToBigEndian(buildChecksum));
+    inputs.write(Messages.encode(List.of(settings, scenario.getWifiUse())));
+    inputs.write(Pack.longToBigEndian(computeBuildChecksum()));
     List<Path> files;
-    try (Stream<Path> paths = Files.list(scenarioDirectory)) {
+    try (Stream<Path> paths = Files.list(scenario.getDirectory())) {
       files = paths.filter(path -> path.toString().endsWith(".csv")).sorted().toList();
     }
     for (Path file : files) {

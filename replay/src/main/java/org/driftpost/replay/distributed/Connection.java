@@ -1,5 +1,7 @@
 package org.driftpost.replay.distributed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,9 +10,11 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -35,12 +39,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         throws IOException;
   }
 
+  /** Completes with the reason once the connection is closed. */
+  final CompletableFuture<IOException> closeCause = new CompletableFuture<>();
+
   private final Channel channel;
   private final RpcHandler handler;
   private final Executor blockingExecutor;
   private final AtomicInteger lastRequestId = new AtomicInteger();
   private final Map<Integer, CompletableFuture<byte[]>> pendingCalls = new ConcurrentHashMap<>();
-  private final CompletableFuture<IOException> closeCause = new CompletableFuture<>();
 
   Connection(Channel channel, RpcHandler handler, Executor blockingExecutor) {
     this.channel = channel;
@@ -61,14 +67,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return response;
   }
 
+  /** Pings the peer until the connection closes, and returns this connection. */
+  Connection startPings(int delayMillis) {
+    Runnable ping = () -> call(MessageType.PING, EMPTY);
+    Future<?> pings =
+        channel.eventLoop().scheduleWithFixedDelay(ping, delayMillis, delayMillis, MILLISECONDS);
+    closeCause.thenRun(() -> pings.cancel(false));
+    return this;
+  }
+
   /** Sends a message that has no response. */
   void send(MessageType type, byte[] payload) {
     write(type, 0, payload);
-  }
-
-  /** Returns a future that completes with the reason once the connection is closed. */
-  CompletableFuture<IOException> getCloseCause() {
-    return closeCause;
   }
 
   void close() {
@@ -106,11 +116,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private CompletableFuture<byte[]> takePendingCall(int requestId) {
-    CompletableFuture<byte[]> call = pendingCalls.remove(requestId);
-    if (call == null) {
-      throw new IllegalStateException("response to unknown request " + requestId);
-    }
-    return call;
+    return Objects.requireNonNull(
+        pendingCalls.remove(requestId), () -> "response to unknown request " + requestId);
   }
 
   private void serve(MessageType type, int requestId, byte[] payload) {

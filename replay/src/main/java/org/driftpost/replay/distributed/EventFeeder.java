@@ -5,10 +5,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.driftpost.replay.engine.Event;
-import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.engine.ScenarioEvents;
 import org.driftpost.replay.scenario.Scenario;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the trace once and sends each worker the events of its nodes, in batches. Workers buffer
@@ -22,13 +20,12 @@ final class EventFeeder implements AutoCloseable {
   private final ScenarioEvents events;
   private final List<Connection> connections;
   private final List<ByteBuf> batches;
-  private @Nullable Event nextEvent;
 
-  EventFeeder(Scenario scenario, RunSettings settings, List<Connection> connections) {
-    this.scenario = scenario;
+  EventFeeder(Coordinator.Run run, List<Connection> connections) {
+    scenario = run.scenario();
     this.connections = connections;
     batches = connections.stream().map(connection -> Unpooled.buffer()).toList();
-    events = new ScenarioEvents(scenario, settings);
+    events = new ScenarioEvents(scenario, run.settings());
   }
 
   /**
@@ -39,8 +36,7 @@ final class EventFeeder implements AutoCloseable {
       throws InterruptedException {
 
     long cost = 0;
-    Event event = nextEvent != null ? nextEvent : events.read();
-    for (; event != null && event.timeSeconds() < endSeconds; event = events.read()) {
+    for (Event event; (event = events.readBefore(endSeconds)) != null; ) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
@@ -48,7 +44,6 @@ final class EventFeeder implements AutoCloseable {
         cost += route(event, workerByNode);
       }
     }
-    nextEvent = event;
     for (int worker = 0; worker < connections.size(); worker++) {
       flush(worker);
     }

@@ -72,7 +72,6 @@ final class Messages {
       long remoteSideCount,
       long finishedCost,
       long batchCount,
-      long arrivalCount,
       int checkpointPeriod,
       long busyNanos,
       long cpuNanos,

@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.driftpost.replay.engine.Shard;
+import org.driftpost.replay.distributed.Messages.Assignment;
+import org.driftpost.replay.distributed.Messages.Failure;
 import org.driftpost.replay.engine.Turn;
 
 /**
@@ -27,45 +28,27 @@ final class PeerLinks implements AutoCloseable {
 
   private record TurnBatch(int worker, ByteBuf payload, long dueNanos) {}
 
-  private final RpcTransport transport;
-  private final Messages.Assignment assignment;
-  private final long batchDelayNanos;
-  private final Connection.RpcHandler handler;
-  private final Consumer<Messages.Failure> failureListener;
+  private final Worker owner;
+  private final Assignment assignment;
+  private final Consumer<Failure> failureListener;
   private final Map<Integer, CompletableFuture<Connection>> connections = new HashMap<>();
   private final Map<Integer, Connection> acceptedConnections = new ConcurrentHashMap<>();
   private final Map<Integer, TurnBatch> batches = new LinkedHashMap<>();
   private long batchCount;
   private boolean closed;
 
-  /** {@code handler} serves the requests that arrive on the connections that this worker opens. */
-  PeerLinks(
-      RpcTransport transport,
-      Messages.Assignment assignment,
-      int threadCount,
-      Connection.RpcHandler handler,
-      Consumer<Messages.Failure> failureListener) {
-    this.transport = transport;
+  /** {@code owner} serves the requests that arrive on the connections that it opens. */
+  PeerLinks(Worker owner, Assignment assignment, Consumer<Failure> failureListener) {
+    this.owner = owner;
     this.assignment = assignment;
-    batchDelayNanos = BATCH_WORK_NANOS / threadCount;
-    this.handler = handler;
     this.failureListener = failureListener;
   }
 
-  /** Passes the turns of a {@link MessageType#TURNS} payload to {@code shard}. */
-  void deliverTurns(Connection connection, byte[] payload, Shard shard) {
-    ByteBuf source = Unpooled.wrappedBuffer(payload);
-    // A worker that was cut off may still send the turns of an earlier attempt.
-    if (source.readLong() != assignment.attemptId()) {
-      return;
-    }
-    int sender = source.readInt();
+  /** Notes the connection on which the turns of {@code sender} arrive. */
+  void acceptConnection(int sender, Connection connection) {
     if (sender < assignment.workerIndex()) {
       // The sender watches this connection, and reports its loss.
       acceptedConnections.putIfAbsent(sender, connection);
-    }
-    while (source.isReadable()) {
-      shard.deliverTurn(source.readLong(), Turn.read(source));
     }
   }
 
@@ -98,20 +81,15 @@ final class PeerLinks implements AutoCloseable {
   }
 
   CompletableFuture<byte[]> call(int worker, MessageType type, byte[] payload) {
-    return getConnection(worker)
-        .thenCompose(connection -> connection.call(type, payload))
-        .whenComplete(
-            (response, failure) -> {
-              if (failure != null) {
-                reportFailure(worker, failure);
-              }
-            });
+    return RpcTransport.observeFailure(
+        getConnection(worker).thenCompose(connection -> connection.call(type, payload)),
+        failure -> reportFailure(worker, failure));
   }
 
   private TurnBatch createBatch(int worker) {
     ByteBuf header =
         Unpooled.buffer().writeLong(assignment.attemptId()).writeInt(assignment.workerIndex());
-    return new TurnBatch(worker, header, System.nanoTime() + batchDelayNanos);
+    return new TurnBatch(worker, header, System.nanoTime() + BATCH_WORK_NANOS / owner.threadCount);
   }
 
   private synchronized List<TurnBatch> takeDueBatches(boolean all) {
@@ -133,21 +111,17 @@ final class PeerLinks implements AutoCloseable {
   private CompletableFuture<Connection> connect(int worker) {
     int timeoutMillis = assignment.timeoutMillis();
     CompletableFuture<Connection> connection =
-        transport.connect(assignment.workers().get(worker), timeoutMillis, timeoutMillis, handler);
+        owner.transport.connect(
+            assignment.workers().get(worker), timeoutMillis, timeoutMillis, owner::serve);
     connection
-        .thenCompose(Connection::getCloseCause)
+        .thenCompose(opened -> opened.closeCause)
         .whenComplete((cause, failure) -> reportFailure(worker, failure != null ? failure : cause));
     return connection;
   }
 
   private void reportFailure(int worker, Throwable cause) {
-    failureListener.accept(
-        new Messages.Failure(
-            "lost its peer "
-                + assignment.workers().get(worker)
-                + ": "
-                + RpcTransport.describeFailure(cause),
-            worker));
+    String problem = assignment.workers().get(worker) + ": " + RpcTransport.describeFailure(cause);
+    failureListener.accept(new Failure("lost its peer " + problem, worker));
   }
 
   @Override

@@ -5,9 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.driftpost.replay.engine.NodeSpec;
-import org.driftpost.replay.engine.RunSettings;
-import org.driftpost.replay.scenario.Scenario;
 
 /**
  * Places the nodes for each period of an attempt, and sends the workers its moves and events.
@@ -22,47 +19,30 @@ final class PeriodPlanner implements AutoCloseable {
   /** Or when this much remains for each worker, which is a few seconds of work. */
   private static final long MIN_BACKLOG_COST = 8_000;
 
-  private final Scenario scenario;
-  private final RunSettings settings;
-  private final List<NodeSpec> nodes;
+  /** The worker of each node in the first period. */
+  final int[] firstPlan;
+
+  private final Coordinator.Run run;
   private final List<Connection> connections;
   private final SpeedEstimator speeds;
   private final Placement placement;
   private final int firstPeriod;
-  private final int[] firstPlan;
-  private final long[] storedBytes;
   private List<Messages.Status> statuses = List.of();
 
-  /**
-   * Places the nodes for the period that starts at {@code checkpoint}. The planner updates {@code
-   * storedBytes}, so that the next attempt starts with the latest sizes.
-   */
-  PeriodPlanner(
-      Scenario scenario,
-      RunSettings settings,
-      List<NodeSpec> nodes,
-      List<WorkerPool.PooledWorker> members,
-      Checkpoint checkpoint,
-      long[] storedBytes) {
-    this.storedBytes = storedBytes;
-    this.scenario = scenario;
-    this.settings = settings;
-    this.nodes = nodes;
+  /** Places the nodes for the period that starts at {@code checkpoint}. */
+  PeriodPlanner(Coordinator.Run run, List<WorkerPool.PooledWorker> members, Checkpoint checkpoint) {
+    this.run = run;
     firstPeriod = checkpoint.period();
     connections = members.stream().map(WorkerPool.PooledWorker::connection).toList();
     speeds =
         new SpeedEstimator(
             members.stream().mapToDouble(member -> member.inventory().threadCount()).toArray());
-    placement = new Placement(scenario, settings, members.size());
+    placement = new Placement(run.scenario(), run.settings(), members.size());
     if (firstPeriod > 0) {
-      placement.startFrom(checkpoint.findHolders(scenario.getNodeCount()));
+      placement.startFrom(checkpoint.findHolders(run.scenario().getNodeCount()));
     }
     placement.readPeriod(firstPeriod);
-    firstPlan = placement.createPlan(speeds.getSpeeds(), storedBytes);
-  }
-
-  int[] getFirstWorkerByNode() {
-    return firstPlan.clone();
+    firstPlan = placement.createPlan(speeds.getSpeeds(), run.storedBytes());
   }
 
   /** Thread-safe. */
@@ -71,17 +51,19 @@ final class PeriodPlanner implements AutoCloseable {
     notifyAll();
   }
 
-  /** Returns when the whole trace is sent. */
-  void sendPeriods() throws InterruptedException {
-    try (EventFeeder feeder = new EventFeeder(scenario, settings, connections)) {
+  /** Sends the whole trace, and returns the number of moves of nodes. */
+  long sendPeriods() throws InterruptedException {
+    try (EventFeeder feeder = new EventFeeder(run, connections)) {
       int[] plan = firstPlan;
       long sentCost = 0;
+      long moveCount = 0;
       for (int period = firstPeriod; ; period++) {
-        long startSeconds = (long) period * settings.periodSeconds();
-        long endSeconds = startSeconds + settings.periodSeconds();
+        long startSeconds = (long) period * run.settings().periodSeconds();
+        long endSeconds = startSeconds + run.settings().periodSeconds();
         long cost = feeder.sendEvents(startSeconds, endSeconds, plan);
-        if (endSeconds >= settings.scenario().durationSeconds()) {
-          break;
+        if (endSeconds >= run.settings().scenario().durationSeconds()) {
+          feeder.sendEndOfTrace();
+          return moveCount;
         }
         sentCost += cost;
         long backlogCost =
@@ -89,11 +71,10 @@ final class PeriodPlanner implements AutoCloseable {
         placement.readPeriod(period + 1);
         measureSpeedsAt(sentCost - backlogCost);
         fetchStoreSizes();
-        int[] nextPlan = placement.createPlan(speeds.getSpeeds(), storedBytes);
-        sendMoves(period + 1, plan, nextPlan);
+        int[] nextPlan = placement.createPlan(speeds.getSpeeds(), run.storedBytes());
+        moveCount += sendMoves(period + 1, plan, nextPlan);
         plan = nextPlan;
       }
-      feeder.sendEndOfTrace();
     }
   }
 
@@ -121,24 +102,27 @@ final class PeriodPlanner implements AutoCloseable {
       for (CompletableFuture<byte[]> response : responses) {
         Messages.decode(RpcTransport.getResult(response), Messages.StoreSizes.class)
             .bytesByNode()
-            .forEach((node, bytes) -> storedBytes[node] = bytes);
+            .forEach((node, bytes) -> run.storedBytes()[node] = bytes);
       }
     } catch (IOException expected) {
       // The next status request fails too, and ends the attempt.
     }
   }
 
-  private void sendMoves(int period, int[] oldWorkerByNode, int[] newWorkerByNode) {
+  private int sendMoves(int period, int[] oldWorkerByNode, int[] newWorkerByNode) {
+    int moveCount = 0;
     for (int worker = 0; worker < connections.size(); worker++) {
       Messages.Moves moves = new Messages.Moves(period, new HashMap<>(), new ArrayList<>());
-      for (int node = 0; node < nodes.size(); node++) {
+      for (int node = 0; node < run.nodes().size(); node++) {
         if (oldWorkerByNode[node] == worker && newWorkerByNode[node] != worker) {
           moves.targetByNode().put(node, newWorkerByNode[node]);
         } else if (oldWorkerByNode[node] != worker && newWorkerByNode[node] == worker) {
-          moves.arrivals().add(nodes.get(node));
+          moves.arrivals().add(run.nodes().get(node));
         }
       }
       connections.get(worker).send(MessageType.START_PERIOD, Messages.encode(moves));
+      moveCount += moves.arrivals().size();
     }
+    return moveCount;
   }
 }

@@ -29,7 +29,6 @@ final class Placement implements AutoCloseable {
   private final int periodSeconds;
   private final int workerCount;
   private final RowReader<Event.EncounterSlice> events;
-  private Event.@Nullable EncounterSlice nextEvent;
 
   /** Where the last plan leaves each node. */
   private int @Nullable [] lastWorkerByNode;
@@ -53,14 +52,9 @@ final class Placement implements AutoCloseable {
   /** Reads the encounters of {@code period}, for the next call of {@link #createPlan}. */
   void readPeriod(int period) {
     long startSeconds = (long) period * periodSeconds;
-    Event.EncounterSlice event = nextEvent != null ? nextEvent : events.read();
-    while (event != null && event.timeSeconds() < startSeconds + periodSeconds) {
-      if (event.timeSeconds() >= startSeconds) {
-        addEncounter(event);
-      }
-      event = events.read();
-    }
-    nextEvent = event;
+    events.readWhile(slice -> slice.timeSeconds() < startSeconds, skipped -> {});
+    events.readWhile(
+        slice -> slice.timeSeconds() < startSeconds + periodSeconds, this::addEncounter);
   }
 
   /**

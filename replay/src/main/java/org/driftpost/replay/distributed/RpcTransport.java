@@ -21,6 +21,7 @@ import io.netty.util.internal.logging.JdkLoggerFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -31,7 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Opens and accepts the {@link Connection}s of one process. Thread-safe. */
-@SuppressWarnings("FutureReturnValueIgnored") // Failures surface through Connection.getCloseCause.
+@SuppressWarnings("FutureReturnValueIgnored") // Failures surface through Connection.closeCause.
 final class RpcTransport implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 1 << 30;
   private static final int AUTHENTICATION_TIMEOUT_MILLIS = 60_000;
@@ -62,6 +63,13 @@ final class RpcTransport implements AutoCloseable {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       throw cause instanceof IOException ioCause ? ioCause : new IOException(cause);
     }
+  }
+
+  /** Passes a failure of {@code future} to {@code listener}, before the result fails too. */
+  static <T> CompletableFuture<T> observeFailure(
+      CompletableFuture<T> future, Consumer<Throwable> listener) {
+    return future.whenComplete(
+        (value, failure) -> Optional.ofNullable(failure).ifPresent(listener));
   }
 
   /** Returns the message of the innermost cause of {@code failure}, for the user. */
@@ -111,16 +119,10 @@ final class RpcTransport implements AutoCloseable {
     Consumer<Channel> initializer =
         channel -> {
           channel.pipeline().addLast(new ReadTimeoutHandler(timeoutMillis, TimeUnit.MILLISECONDS));
-          addHandlers(channel, true, handler, connectTimeoutMillis)
-              .whenComplete(
-                  (connection, failure) -> {
-                    if (failure != null) {
-                      result.completeExceptionally(failure);
-                    } else {
-                      startPings(channel, connection, timeoutMillis / PINGS_PER_TIMEOUT);
-                      result.complete(connection);
-                    }
-                  });
+          observeFailure(
+                  addHandlers(channel, true, handler, connectTimeoutMillis),
+                  result::completeExceptionally)
+              .thenAccept(result::complete);
         };
     new Bootstrap()
         .group(eventLoops)
@@ -134,7 +136,7 @@ final class RpcTransport implements AutoCloseable {
                 result.completeExceptionally(connecting.cause());
               }
             });
-    return result;
+    return result.thenApply(connection -> connection.startPings(timeoutMillis / PINGS_PER_TIMEOUT));
   }
 
   private CompletableFuture<Connection> addHandlers(
@@ -147,34 +149,11 @@ final class RpcTransport implements AutoCloseable {
             new Authenticator(token, client, authentication),
             new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             connection);
-    channel
-        .eventLoop()
-        .schedule(
-            () ->
-                authentication.completeExceptionally(
-                    new IOException("no answer within " + timeoutMillis + " ms")),
-            timeoutMillis,
-            TimeUnit.MILLISECONDS);
-    return authentication
-        .whenComplete(
-            (unused, failure) -> {
-              if (failure != null) {
-                channel.close();
-              }
-            })
+    IOException timeout = new IOException("no answer within " + timeoutMillis + " ms");
+    Runnable expire = () -> authentication.completeExceptionally(timeout);
+    channel.eventLoop().schedule(expire, timeoutMillis, TimeUnit.MILLISECONDS);
+    return observeFailure(authentication, failure -> channel.close())
         .thenApply(unused -> connection);
-  }
-
-  private static void startPings(Channel channel, Connection connection, int intervalMillis) {
-    Future<?> pings =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                () -> connection.call(MessageType.PING, Connection.EMPTY),
-                intervalMillis,
-                intervalMillis,
-                TimeUnit.MILLISECONDS);
-    connection.getCloseCause().thenRun(() -> pings.cancel(false));
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

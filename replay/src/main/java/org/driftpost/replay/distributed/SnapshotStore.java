@@ -1,16 +1,19 @@
 package org.driftpost.replay.distributed;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -26,7 +29,7 @@ import java.util.stream.Stream;
  */
 final class SnapshotStore {
   private static final int PART_HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
-
+  private static final HexFormat HEX = HexFormat.of();
   private static final Pattern FILE_NAME =
       Pattern.compile("([0-9a-f]{16})-(\\d+)-[0-9a-f]{16}\\.(archive|replica)");
 
@@ -40,9 +43,7 @@ final class SnapshotStore {
     this.directory = Files.createDirectories(directory);
   }
 
-  /**
-   * Returns the argument of {@link #writePart} for the record at {@code position} of an archive.
-   */
+  /** Returns the argument of {@link #writePart} for the record at {@code position}. */
   static byte[] createPart(long runId, int period, long archiveId, int position, byte[] record) {
     byte[] part = new byte[PART_HEADER_BYTES + record.length];
     ByteBuffer.wrap(part)
@@ -55,31 +56,25 @@ final class SnapshotStore {
   }
 
   /** The parts of an archive may be written in any order. */
-  void writePart(byte[] part, boolean replica) throws IOException {
+  void writePart(byte[] part, boolean replica) {
     ByteBuffer source = ByteBuffer.wrap(part);
-    String name =
-        String.format(
-            Locale.ROOT,
-            "%016x-%d-%016x.%s",
-            source.getLong(),
-            source.getInt(),
-            source.getLong(),
-            replica ? "replica" : "archive");
-    try (FileChannel file =
-        FileChannel.open(
-            directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    String name = HEX.toHexDigits(source.getLong()) + "-" + source.getInt() + "-";
+    name += HEX.toHexDigits(source.getLong()) + (replica ? ".replica" : ".archive");
+    try (FileChannel file = FileChannel.open(directory.resolve(name), CREATE, WRITE)) {
       file.position(source.getInt());
       while (source.hasRemaining()) {
         file.write(source);
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   /** Returns a snapshot that {@link #listSnapshots} has listed. */
-  synchronized byte[] read(Key key) throws IOException {
+  synchronized byte[] read(Key key) {
     ArchiveEncoder.Entry entry = entries.get(key);
     if (entry == null) {
-      throw new IOException(directory + " has no snapshot for " + key);
+      throw new IllegalStateException(directory + " has no snapshot for " + key);
     }
     return entry.decodeSnapshot();
   }

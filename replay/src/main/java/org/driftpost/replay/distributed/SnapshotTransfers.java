@@ -1,25 +1,27 @@
 package org.driftpost.replay.distributed;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.driftpost.replay.distributed.Messages.Assignment;
+import org.driftpost.replay.engine.ReplayDevice;
 import org.driftpost.replay.engine.Snapshot;
-import org.driftpost.replay.engine.SnapshotHost;
+import org.driftpost.replay.engine.TaskScheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots that one worker sends and receives in an attempt, for checkpoints and for nodes
  * that move. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the failure listener.
-final class SnapshotTransfers implements SnapshotHost {
+final class SnapshotTransfers {
   /** A snapshot takes several times its store in buffers, and delays the turns behind it. */
   private static final int MAX_TRANSFER_COUNT = 4;
 
@@ -31,9 +33,10 @@ final class SnapshotTransfers implements SnapshotHost {
 
   private record OpenArchive(long id, ArchiveEncoder encoder) {}
 
-  private final Messages.Assignment assignment;
+  private final Assignment assignment;
   private final SnapshotStore store;
   private final PeerLinks peers;
+  private final TaskScheduler scheduler;
 
   /** By node, a move that only the sender or only the receiver has reached. */
   private final Map<Integer, CompletableFuture<byte[]>> openMoves = new ConcurrentHashMap<>();
@@ -44,10 +47,12 @@ final class SnapshotTransfers implements SnapshotHost {
   private int transferCount;
   private int checkpointPeriod;
 
-  SnapshotTransfers(Messages.Assignment assignment, SnapshotStore store, PeerLinks peers) {
+  SnapshotTransfers(
+      Assignment assignment, SnapshotStore store, PeerLinks peers, TaskScheduler scheduler) {
     this.assignment = assignment;
     this.store = store;
     this.peers = peers;
+    this.scheduler = scheduler;
   }
 
   /** Returns the newest period whose snapshots are all stored and replicated. */
@@ -55,26 +60,14 @@ final class SnapshotTransfers implements SnapshotHost {
     return checkpointPeriod;
   }
 
-  /** Takes in the payload of a {@link MessageType#MOVE_NODE}. */
-  void deliverNode(byte[] payload) {
-    ByteBuffer source = ByteBuffer.wrap(payload);
-    // A worker that was cut off may still send the nodes of an earlier attempt.
-    if (source.getLong() == assignment.attemptId()) {
-      matchMove(source.getInt())
-          .complete(Arrays.copyOfRange(payload, MOVE_HEADER_BYTES, payload.length));
-    }
-  }
-
-  @Override
-  public boolean beginCheckpoint(int period, int nodeCount) {
+  void beginCheckpoint(int period, int nodeCount) {
     if (assignment.checkpoints()) {
       countUnsaved(period, nodeCount);
     }
-    return assignment.checkpoints();
   }
 
-  @Override
-  public synchronized CompletableFuture<Boolean> reserveTransfer() {
+  /** Completes when there is memory for one more snapshot. */
+  private synchronized CompletableFuture<Boolean> reserveTransfer() {
     CompletableFuture<Boolean> reservation = new CompletableFuture<>();
     if (transferCount++ < MAX_TRANSFER_COUNT) {
       reservation.complete(true);
@@ -84,14 +77,16 @@ final class SnapshotTransfers implements SnapshotHost {
     return reservation;
   }
 
-  @Override
-  public void saveSnapshot(int period, int node, Snapshot snapshot) {
-    byte[] part = encodePart(period, node, snapshot);
-    try {
-      store.writePart(part, false);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** Saves a device that is shut down, if the attempt takes checkpoints. */
+  void submitSave(ReplayDevice device, int period) throws InterruptedException {
+    if (assignment.checkpoints()) {
+      submitTask(device, this::reserveTransfer, unused -> saveSnapshot(device, period));
     }
+  }
+
+  private void saveSnapshot(ReplayDevice device, int period) {
+    byte[] part = encodePart(period, device.index, device.createSnapshot());
+    store.writePart(part, false);
     int workerCount = assignment.workers().size();
     // Neighbours in the list of workers are the likeliest to fail together.
     int replicaWorker = (assignment.workerIndex() + workerCount / 2) % workerCount;
@@ -109,44 +104,70 @@ final class SnapshotTransfers implements SnapshotHost {
       archivesByPeriod.put(period, archive);
     }
     int position = archive.encoder().getSize();
-    return SnapshotStore.createPart(
-        assignment.runId(),
-        period,
-        archive.id(),
-        position,
-        archive.encoder().encodeRecord(node, snapshot));
+    byte[] record = archive.encoder().encodeRecord(node, snapshot);
+    return SnapshotStore.createPart(assignment.runId(), period, archive.id(), position, record);
   }
 
-  @Override
-  public CompletableFuture<byte[]> fetchSnapshot(int node) {
+  /** Boots a new device from the checkpoint. */
+  void submitRestore(ReplayDevice device) throws InterruptedException {
+    submitTask(device, () -> fetchSnapshot(device.index), device::restore);
+  }
+
+  private CompletableFuture<byte[]> fetchSnapshot(int node) {
     SnapshotStore.Key key = new SnapshotStore.Key(assignment.period(), node);
     int source = Objects.requireNonNull(assignment.snapshotSources().get(node));
-    if (source != assignment.workerIndex()) {
-      return reserveTransfer()
-          .thenCompose(unused -> peers.call(source, MessageType.GET_SNAPSHOT, Messages.encode(key)))
-          .whenComplete((snapshot, failure) -> releaseTransfer());
-    }
-    try {
+    if (source == assignment.workerIndex()) {
       return CompletableFuture.completedFuture(store.read(key));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
+    return reserveTransfer()
+        .thenCompose(unused -> peers.call(source, MessageType.GET_SNAPSHOT, Messages.encode(key)))
+        .whenComplete((snapshot, failure) -> releaseTransfer());
   }
 
-  @Override
-  public void sendNode(int worker, int node, byte[] snapshot) {
+  /** Sends a device that is shut down to {@code worker}. */
+  void submitDeparture(ReplayDevice device, int worker) throws InterruptedException {
+    submitTask(device, this::reserveTransfer, unused -> sendNode(device, worker));
+  }
+
+  private void sendNode(ReplayDevice device, int worker) {
+    byte[] snapshot = device.createSnapshot().bytes();
     byte[] payload = new byte[MOVE_HEADER_BYTES + snapshot.length];
-    ByteBuffer.wrap(payload).putLong(assignment.attemptId()).putInt(node).put(snapshot);
+    ByteBuffer.wrap(payload).putLong(assignment.attemptId()).putInt(device.index).put(snapshot);
     peers.call(worker, MessageType.MOVE_NODE, payload).thenRun(this::releaseTransfer);
+    device.disk.erase();
   }
 
-  @Override
-  public CompletableFuture<byte[]> receiveNode(int node) {
-    return matchMove(node);
+  /** Boots a new device from the snapshot that another worker sends. */
+  void submitArrival(ReplayDevice device) throws InterruptedException {
+    submitTask(device, () -> matchMove(device.index), device::restore);
+  }
+
+  /** Adds a task that holds no thread until the future of {@code request} completes. */
+  private <T> void submitTask(
+      ReplayDevice device, Supplier<CompletableFuture<T>> request, Consumer<T> action)
+      throws InterruptedException {
+    scheduler.submit(
+        new TaskScheduler.NodeTask(true, device.index) {
+          private @Nullable CompletableFuture<T> response;
+
+          @Override
+          protected boolean run() {
+            if (response == null) {
+              response = request.get();
+              response.thenRun(() -> scheduler.resume(this));
+              return false;
+            }
+            T value = response.join();
+            // The task may be in the old generation, and would get the snapshot promoted.
+            response = null;
+            action.accept(value);
+            return true;
+          }
+        });
   }
 
   /** Returns the same future to the two sides of a move. A node has one move at a time. */
-  private CompletableFuture<byte[]> matchMove(int node) {
+  CompletableFuture<byte[]> matchMove(int node) {
     CompletableFuture<byte[]> created = new CompletableFuture<>();
     CompletableFuture<byte[]> existing = openMoves.putIfAbsent(node, created);
     if (existing == null) {

@@ -1,10 +1,9 @@
 package org.driftpost.replay.distributed;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.engine.NativeCrypto;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +15,17 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements AutoCloseable {
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
-  private final RpcTransport transport;
-  private final SnapshotStore snapshots;
-  private final ChunkPool pool;
-  private final int threadCount;
-  private final long buildChecksum;
-  private volatile @Nullable ActiveAttempt active;
-
-  private record ActiveAttempt(Connection coordinator, WorkerAttempt attempt) {}
+  final RpcTransport transport;
+  final SnapshotStore snapshots;
+  final ChunkPool pool;
+  final int threadCount;
+  private final long buildChecksum = Checksums.computeBuildChecksum();
+  private volatile @Nullable WorkerAttempt active;
 
   /** Keeps snapshots, and simulated disks above {@code memoryBytes}, in {@code directory}. */
   public Worker(String token, Path directory, long memoryBytes, int threadCount)
       throws IOException {
     this.threadCount = threadCount;
-    buildChecksum = Checksums.computeBuildChecksum();
     NativeCrypto.install();
     snapshots = new SnapshotStore(directory);
     pool = new ChunkPool(memoryBytes, directory);
@@ -43,7 +39,7 @@ public final class Worker implements AutoCloseable {
     return new WorkerAddress(address.host(), bound.getPort());
   }
 
-  private byte[] serve(Connection connection, MessageType type, byte[] payload) throws IOException {
+  byte[] serve(Connection connection, MessageType type, byte[] payload) throws IOException {
     switch (type) {
       case LIST_SNAPSHOTS -> {
         stopAttempt(active);
@@ -65,12 +61,17 @@ public final class Worker implements AutoCloseable {
       }
       case START_ATTEMPT ->
           startAttempt(connection, Messages.decode(payload, Messages.Assignment.class));
-      case EVENTS, START_PERIOD -> getAttempt(connection).addInput(type, payload);
+      case EVENTS, START_PERIOD ->
+          getAttempt(connection).inputs.add(new WorkerAttempt.FeedMessage(type, payload));
       case PUT_SNAPSHOT -> snapshots.writePart(payload, true);
-      case MOVE_NODE -> notifyAttempt(attempt -> attempt.deliverNode(payload));
       case PRUNE_SNAPSHOTS ->
           snapshots.deleteSnapshots(Messages.decode(payload, Messages.SnapshotRange.class));
-      case TURNS -> notifyAttempt(attempt -> attempt.deliverTurns(connection, payload));
+      case TURNS, MOVE_NODE -> {
+        WorkerAttempt current = active;
+        if (current != null) {
+          current.handlePeerMessage(connection, type, Unpooled.wrappedBuffer(payload));
+        }
+      }
       default -> throw new IOException("unexpected request " + type);
     }
     return Connection.EMPTY;
@@ -80,41 +81,30 @@ public final class Worker implements AutoCloseable {
   private synchronized void startAttempt(Connection coordinator, Messages.Assignment assignment)
       throws IOException {
     // A request that waited in a socket while this process was paused must not stop a newer one.
-    CompletableFuture<IOException> closeCause = coordinator.getCloseCause();
-    if (closeCause.isDone()) {
-      throw closeCause.join();
+    if (coordinator.closeCause.isDone()) {
+      throw coordinator.closeCause.join();
     }
     stopAttempt(active);
-    ActiveAttempt started =
-        new ActiveAttempt(
-            coordinator,
-            new WorkerAttempt(assignment, transport, this::serve, snapshots, pool, threadCount));
+    WorkerAttempt started = new WorkerAttempt(this, coordinator, assignment);
     active = started;
-    started.attempt().start();
-    closeCause.thenRunAsync(() -> stopAttempt(started));
+    started.startFeeder();
+    coordinator.closeCause.thenRunAsync(() -> stopAttempt(started));
   }
 
-  private synchronized void stopAttempt(@Nullable ActiveAttempt expected) {
+  private synchronized void stopAttempt(@Nullable WorkerAttempt expected) {
     if (expected != null && expected.equals(active)) {
       active = null;
-      expected.attempt().close();
+      expected.close();
       pool.reset();
     }
   }
 
-  private void notifyAttempt(Consumer<WorkerAttempt> action) {
-    ActiveAttempt current = active;
-    if (current != null) {
-      action.accept(current.attempt());
-    }
-  }
-
   private WorkerAttempt getAttempt(Connection coordinator) throws IOException {
-    ActiveAttempt current = active;
-    if (current == null || !current.coordinator().equals(coordinator)) {
+    WorkerAttempt current = active;
+    if (current == null || !current.coordinator.equals(coordinator)) {
       throw new IOException("another coordinator has taken over this worker");
     }
-    return current.attempt();
+    return current;
   }
 
   @Override

@@ -3,165 +3,172 @@ package org.driftpost.replay.distributed;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
-import org.driftpost.replay.disk.ChunkPool;
+import org.driftpost.replay.distributed.Messages.Assignment;
+import org.driftpost.replay.distributed.Messages.Failure;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.Event;
+import org.driftpost.replay.engine.EventLoopRunner;
 import org.driftpost.replay.engine.NodeLog;
-import org.driftpost.replay.engine.ProcessCpu;
+import org.driftpost.replay.engine.NodeSpec;
+import org.driftpost.replay.engine.ReplayDevice;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.Shard;
-import org.driftpost.replay.engine.ShardHost;
-import org.driftpost.replay.engine.SnapshotHost;
+import org.driftpost.replay.engine.TaskRunner;
+import org.driftpost.replay.engine.ThreadRunner;
 import org.driftpost.replay.engine.Turn;
-import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's share of one attempt: its nodes, from one checkpoint to the end or a failure. */
-final class WorkerAttempt implements ShardHost, AutoCloseable {
+final class WorkerAttempt extends Shard implements AutoCloseable {
   private static final int LOG_PAGE_BYTES = 1 << 21;
 
-  /** A message of type {@link MessageType#EVENTS} or {@link MessageType#START_PERIOD}. */
-  private record FeedMessage(MessageType type, byte[] payload) {}
+  /** A worker with one thread interrupts an encounter after this time, to serve other workers. */
+  private static final long TIME_SLICE_NANOS = 300_000;
 
-  private final Messages.Assignment assignment;
-  private final Executor eventLoop;
+  /** A message of type {@link MessageType#EVENTS} or {@link MessageType#START_PERIOD}. */
+  record FeedMessage(MessageType type, byte[] payload) {}
+
+  final Connection coordinator;
+  final BlockingQueue<FeedMessage> inputs = new LinkedBlockingQueue<>();
+  private final Assignment assignment;
   private final PeerLinks peers;
   private final SnapshotTransfers transfers;
-  private final Shard shard;
+  private final RemoteEncounters remoteEncounters;
+  private final TaskRunner runner;
   private final BitSet relays = new BitSet();
-  private final Thread feeder = new Thread(this::runShard, "replay-feeder");
-  private final BlockingQueue<FeedMessage> inputs = new LinkedBlockingQueue<>();
+  private final Thread feeder = new Thread(this::submitInputs, "replay-feeder");
   private final LongAdder localSideCount = new LongAdder();
   private final LongAdder remoteSideCount = new LongAdder();
   private final LongAdder finishedCost = new LongAdder();
-  private final LongAdder arrivalCount = new LongAdder();
-  private final AtomicReference<Messages.@Nullable Failure> failure = new AtomicReference<>();
-  private final long startCpuNanos = ProcessCpu.getNanos();
-  private volatile int progressSeconds;
+  private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
+  private final long startCpuNanos = ReplayResult.Timing.getProcessCpuNanos();
+  private Map<Integer, Integer> targetByNode = Map.of();
   private volatile @Nullable Iterator<NodeLog> remainingLogs;
 
-  WorkerAttempt(
-      Messages.Assignment assignment,
-      RpcTransport transport,
-      Connection.RpcHandler peerHandler,
-      SnapshotStore snapshots,
-      ChunkPool pool,
-      int threadCount) {
+  WorkerAttempt(Worker worker, Connection coordinator, Assignment assignment) {
+    super(
+        assignment.settings(),
+        worker.pool,
+        EncounterHook.NONE,
+        worker.threadCount == 1 ? TIME_SLICE_NANOS : 0);
+    this.coordinator = coordinator;
     this.assignment = assignment;
-    for (int relay : assignment.relays()) {
-      relays.set(relay);
-    }
-    eventLoop = transport.createLoopExecutor();
-    peers = new PeerLinks(transport, assignment, threadCount, peerHandler, this::recordFailure);
-    transfers = new SnapshotTransfers(assignment, snapshots, peers);
-    shard =
-        new Shard(
-            assignment.settings(), assignment.nodes(), pool, threadCount, EncounterHook.NONE, this);
-    feeder.setDaemon(true);
+    Arrays.stream(assignment.relays()).forEach(relays::set);
+    peers = new PeerLinks(worker, assignment, cause -> failure.compareAndSet(null, cause));
+    transfers = new SnapshotTransfers(assignment, worker.snapshots, peers, scheduler);
+    remoteEncounters = new RemoteEncounters(assignment.settings(), scheduler, this);
+    runner =
+        worker.threadCount == 1
+            ? new EventLoopRunner(
+                scheduler, worker.transport.createLoopExecutor(), peers::flushTurns)
+            : new ThreadRunner(scheduler, worker.threadCount, peers::flushTurns);
   }
 
-  void start() {
+  void startFeeder() {
+    feeder.setDaemon(true);
     feeder.start();
   }
 
-  void addInput(MessageType type, byte[] payload) {
-    inputs.add(new FeedMessage(type, payload));
-  }
-
-  void deliverTurns(Connection connection, byte[] payload) {
-    peers.deliverTurns(connection, payload, shard);
-  }
-
-  void deliverNode(byte[] payload) {
-    transfers.deliverNode(payload);
+  /** Takes in {@link MessageType#TURNS} or {@link MessageType#MOVE_NODE}. */
+  void handlePeerMessage(Connection connection, MessageType type, ByteBuf source) {
+    // A worker that was cut off may still send the messages of an earlier attempt.
+    if (source.readLong() != assignment.attemptId()) {
+      return;
+    }
+    if (type == MessageType.MOVE_NODE) {
+      transfers.matchMove(source.readInt()).complete(ByteBufUtil.getBytes(source));
+      return;
+    }
+    peers.acceptConnection(source.readInt(), connection);
+    while (source.isReadable()) {
+      remoteEncounters.deliverTurn(source.readLong(), Turn.read(source));
+    }
   }
 
   Messages.Status getStatus() {
-    Throwable shardFailure = shard.getFailure();
-    if (shardFailure != null) {
-      recordFailure(new Messages.Failure(shardFailure.toString(), -1));
+    Throwable taskFailure = scheduler.getFailure();
+    if (taskFailure != null) {
+      failure.compareAndSet(null, new Failure(taskFailure.toString(), -1));
     }
     return new Messages.Status(
-        Math.max(shard.getProgressSeconds(), progressSeconds),
+        progressSeconds,
         localSideCount.sum(),
         remoteSideCount.sum(),
         finishedCost.sum(),
         peers.getBatchCount(),
-        arrivalCount.sum(),
         transfers.getCheckpointPeriod(),
-        shard.getBusyNanos(),
-        ProcessCpu.getNanos() - startCpuNanos,
+        runner.getBusyNanos(),
+        ReplayResult.Timing.getProcessCpuNanos() - startCpuNanos,
         remainingLogs != null,
         failure.get());
   }
 
+  /** The sizes may be stale, since the nodes are running. */
   Messages.StoreSizes getStoreSizes() {
-    return new Messages.StoreSizes(shard.estimateStoredBytes());
+    Map<Integer, Long> bytesByNode = new HashMap<>();
+    devices.forEach((node, device) -> bytesByNode.put(node, device.disk.getUsedBytes()));
+    return new Messages.StoreSizes(bytesByNode);
   }
 
-  /** Returns the next node logs, and no bytes after the last. */
-  byte[] takeLogPage() throws IOException {
-    Iterator<NodeLog> logs = remainingLogs;
-    if (logs == null) {
-      throw new IOException("the attempt has not finished");
-    }
+  /** Returns the next node logs, each after its node, and no bytes after the last. */
+  byte[] takeLogPage() {
+    Iterator<NodeLog> logs = Objects.requireNonNull(remainingLogs, "the attempt has not finished");
     ByteBuf page = Unpooled.buffer();
     while (logs.hasNext() && page.readableBytes() < LOG_PAGE_BYTES) {
-      logs.next().write(page);
+      NodeLog log = logs.next();
+      log.write(page.writeInt(log.node));
     }
     return ByteBufUtil.getBytes(page);
-  }
-
-  @Override
-  public Executor getEventLoop() {
-    return eventLoop;
   }
 
   /**
    * A relay's next batch of visits waits for the last one, so their turns are the critical path. A
    * fast link's turns fill packets by themselves.
    */
-  @Override
-  public void sendTurn(int worker, Event.EncounterSlice slice, Turn turn) {
-    peers.queueTurn(
-        worker,
-        slice.id(),
-        turn,
-        slice.link() != LinkType.RADIO || relays.get(slice.node()) || relays.get(slice.peer()));
+  void sendTurn(int worker, Event.EncounterSlice slice, Turn turn) {
+    boolean urgent = EventCost.classify(slice, relays::get) != EventCost.PHONE_RADIO;
+    peers.queueTurn(worker, slice.id(), turn, urgent);
   }
 
   @Override
-  public void flushTurns(boolean idle) {
-    peers.flushTurns(idle);
-  }
-
-  @Override
-  public void recordSide(Event.EncounterSlice slice, int node, boolean remote) {
+  protected void recordSide(Event.EncounterSlice slice, int node, boolean remote) {
+    super.recordSide(slice, node, remote);
     EventCost cost = EventCost.classify(slice, relays::get);
     finishedCost.add(cost.getSideCost(relays.get(node)) + (remote ? cost.networkCost : 0));
     (remote ? remoteSideCount : localSideCount).increment();
-    progressSeconds = Math.max(progressSeconds, slice.timeSeconds());
   }
 
+  /** Before its boot a node is only its snapshot, so it can be saved, or move to another worker. */
   @Override
-  public SnapshotHost getSnapshotHost() {
-    return transfers;
+  protected void submitBoot(ReplayDevice device, int period) throws InterruptedException {
+    transfers.submitSave(device, period);
+    Integer targetWorker = targetByNode.get(device.index);
+    if (targetWorker == null) {
+      super.submitBoot(device, period);
+    } else {
+      transfers.submitDeparture(device, targetWorker);
+      devices.remove(device.index);
+    }
   }
 
-  private void recordFailure(Messages.Failure cause) {
-    failure.compareAndSet(null, cause);
-  }
-
-  private void runShard() {
+  private void submitInputs() {
     try {
-      shard.start(assignment.period());
+      start(assignment.nodes(), assignment.period());
+      if (assignment.period() > 0) {
+        for (ReplayDevice device : devices.values()) {
+          transfers.submitRestore(device);
+        }
+      }
       for (FeedMessage input = takeInput(); input.payload().length > 0; input = takeInput()) {
         if (input.type() == MessageType.START_PERIOD) {
           submitMoves(Messages.decode(input.payload(), Messages.Moves.class));
@@ -169,30 +176,39 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
           submitEvents(Unpooled.wrappedBuffer(input.payload()));
         }
       }
-      shard.finish();
-      remainingLogs = shard.getLogs().iterator();
+      finish();
+      remainingLogs = getLogs().iterator();
     } catch (InterruptedException | RuntimeException e) {
-      recordFailure(new Messages.Failure(e.toString(), -1));
+      failure.compareAndSet(null, new Failure(e.toString(), -1));
     }
   }
 
   private FeedMessage takeInput() throws InterruptedException {
-    shard.flushEvents();
+    scheduler.addHeldTasks();
     return inputs.take();
   }
 
   private void submitMoves(Messages.Moves moves) throws InterruptedException {
-    arrivalCount.add(moves.arrivals().size());
-    shard.changeNodes(moves.period(), moves.targetByNode(), moves.arrivals());
+    targetByNode = moves.targetByNode();
+    transfers.beginCheckpoint(moves.period(), devices.size());
+    submitPeriodicTasks(moves.period() * assignment.settings().periodSeconds());
+    for (NodeSpec arrival : moves.arrivals()) {
+      transfers.submitArrival(addDevice(arrival));
+    }
   }
 
   private void submitEvents(ByteBuf batch) throws InterruptedException {
     while (batch.isReadable()) {
-      int otherWorker = batch.readInt();
-      if (otherWorker == assignment.workerIndex()) {
-        shard.submit(EventCodec.read(batch));
+      int peerWorker = batch.readInt();
+      Event event = EventCodec.read(batch);
+      if (peerWorker != assignment.workerIndex() && event instanceof Event.EncounterSlice slice) {
+        submitPeriodicTasks(slice.timeSeconds());
+        ReplayDevice device =
+            getDevice(devices.containsKey(slice.node()) ? slice.node() : slice.peer());
+        remoteEncounters.submit(
+            slice, device, visitBatches.acquireIndex(slice, device), peerWorker);
       } else {
-        shard.submitRemote((Event.EncounterSlice) EventCodec.read(batch), otherWorker);
+        submit(event);
       }
     }
   }
@@ -202,6 +218,6 @@ final class WorkerAttempt implements ShardHost, AutoCloseable {
   public void close() {
     feeder.interrupt();
     peers.close();
-    shard.close();
+    runner.close();
   }
 }

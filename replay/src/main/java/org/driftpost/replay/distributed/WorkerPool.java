@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.engine.ProgressListener;
 
 /**
@@ -28,17 +29,15 @@ final class WorkerPool {
   private final List<WorkerAddress> candidates;
   private final RpcTransport transport;
   private final int timeoutMillis;
+  private final long buildChecksum = Checksums.computeBuildChecksum();
   private final ProgressListener progress;
   private final Map<WorkerAddress, Integer> failureCounts = new HashMap<>();
 
-  WorkerPool(
-      List<WorkerAddress> addresses,
-      RpcTransport transport,
-      int timeoutMillis,
-      ProgressListener progress) {
-    candidates = new ArrayList<>(addresses);
+  WorkerPool(Coordinator coordinator, RpcTransport transport, ProgressListener progress)
+      throws IOException {
+    candidates = new ArrayList<>(coordinator.workers());
     this.transport = transport;
-    this.timeoutMillis = timeoutMillis;
+    timeoutMillis = coordinator.timeoutMillis();
     this.progress = progress;
   }
 
@@ -69,6 +68,12 @@ final class WorkerPool {
     if (members.isEmpty()) {
       throw new IOException("no worker is left; " + lastProblem);
     }
+    for (PooledWorker member : members) {
+      if (member.inventory().buildChecksum() != buildChecksum) {
+        throw new RefusedException(
+            "worker " + member.address() + " runs another build; give every machine the same jar");
+      }
+    }
     return members;
   }
 
@@ -78,14 +83,13 @@ final class WorkerPool {
    */
   void recordFailure(List<WorkerAddress> suspects) {
     suspects.forEach(address -> failureCounts.merge(address, 1, Integer::sum));
-    suspects.stream()
-        .filter(address -> failureCounts.getOrDefault(address, 0) >= MAX_FAILURES_PER_WORKER)
-        .findFirst()
-        .ifPresent(
-            address -> {
-              candidates.remove(address);
-              progress.onNotice("worker " + address + " is excluded after repeated failures");
-            });
+    for (WorkerAddress address : suspects) {
+      if (failureCounts.getOrDefault(address, 0) >= MAX_FAILURES_PER_WORKER) {
+        candidates.remove(address);
+        progress.onNotice("worker " + address + " is excluded after repeated failures");
+        return;
+      }
+    }
   }
 
   /** Retries a refused connection until the deadline, since the worker may still be starting. */
@@ -106,9 +110,7 @@ final class WorkerPool {
       WorkerAddress address, Connection connection, long runId) {
     return connection
         .call(MessageType.LIST_SNAPSHOTS, Messages.encode(runId))
-        .thenApply(
-            payload ->
-                new PooledWorker(
-                    address, connection, Messages.decode(payload, Messages.Inventory.class)));
+        .thenApply(payload -> Messages.decode(payload, Messages.Inventory.class))
+        .thenApply(inventory -> new PooledWorker(address, connection, inventory));
   }
 }

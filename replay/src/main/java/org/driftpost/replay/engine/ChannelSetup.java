@@ -1,5 +1,7 @@
 package org.driftpost.replay.engine;
 
+import static org.driftpost.replay.engine.VirtualClock.START_SECONDS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -10,13 +12,10 @@ import java.util.TreeMap;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.replay.disk.ChunkPool;
 
-/** Gives a new node its channels and lists. A contact's name is its node number. */
-final class ChannelSetup {
+/** Gives the new node of {@code spec} its channels and lists. A contact's name is its number. */
+record ChannelSetup(NodeSpec spec, RunSettings settings) {
   private static final int SECRET_BYTES = 32;
-
   private static final String LIST_PREFIX = "list ";
-
-  private ChannelSetup() {}
 
   static String getListName(int owner) {
     return LIST_PREFIX + owner;
@@ -24,8 +23,7 @@ final class ChannelSetup {
 
   /** Returns the node that writes as the contact or the list {@code name}. */
   static int parseSender(String name) {
-    return Integer.parseInt(
-        name.startsWith(LIST_PREFIX) ? name.substring(LIST_PREFIX.length()) : name);
+    return Integer.parseInt(name.replace(LIST_PREFIX, ""));
   }
 
   /**
@@ -38,69 +36,57 @@ final class ChannelSetup {
         new ChunkPool(Long.MAX_VALUE, Path.of(System.getProperty("java.io.tmpdir")))) {
       for (NodeSpec inviter : nodes) {
         ReplayDevice copy = new ReplayDevice(inviter, settings, issuer, pool);
-        createInvitations(copy.createNode().getMessenger(), inviter, settings)
+        new ChannelSetup(inviter, settings)
+            .createInvitations(copy.createNode().getMessenger())
             .forEach((peer, uri) -> nodes.get(peer).invitations().put(inviter.index(), uri));
-        copy.eraseDisk();
+        copy.disk.erase();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  static void addChannels(Messenger messenger, NodeSpec spec, RunSettings settings) {
-    createInvitations(messenger, spec, settings);
+  void addChannels(Messenger messenger) {
+    int node = spec.index();
+    createInvitations(messenger);
     spec.invitations().forEach((peer, uri) -> messenger.acceptInvitation(peer.toString(), uri));
     for (int index = 0; index < spec.contacts().length; index++) {
       int peer = spec.contacts()[index];
-      int lower = Math.min(spec.index(), peer);
-      int upper = Math.max(spec.index(), peer);
-      if (!isInvited(lower, upper, settings)) {
-        byte[] secret =
-            Seeds.createRandom(settings.seed(), Seeds.Purpose.CHANNEL, lower, upper)
-                .nextBytes(SECRET_BYTES);
-        messenger.importChannel(
-            Integer.toString(peer),
-            secret,
-            lower == spec.index(),
-            spec.contactZones()[index],
-            VirtualClock.START_SECONDS);
+      if (!isInvited(Math.min(node, peer), Math.max(node, peer))) {
+        byte[] secret = createSecret(Math.min(node, peer), Math.max(node, peer));
+        int zone = spec.contactZones()[index];
+        messenger.importChannel(Integer.toString(peer), secret, node < peer, zone, START_SECONDS);
       }
     }
-    if (spec.listMembers().length > 0) {
+    List<String> members = Arrays.stream(spec.listMembers()).mapToObj(Integer::toString).toList();
+    if (!members.isEmpty()) {
       messenger.importOwnedList(
-          getListName(spec.index()),
-          createListSecret(spec.index(), settings),
-          Arrays.stream(spec.listMembers()).mapToObj(Integer::toString).toList(),
-          VirtualClock.START_SECONDS);
+          getListName(node), createSecret(node, node), members, START_SECONDS);
     }
     for (int owner : spec.listOwners()) {
       messenger.importJoinedList(
-          getListName(owner),
-          Integer.toString(owner),
-          createListSecret(owner, settings),
-          VirtualClock.START_SECONDS);
+          getListName(owner), Integer.toString(owner), createSecret(owner, owner), START_SECONDS);
     }
   }
 
-  private static byte[] createListSecret(int owner, RunSettings settings) {
-    return Seeds.createRandom(settings.seed(), Seeds.Purpose.CHANNEL, owner, owner)
-        .nextBytes(SECRET_BYTES);
+  /** The secret of a list is that of a channel from its owner to itself. */
+  private byte[] createSecret(int lower, int upper) {
+    return RandomStream.CHANNEL.create(settings.seed(), lower, upper).nextBytes(SECRET_BYTES);
   }
 
   /** Returns the invitations by contact. The node with the lower number invites. */
-  private static Map<Integer, String> createInvitations(
-      Messenger messenger, NodeSpec spec, RunSettings settings) {
+  private Map<Integer, String> createInvitations(Messenger messenger) {
     Map<Integer, String> invitations = new TreeMap<>();
     for (int peer : spec.contacts()) {
-      if (peer > spec.index() && isInvited(spec.index(), peer, settings)) {
+      if (peer > spec.index() && isInvited(spec.index(), peer)) {
         invitations.put(peer, messenger.createInvitation(Integer.toString(peer)));
       }
     }
     return invitations;
   }
 
-  private static boolean isInvited(int lower, int upper, RunSettings settings) {
-    return Seeds.createRandom(settings.seed(), Seeds.Purpose.INVITATION, lower, upper).nextDouble()
+  private boolean isInvited(int lower, int upper) {
+    return RandomStream.INVITATION.create(settings.seed(), lower, upper).nextDouble()
         < settings.devices().invitedShare();
   }
 }

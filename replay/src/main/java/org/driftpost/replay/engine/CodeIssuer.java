@@ -12,17 +12,13 @@ import org.driftpost.replay.scenario.ScenarioNetwork;
 
 /** The network of a run, and its enrollment codes. Thread-safe. */
 final class CodeIssuer {
-  private final NetworkFile network;
+  final NetworkFile network;
   private final KeyAuthority authority;
   private final Map<Integer, EnrollmentCode> codesBySite = new ConcurrentHashMap<>();
 
   CodeIssuer(RunSettings settings) {
     network = NetworkFile.decode(settings.network());
     authority = ScenarioNetwork.createKeyAuthority(network);
-  }
-
-  NetworkFile getNetwork() {
-    return network;
   }
 
   /** Returns the code of the village nearest to {@code position}. */

@@ -5,13 +5,11 @@ import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.RandomSource;
-import org.driftpost.replay.report.Usage;
 import org.driftpost.replay.scenario.LinkSettings;
 import org.jspecify.annotations.Nullable;
 
 /** One device's part in one encounter, from its position fix to reading what arrived. */
-final class EncounterSide {
-
+public final class EncounterSide {
   private final Event.EncounterSlice slice;
   private final ReplayDevice device;
   private final boolean initiator;
@@ -36,21 +34,20 @@ final class EncounterSide {
     }
   }
 
-  EncounterSide(
+  public EncounterSide(
       Event.EncounterSlice slice, ReplayDevice device, RunSettings settings, EncounterHook hook) {
     this.slice = slice;
     this.device = device;
-    initiator = slice.node() == device.getIndex();
+    initiator = slice.node() == device.index;
     synchronized (device) {
       if (initiator) {
-        device.getLog().addUsage(Usage.INITIATED_ENCOUNTERS, 1);
+        device.log.addUsage(Usage.INITIATED_ENCOUNTERS, 1);
       }
-      boolean batched = device.isLogFrozen();
-      visitRandom =
-          batched ? Seeds.createRandom(settings.seed(), Seeds.Purpose.VISIT, slice.id(), 0) : null;
-      device.setLinkRandom(visitRandom);
+      boolean batched = device.logFrozen;
+      visitRandom = batched ? RandomStream.VISIT.create(settings.seed(), slice.id(), 0) : null;
+      device.linkRandom = visitRandom;
       device.travelTo(slice);
-      VirtualClock clock = batched ? device.getClock().createCopy() : device.getClock();
+      VirtualClock clock = batched ? device.clock.createCopy() : device.clock;
       clock.advanceTo(slice.timeSeconds() * 1000L);
       device.callNode(node -> begin(node, clock, settings, hook));
     }
@@ -60,11 +57,11 @@ final class EncounterSide {
     int peer = initiator ? slice.peer() : slice.node();
     participant =
         hook.intercept(
-            new EncounterHook.Side(slice, device.getIndex(), peer, node, clock),
+            new EncounterHook.Side(slice, device.index, peer, node, clock),
             new NodeParticipant(node, clock));
-    device.getObserver().setParticipant(participant);
+    device.observer.participant = participant;
     LinkSettings model = settings.scenario().getLink(slice.link());
-    bootCount = device.getBootCount();
+    bootCount = device.bootCount;
     link =
         new LinkSide(
             participant,
@@ -73,15 +70,15 @@ final class EncounterSide {
             slice.airtimeMillis(),
             clock,
             visitRandom == null ? device.getBudget(slice.link()) : new TransmitBudget(model),
-            Seeds.createRandom(settings.seed(), Seeds.Purpose.LOSS, slice.id(), peer));
+            RandomStream.LOSS.create(settings.seed(), slice.id(), peer));
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */
-  @Nullable Turn takeTurn(Turn incoming) {
+  public @Nullable Turn takeTurn(Turn incoming) {
     synchronized (device) {
-      device.setLinkRandom(visitRandom);
+      device.linkRandom = visitRandom;
       try {
-        if (link != null && bootCount == device.getBootCount()) {
+        if (link != null && bootCount == device.bootCount) {
           return link.takeTurn(incoming);
         }
       } catch (RuntimeException e) {
@@ -94,20 +91,20 @@ final class EncounterSide {
     return incoming.last ? null : abort;
   }
 
-  void end() {
+  public void end() {
     synchronized (device) {
-      device.setLinkRandom(visitRandom);
-      LinkSide endedLink = bootCount == device.getBootCount() ? link : null;
+      device.linkRandom = visitRandom;
+      LinkSide endedLink = bootCount == device.bootCount ? link : null;
       if (endedLink != null) {
-        device.getLog().addUsage(Usage.getAirtime(slice.link()), endedLink.getAirtimeMicros());
-        device.getLog().addUsage(Usage.FRAME_BYTES, endedLink.getFrameBytes());
+        device.log.addUsage(Usage.getAirtime(slice.link()), endedLink.airtimeMicros);
+        device.log.addUsage(Usage.FRAME_BYTES, endedLink.frameBytes);
       }
       if (initiator ? slice.nodeCrashes() : slice.peerCrashes()) {
         device.crash();
       } else if (endedLink != null) {
         device.callNode(node -> endedLink.close());
       }
-      device.getObserver().setParticipant(null);
+      device.observer.participant = null;
       if (participant != null) {
         participant.handleEnd();
       }

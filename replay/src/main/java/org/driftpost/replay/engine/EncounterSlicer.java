@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the smaller of its two nodes' shares. Airtime that one side cannot use is not passed on to
  * another encounter.
  */
-final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
+final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
   /** A longer contact is a series of encounters, so that what a node learns meanwhile spreads. */
   static final int SLICE_SECONDS = 120;
 
@@ -58,7 +58,6 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
   /** By node, the slices that had not ended when its latest one started. */
   private final List<List<OpenSlice>> openSlices = new ArrayList<>();
 
-  private @Nullable EncounterRow nextRow;
   private long rowCount;
   private long encounterCount;
 
@@ -67,6 +66,7 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
       List<FaultRow> faults,
       RunSettings settings,
       IntPredicate isRelay) {
+    super(rows::close);
     this.isRelay = isRelay;
     this.rows = rows;
     this.faults = new FaultIndex(faults, settings.nodeCount());
@@ -74,11 +74,10 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
     for (int node = 0; node < settings.nodeCount(); node++) {
       openSlices.add(new ArrayList<>(1));
     }
-    nextRow = rows.read();
   }
 
   @Override
-  public Event.@Nullable EncounterSlice read() {
+  protected Event.@Nullable EncounterSlice computeNext() {
     while (window.isEmpty() || window.getLast().startSeconds < window.getFirst().endSeconds) {
       OpenSlice slice = pollSlice();
       if (slice == null) {
@@ -105,12 +104,12 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
   }
 
   private @Nullable OpenSlice pollSlice() {
-    EncounterRow row = nextRow;
+    EncounterRow row = rows.peek();
     OpenSlice continuation = continuations.peek();
     if (row == null || (continuation != null && continuation.startSeconds <= row.startSeconds())) {
       return continuations.poll();
     }
-    nextRow = rows.read();
+    rows.read();
     return new OpenSlice(row, rowCount++, row.startSeconds());
   }
 
@@ -161,8 +160,7 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
 
   /** Returns the part of {@code slice} that passes before its contact's first frame. */
   private double computeSetupSeconds(OpenSlice slice) {
-    RandomSource random =
-        Seeds.createRandom(settings.seed(), Seeds.Purpose.SETUP, slice.rowIndex, 0);
+    RandomSource random = RandomStream.SETUP.create(settings.seed(), slice.rowIndex, 0);
     boolean withRelay = isRelay.test(slice.row.nodeA()) || isRelay.test(slice.row.nodeB());
     double seconds =
         settings.scenario().getLink(slice.row.link()).sampleSetupSeconds(random, withRelay);
@@ -202,10 +200,5 @@ final class EncounterSlicer implements RowReader<Event.EncounterSlice> {
       changes[second] += changes[second - 1];
     }
     return changes;
-  }
-
-  @Override
-  public void close() {
-    rows.close();
   }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Runs tasks on the thread that also serves the sockets. On one core, a second thread would add two
  * context switches to each turn, and each of them may wait for the end of a time slice.
  */
-final class EventLoopRunner implements TaskRunner {
+public final class EventLoopRunner implements TaskRunner {
   private final TaskScheduler scheduler;
   private final Executor eventLoop;
   private final Listener listener;
@@ -16,7 +16,7 @@ final class EventLoopRunner implements TaskRunner {
   private final AtomicLong busyNanos = new AtomicLong();
 
   /** {@code eventLoop} has one thread, which handles its I/O between two commands. */
-  EventLoopRunner(TaskScheduler scheduler, Executor eventLoop, Listener listener) {
+  public EventLoopRunner(TaskScheduler scheduler, Executor eventLoop, Listener listener) {
     this.scheduler = scheduler;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -30,7 +30,8 @@ final class EventLoopRunner implements TaskRunner {
   }
 
   @Override
-  public synchronized void waitUntilStopped() {
+  public synchronized void close() {
+    scheduler.close();
     idle = true;
   }
 

@@ -30,8 +30,12 @@ final class LinkSide {
   private boolean started;
   private boolean budgetExhausted;
   private long nowMicros;
-  private long airtimeMicros;
-  private long frameBytes;
+
+  /** The time for which either side has transmitted. */
+  long airtimeMicros;
+
+  /** The bytes of the frames that this side has sent or received. */
+  long frameBytes;
 
   /** The encounter starts at the current time of {@code clock}. */
   LinkSide(
@@ -82,16 +86,6 @@ final class LinkSide {
       }
     }
     return finishTurn(isOver());
-  }
-
-  /** Returns the time for which either side has transmitted. */
-  long getAirtimeMicros() {
-    return airtimeMicros;
-  }
-
-  /** Returns the bytes of the frames that this side has sent or received. */
-  long getFrameBytes() {
-    return frameBytes;
   }
 
   void close() {

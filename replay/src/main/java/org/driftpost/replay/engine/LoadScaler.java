@@ -39,7 +39,7 @@ public final class LoadScaler {
         Files.deleteIfExists(directory.resolve(name));
       }
     }
-    RandomSource random = Seeds.createRandom(seed, Seeds.Purpose.LOAD, 0, 0);
+    RandomSource random = RandomStream.LOAD.create(seed, 0, 0);
     MessageRow[] recentRows = new MessageRow[RECENT_ROW_COUNT];
     try (RowReader<MessageRow> rows = scenario.openMessages();
         Writer output = Files.newBufferedWriter(directory.resolve("messages.csv"))) {

@@ -8,7 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.replay.disk.ChunkPool;
-import org.driftpost.replay.report.ReplayResult;
+import org.driftpost.replay.engine.ReplayResult.Timing;
 import org.driftpost.replay.scenario.Scenario;
 
 /**
@@ -41,25 +41,21 @@ public record LocalReplay(
       throws IOException, InterruptedException {
     NativeCrypto.install();
     long startNanos = System.nanoTime();
-    long startCpuNanos = ProcessCpu.getNanos();
-    ReplayResult result;
-    long busyNanos;
+    long startCpuNanos = Timing.getProcessCpuNanos();
     try (ScenarioEvents events = new ScenarioEvents(scenario, settings);
-        ChunkPool pool = new ChunkPool(memoryBytes, spillDirectory);
-        Shard shard =
-            new Shard(
-                settings, NodeSpec.listAll(scenario, settings), pool, threadCount, hook, null)) {
-      runEvents(events, shard, hook);
-      progress.onProgress(shard.getProgressSeconds());
-      busyNanos = shard.getBusyNanos();
-      result = ResultCollector.collect(settings, shard.getLogs());
+        ChunkPool pool = new ChunkPool(memoryBytes, spillDirectory)) {
+      Shard shard = new Shard(settings, pool, hook, 0);
+      try (TaskRunner runner = new ThreadRunner(shard.scheduler, threadCount, idle -> {})) {
+        shard.start(NodeSpec.listAll(scenario, settings), 0);
+        runEvents(events, shard, hook);
+        progress.onProgress(shard.progressSeconds);
+        ReplayResult result = ResultCollector.collect(settings, shard.getLogs());
+        long cpuNanos = Timing.getProcessCpuNanos() - startCpuNanos;
+        result.setTiming(
+            new Timing(cpuNanos, System.nanoTime() - startNanos, runner.getBusyNanos()));
+        return result;
+      }
     }
-    result.recordTiming(
-        new ReplayResult.Timing(
-            TimeUnit.NANOSECONDS.toMillis(ProcessCpu.getNanos() - startCpuNanos),
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-            TimeUnit.NANOSECONDS.toMillis(busyNanos)));
-    return result;
   }
 
   /** The calling thread runs far ahead of the nodes and then waits, so another reports progress. */
@@ -68,15 +64,11 @@ public record LocalReplay(
       throws InterruptedException {
     ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor();
     try {
-      reporter.scheduleWithFixedDelay(
-          () -> progress.onProgress(shard.getProgressSeconds()),
-          0,
-          PROGRESS_INTERVAL_MILLIS,
-          TimeUnit.MILLISECONDS);
-      shard.start(0);
+      Runnable report = () -> progress.onProgress(shard.progressSeconds);
+      reporter.scheduleWithFixedDelay(report, 0, PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       long eventCount = 0;
       HeapWatchdog watchdog = new HeapWatchdog();
-      for (Event event; (event = events.read()) != null; ) {
+      for (Event event; (event = events.readBefore(Long.MAX_VALUE)) != null; ) {
         for (Event expanded : hook.expandEvent(event)) {
           shard.submit(expanded);
         }

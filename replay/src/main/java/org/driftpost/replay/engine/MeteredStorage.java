@@ -3,7 +3,6 @@ package org.driftpost.replay.engine;
 import java.io.IOException;
 import org.driftpost.core.platform.Storage;
 import org.driftpost.core.store.ForwardingStorage;
-import org.driftpost.replay.report.Usage;
 
 /** Counts what a node writes to its disk. Not thread-safe. */
 final class MeteredStorage extends ForwardingStorage {

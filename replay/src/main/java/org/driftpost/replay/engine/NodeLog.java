@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.driftpost.replay.report.Usage;
+import org.driftpost.core.model.Counter;
 
 /**
  * What happened at one node. It is part of the node's snapshot, so a coordinator keeps no result of
@@ -30,7 +30,7 @@ public final class NodeLog {
           16, BoundedProportionalArraySizingStrategy.MAX_ARRAY_LENGTH, 1.125f);
 
   /** A list of fixed-length entries. "a:b" is a pair of ints in one long. */
-  enum Table {
+  public enum Table {
     /** Message ID, row:recipient, text hash:offered time. */
     SENT,
     /** Row. */
@@ -55,31 +55,32 @@ public final class NodeLog {
     USAGE
   }
 
-  private final int node;
+  public final int node;
   private final LongArrayList[] tables = new LongArrayList[Table.values().length];
   private final List<String> violationTexts = new ArrayList<>();
   private int violationCount;
 
-  NodeLog(int node) {
+  public NodeLog(int node) {
     this.node = node;
     Arrays.setAll(tables, table -> new LongArrayList(0, SLOW_GROWTH));
+    get(Table.COUNTERS).resize(Counter.values().length);
     get(Table.USAGE).resize(Usage.values().length);
   }
 
-  static long pack(int high, int low) {
+  public static long pack(int high, int low) {
     return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
   }
 
-  static int getHigh(long pair) {
+  public static int getHigh(long pair) {
     return (int) (pair >> Integer.SIZE);
   }
 
-  int getNode() {
-    return node;
+  public LongArrayList get(Table table) {
+    return tables[table.ordinal()];
   }
 
-  LongArrayList get(Table table) {
-    return tables[table.ordinal()];
+  public long getUsage(Usage usage) {
+    return get(Table.USAGE).get(usage.ordinal());
   }
 
   void addViolation(String description) {
@@ -97,13 +98,13 @@ public final class NodeLog {
     return texts;
   }
 
-  void addUsage(Usage usage, long amount) {
+  public void addUsage(Usage usage, long amount) {
     get(Table.USAGE).buffer[usage.ordinal()] += amount;
   }
 
-  /** Serializes the log, for {@link #read} of the same build. */
+  /** Serializes all but {@link #node}, for {@link #read} of the same build. */
   public void write(ByteBuf target) {
-    target.writeInt(node).writeInt(violationCount);
+    target.writeInt(violationCount);
     for (String text : violationTexts) {
       target.writeInt(ByteBufUtil.utf8Bytes(text)).writeCharSequence(text, StandardCharsets.UTF_8);
     }
@@ -113,16 +114,14 @@ public final class NodeLog {
     }
   }
 
-  public static NodeLog read(ByteBuf source) {
-    NodeLog log = new NodeLog(source.readInt());
-    log.violationCount = source.readInt();
-    while (log.violationTexts.size() < Math.min(log.violationCount, MAX_VIOLATION_TEXTS)) {
-      log.violationTexts.add(source.readSlice(source.readInt()).toString(StandardCharsets.UTF_8));
+  public void read(ByteBuf source) {
+    violationCount = source.readInt();
+    while (violationTexts.size() < Math.min(violationCount, MAX_VIOLATION_TEXTS)) {
+      violationTexts.add(source.readSlice(source.readInt()).toString(StandardCharsets.UTF_8));
     }
-    for (LongArrayList table : log.tables) {
+    for (LongArrayList table : tables) {
       table.clear();
       table.add(LongStream.range(0, source.readInt()).map(index -> source.readLong()).toArray());
     }
-    return log;
   }
 }

@@ -4,12 +4,14 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.replay.engine.NodeLog.Table;
-import org.driftpost.replay.report.EnvelopeTrace;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Listens to one node, and logs the fate of the envelopes that the report traces. */
 final class NodeObserver implements NodeListener {
+  /** One envelope in (nodes / this), rounded to a power of two, is traced. */
+  private static final int FULLY_TRACED_NODES = 64;
+
   private final NodeLog log;
   private final VirtualClock clock;
   private final PositionSensors sensors;
@@ -17,7 +19,7 @@ final class NodeObserver implements NodeListener {
   private final long sampleMask;
   private long createdMessageId;
   private long createdAddress;
-  private @Nullable Participant participant;
+  @Nullable Participant participant;
   private int deliveryCount;
 
   NodeObserver(NodeLog log, VirtualClock clock, PositionSensors sensors, RunSettings settings) {
@@ -25,11 +27,7 @@ final class NodeObserver implements NodeListener {
     this.log = log;
     this.clock = clock;
     scenario = settings.scenario();
-    sampleMask = EnvelopeTrace.getSampleMask(settings.nodeCount());
-  }
-
-  void setParticipant(@Nullable Participant participant) {
-    this.participant = participant;
+    sampleMask = Integer.highestOneBit(Math.max(1, settings.nodeCount() / FULLY_TRACED_NODES)) - 1L;
   }
 
   /** Returns how many messages have been delivered since the last call. */
@@ -63,11 +61,8 @@ final class NodeObserver implements NodeListener {
   public void onEnvelopeStored(long address, int destinationZone) {
     if (isTraced(address)) {
       Position position = sensors.getLastPosition();
-      log.get(Table.ENVELOPE_STORED)
-          .add(
-              address,
-              NodeLog.pack(position.xMetres(), position.yMetres()),
-              clock.getElapsedSeconds());
+      long xAndY = NodeLog.pack(position.xMetres(), position.yMetres());
+      log.get(Table.ENVELOPE_STORED).add(address, xAndY, clock.getElapsedSeconds());
     }
   }
 

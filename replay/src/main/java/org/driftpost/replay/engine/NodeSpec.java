@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
-import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.NodeRow;
 import org.driftpost.replay.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -70,11 +69,6 @@ public record NodeSpec(
   /** Returns the position of nodes.csv, or the origin if the scenario has none. */
   Position getHome() {
     return Objects.requireNonNullElse(row.position(), new Position(0, 0));
-  }
-
-  /** Returns whether a worker carries the device. */
-  boolean isCarried() {
-    return row.kind() == DeviceKind.PHONE || row.kind() == DeviceKind.COURIER;
   }
 
   /** A courier keeps the keys that it would have as a worker. */

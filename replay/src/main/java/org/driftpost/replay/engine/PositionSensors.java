@@ -42,7 +42,7 @@ final class PositionSensors {
     lastPosition = position;
     lastSeconds = slice.timeSeconds();
     RandomGenerator random =
-        Seeds.createGenerator(settings.seed(), Seeds.Purpose.FIX, slice.id(), spec.index());
+        RandomStream.FIX.createGenerator(settings.seed(), slice.id(), spec.index());
     if (random.nextDouble() >= settings.devices().missingFixShare()
         && (arrivedOutdoors || !isIndoors(lastSeconds))) {
       int errorMetres = settings.devices().fixErrorMetres();
@@ -63,9 +63,8 @@ final class PositionSensors {
   private boolean isIndoors(int timeSeconds) {
     int night = Nights.findIndex(timeSeconds);
     return night >= 0
-        && spec.isCarried()
-        && Seeds.createRandom(settings.seed(), Seeds.Purpose.INDOORS, spec.index(), night)
-                .nextDouble()
+        && spec.row().isCarried()
+        && RandomStream.INDOORS.create(settings.seed(), spec.index(), night).nextDouble()
             < settings.devices().hardware().indoorShare;
   }
 

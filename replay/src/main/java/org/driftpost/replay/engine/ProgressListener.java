@@ -2,10 +2,10 @@ package org.driftpost.replay.engine;
 
 /** Follows a replay. Calls come from one thread at a time. */
 public interface ProgressListener {
-  ProgressListener NONE = new ProgressListener() {};
+  ProgressListener NONE = timeSeconds -> {};
 
   /** The replay has reached about {@code timeSeconds} of the scenario. */
-  default void onProgress(int timeSeconds) {}
+  void onProgress(int timeSeconds);
 
   /** Something happened that the user should know about, such as the loss of a worker. */
   default void onNotice(String text) {}

@@ -1,5 +1,7 @@
 package org.driftpost.replay.engine;
 
+import static org.driftpost.replay.engine.NodeLog.pack;
+
 import com.carrotsearch.hppc.LongArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,6 +12,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.ReceivedMessage;
@@ -24,9 +27,9 @@ import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
-import org.driftpost.replay.report.Usage;
 import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.Hardware;
+import org.driftpost.replay.scenario.LinkSettings;
 import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
@@ -34,68 +37,45 @@ import org.jspecify.annotations.Nullable;
  * A real {@link Node} with its simulated disk, clock and owner. Not thread-safe: the visits of a
  * batch synchronize on it.
  */
-final class ReplayDevice {
-
+public final class ReplayDevice {
   private static final int REPORTED_STACK_FRAMES = 5;
+
+  public final int index;
+  public final SimulatedDisk disk;
+  final Role role;
+  final VirtualClock clock;
+  final NodeLog log;
+  final NodeObserver observer;
+  int bootCount;
+  boolean logFrozen;
+
+  /** The source from which the node draws during a visit of a batch; null selects its own. */
+  @Nullable RandomSource linkRandom;
 
   private final NodeSpec spec;
   private final RunSettings settings;
   private final CodeIssuer issuer;
   private final Residence residence = new Residence();
   private final PositionSensors sensors;
-  private final SimulatedDisk disk;
-  private final VirtualClock clock;
   private final Map<LinkType, TransmitBudget> budgets = new EnumMap<>(LinkType.class);
-  private NodeLog log;
-  private NodeObserver observer;
   private @Nullable Node node;
-  private @Nullable RandomSource linkRandom;
-  private boolean logFrozen;
-  private int bootCount;
   private boolean destroyed;
 
   ReplayDevice(NodeSpec spec, RunSettings settings, CodeIssuer issuer, ChunkPool pool) {
     this.issuer = issuer;
     this.spec = spec;
     this.settings = settings;
+    index = spec.index();
+    role = spec.row().role();
     sensors = new PositionSensors(settings, spec);
     disk = new SimulatedDisk(pool);
     long skewMillis = settings.devices().clockSkewSeconds() * 1000L;
-    clock =
-        new VirtualClock(
-            Seeds.createGenerator(settings.seed(), Seeds.Purpose.CLOCK, spec.index(), 0)
-                .nextLong(-skewMillis, skewMillis + 1));
-    settings
-        .scenario()
-        .links()
-        .forEach((type, link) -> budgets.put(type, new TransmitBudget(link)));
-    log = new NodeLog(spec.index());
-    log.get(Table.COUNTERS).resize(Counter.values().length);
+    RandomGenerator random = RandomStream.CLOCK.createGenerator(settings.seed(), index, 0);
+    clock = new VirtualClock(random.nextLong(-skewMillis, skewMillis + 1));
+    Map<LinkType, LinkSettings> links = settings.scenario().links();
+    links.forEach((type, link) -> budgets.put(type, new TransmitBudget(link)));
+    log = new NodeLog(index);
     observer = new NodeObserver(log, clock, sensors, settings);
-  }
-
-  int getIndex() {
-    return spec.index();
-  }
-
-  Role getRole() {
-    return spec.row().role();
-  }
-
-  int getBootCount() {
-    return bootCount;
-  }
-
-  NodeLog getLog() {
-    return log;
-  }
-
-  VirtualClock getClock() {
-    return clock;
-  }
-
-  NodeObserver getObserver() {
-    return observer;
   }
 
   TransmitBudget getBudget(LinkType link) {
@@ -104,14 +84,13 @@ final class ReplayDevice {
 
   /** Creates the node at its home, with its channels. */
   void create() {
-    Node created = createNode();
-    ChannelSetup.addChannels(created.getMessenger(), spec, settings);
-    node = created;
+    node = createNode();
+    new ChannelSetup(spec, settings).addChannels(node.getMessenger());
   }
 
   Node createNode() {
-    Node created = Node.create(createPlatform(), getRole(), getStorageBytes(), issuer.getNetwork());
-    if (getRole() == Role.PHONE && !issuer.getNetwork().areKeysDerived()) {
+    Node created = Node.create(createPlatform(), role, getStorageBytes(), issuer.network);
+    if (role == Role.PHONE && !issuer.network.areKeysDerived()) {
       enrollAtHome(created);
     }
     created.setMoving(false);
@@ -121,18 +100,17 @@ final class ReplayDevice {
 
   private void enrollAtHome(Node created) {
     if (spec.courierZones().length > 0) {
-      created.enroll(issuer.createCourierCode(getIndex(), spec.courierZones()));
+      created.enroll(issuer.createCourierCode(index, spec.courierZones()));
       return;
     }
     Position home = spec.getHome();
     created.enroll(issuer.getVillageCode(home));
-    if (Seeds.createRandom(settings.seed(), Seeds.Purpose.PRIVATE_TRAVEL, getIndex(), 0)
-            .nextDouble()
+    if (RandomStream.PRIVATE_TRAVEL.create(settings.seed(), index, 0).nextDouble()
         < settings.devices().privateTravelShare()) {
       created.setPrivateTravel(true);
     }
     if (settings.devices().reenrollment()) {
-      residence.startAt(issuer.getNetwork().getZoneMap().findZone(home));
+      residence.startAt(issuer.network.getZoneMap().findZone(home));
     }
   }
 
@@ -140,9 +118,9 @@ final class ReplayDevice {
   void travelTo(Event.EncounterSlice slice) {
     Position position =
         spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
-    if (position != null && getRole() == Role.PHONE) {
+    if (position != null && role == Role.PHONE) {
       if (residence.handleVisit(
-          issuer.getNetwork().getZoneMap().findZone(position), slice.timeSeconds())) {
+          issuer.network.getZoneMap().findZone(position), slice.timeSeconds())) {
         callNode(running -> running.enroll(issuer.getVillageCode(position)));
         log.addUsage(Usage.REENROLLMENTS, 1);
       }
@@ -151,12 +129,12 @@ final class ReplayDevice {
   }
 
   private boolean runsApp() {
-    return spec.isCarried() && settings.devices().hardware() == Hardware.ANDROID;
+    return spec.row().isCarried() && settings.devices().hardware() == Hardware.ANDROID;
   }
 
   private long getStorageBytes() {
     long phoneBytes = settings.devices().phoneStorageBytes();
-    return spec.isCarried() && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
+    return spec.row().isCarried() && phoneBytes > 0 ? phoneBytes : spec.row().storageBytes();
   }
 
   /**
@@ -175,16 +153,16 @@ final class ReplayDevice {
 
   void send(Event.Send send) {
     clock.advanceTo(send.timeSeconds() * 1000L);
-    if (send.listRow() != Event.Send.NO_LIST) {
-      log.get(Table.LIST_ROWS)
-          .add(
-              NodeLog.pack(send.message(), send.recipient()),
-              NodeLog.pack(send.listRow(), send.timeSeconds()));
+    boolean toList = send.listRow() != Event.Send.NO_LIST;
+    if (toList) {
+      long listRowAndTime = pack(send.listRow(), send.timeSeconds());
+      log.get(Table.LIST_ROWS).add(pack(send.message(), send.recipient()), listRowAndTime);
       if (send.listRow() != send.message()) {
         return;
       }
     }
-    boolean urgent = selectUrgent(send);
+    RandomSource random = RandomStream.URGENT.create(settings.seed(), send.message(), 0);
+    boolean urgent = !toList && random.nextDouble() < settings.devices().urgentShare();
     if (urgent) {
       log.get(Table.URGENT).add(send.message());
     }
@@ -195,22 +173,14 @@ final class ReplayDevice {
     }
   }
 
-  private boolean selectUrgent(Event.Send send) {
-    return send.listRow() == Event.Send.NO_LIST
-        && Seeds.createRandom(settings.seed(), Seeds.Purpose.URGENT, send.message(), 0).nextDouble()
-            < settings.devices().urgentShare();
-  }
-
   private void offerMessage(Node running, Event.Send send, boolean urgent) {
     byte[] text =
-        Seeds.createRandom(settings.seed(), Seeds.Purpose.TEXT, send.message(), 0)
-            .nextBytes(send.sizeBytes());
+        RandomStream.TEXT.create(settings.seed(), send.message(), 0).nextBytes(send.sizeBytes());
     // A send during an encounter runs after it, but expires when the scenario says.
     int ttlSeconds =
         settings.scenario().messageTtlSeconds() - (clock.getElapsedSeconds() - send.timeSeconds());
     boolean toList = send.listRow() != Event.Send.NO_LIST;
-    String name =
-        toList ? ChannelSetup.getListName(getIndex()) : Integer.toString(send.recipient());
+    String name = toList ? ChannelSetup.getListName(index) : Integer.toString(send.recipient());
     long id;
     try {
       id = running.getMessenger().send(name, text, ttlSeconds, null, urgent);
@@ -225,11 +195,8 @@ final class ReplayDevice {
     if (!toList) {
       observer.logFirstEnvelope(send, id);
     }
-    log.get(Table.SENT)
-        .add(
-            id,
-            NodeLog.pack(send.message(), toList ? NodeLog.WHOLE_LIST : send.recipient()),
-            NodeLog.pack(Arrays.hashCode(text), send.timeSeconds()));
+    long rowAndRecipient = pack(send.message(), toList ? NodeLog.WHOLE_LIST : send.recipient());
+    log.get(Table.SENT).add(id, rowAndRecipient, pack(Arrays.hashCode(text), send.timeSeconds()));
   }
 
   /** Takes what has been delivered, as the owner's app would. */
@@ -245,12 +212,9 @@ final class ReplayDevice {
             clock.advanceToWall(message.createdSeconds() * 1000);
           }
           for (ReceivedMessage message : running.getMessenger().receive(Integer.MAX_VALUE)) {
-            log.get(Table.RECEIVED)
-                .add(
-                    message.id(),
-                    NodeLog.pack(
-                        ChannelSetup.parseSender(message.from()), Arrays.hashCode(message.text())),
-                    clock.getElapsedSeconds());
+            int sender = ChannelSetup.parseSender(message.from());
+            long senderAndHash = pack(sender, Arrays.hashCode(message.text()));
+            log.get(Table.RECEIVED).add(message.id(), senderAndHash, clock.getElapsedSeconds());
           }
         });
   }
@@ -273,7 +237,7 @@ final class ReplayDevice {
 
   /** Returns whether encounters change nothing in this node but its log of blocks. */
   boolean isPassiveRelay() {
-    return spec.contacts().length == 0 && Policies.isBlindRelay(issuer.getNetwork(), getRole());
+    return spec.contacts().length == 0 && Policies.isBlindRelay(issuer.network, role);
   }
 
   /** Starts a batch of visits, during which the device's clock stands still. */
@@ -290,25 +254,12 @@ final class ReplayDevice {
     callNode(running -> running.setRelayLogFrozen(false));
   }
 
-  boolean isLogFrozen() {
-    return logFrozen;
-  }
-
-  /** Makes the node draw from {@code random} until the next call; null selects its own stream. */
-  void setLinkRandom(@Nullable RandomSource random) {
-    linkRandom = random;
-  }
-
-  long getStoredBytes() {
-    return disk.getUsedBytes();
-  }
-
   void sampleStorage() {
     log.get(Table.STORAGE).add(disk.getUsedBytes());
   }
 
   /** Stops the node, after which {@link #createSnapshot} captures everything. The app is killed. */
-  void shutDown(int timeSeconds) {
+  public void shutDown(int timeSeconds) {
     advanceToStop(timeSeconds);
     if (!runsApp()) {
       callNode(Node::close);
@@ -322,14 +273,14 @@ final class ReplayDevice {
     }
   }
 
-  void boot() {
+  public void boot() {
     if (destroyed) {
       return;
     }
     try {
       Node opened = Node.open(createPlatform());
       opened.setMoving(false);
-      if (getRole() == Role.RELAY) {
+      if (role == Role.RELAY) {
         setHomePosition(opened);
       }
       node = opened;
@@ -338,11 +289,7 @@ final class ReplayDevice {
     }
   }
 
-  void eraseDisk() {
-    disk.erase();
-  }
-
-  Snapshot createSnapshot() {
+  public Snapshot createSnapshot() {
     ByteBuf state = Unpooled.buffer();
     state.writeLong(clock.getMonotonicMillis()).writeInt(bootCount).writeBoolean(destroyed);
     budgets.values().forEach(budget -> budget.write(state));
@@ -353,7 +300,7 @@ final class ReplayDevice {
     return new Snapshot(bytes, disk.writeImage(ByteBuffer.wrap(bytes).put(state.nioBuffer())));
   }
 
-  void restore(byte[] snapshot) {
+  public void restore(byte[] snapshot) {
     ByteBuf source = Unpooled.wrappedBuffer(snapshot);
     clock.advanceTo(source.readLong());
     bootCount = source.readInt();
@@ -361,8 +308,7 @@ final class ReplayDevice {
     budgets.values().forEach(budget -> budget.read(source));
     residence.read(source);
     sensors.read(source);
-    log = NodeLog.read(source);
-    observer = new NodeObserver(log, clock, sensors, settings);
+    log.read(source);
     disk.readImage(ByteBuffer.wrap(snapshot).position(source.readerIndex()));
     boot();
   }
@@ -416,8 +362,7 @@ final class ReplayDevice {
 
   /** Each boot has its own random stream, so a snapshot needs no generator state. */
   private Platform createPlatform() {
-    RandomSource random =
-        Seeds.createRandom(settings.seed(), Seeds.Purpose.NODE, getIndex(), bootCount++);
+    RandomSource random = RandomStream.NODE.create(settings.seed(), index, bootCount++);
     return new Platform(
         new MeteredStorage(disk, log),
         clock,

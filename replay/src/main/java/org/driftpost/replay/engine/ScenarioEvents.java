@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
  * A scenario's events before its end, in the one order that defines a replay: by time, and within a
  * second faults, then sends, then encounters, each in the order of its file.
  */
-public final class ScenarioEvents implements RowReader<Event> {
+public final class ScenarioEvents implements AutoCloseable {
   private final int durationSeconds;
   private final ArrayDeque<FaultRow> faults;
   private final RowReader<MessageRow> messages;
   private final RowReader<Event.EncounterSlice> encounters;
   private final @Nullable Broadcasts broadcasts;
-  private @Nullable MessageRow nextMessage;
-  private Event.@Nullable EncounterSlice nextEncounter;
 
   public ScenarioEvents(Scenario scenario, RunSettings settings) {
     durationSeconds = scenario.getSettings().durationSeconds();
@@ -26,8 +24,6 @@ public final class ScenarioEvents implements RowReader<Event> {
     broadcasts = settings.devices().lists() ? new Broadcasts() : null;
     messages = scenario.openMessages();
     encounters = openEncounters(scenario, settings);
-    nextMessage = messages.read();
-    nextEncounter = encounters.read();
   }
 
   /** Opens the encounters alone. */
@@ -37,11 +33,12 @@ public final class ScenarioEvents implements RowReader<Event> {
         scenario.openEncounters(), scenario.readFaults(), settings, scenario::isRelay);
   }
 
-  @Override
-  public @Nullable Event read() {
-    MessageRow message = nextMessage;
-    Event.EncounterSlice slice = nextEncounter;
-    int encounterSeconds = slice == null ? durationSeconds - 1 : slice.timeSeconds();
+  /** Returns the next event if it precedes {@code endSeconds} and the end of the scenario. */
+  public @Nullable Event readBefore(long endSeconds) {
+    MessageRow message = messages.peek();
+    Event.EncounterSlice slice = encounters.peek();
+    int lastSeconds = (int) Math.min(endSeconds, durationSeconds) - 1;
+    int encounterSeconds = slice == null ? lastSeconds : Math.min(lastSeconds, slice.timeSeconds());
     int messageSeconds = message == null ? Integer.MAX_VALUE : message.timeSeconds();
     FaultRow fault = faults.peek();
     if (fault != null && fault.timeSeconds() <= Math.min(messageSeconds, encounterSeconds)) {
@@ -50,7 +47,7 @@ public final class ScenarioEvents implements RowReader<Event> {
           fault.timeSeconds(), fault.node(), fault.kind() == FaultRow.FaultKind.DESTROY);
     }
     if (message != null && messageSeconds <= encounterSeconds) {
-      nextMessage = messages.read();
+      messages.read();
       return new Event.Send(
           message.index(),
           messageSeconds,
@@ -59,8 +56,7 @@ public final class ScenarioEvents implements RowReader<Event> {
           message.sizeBytes(),
           broadcasts == null ? Event.Send.NO_LIST : broadcasts.assignListRow(message));
     }
-    nextEncounter = encounters.read();
-    return slice;
+    return slice != null && slice.timeSeconds() <= lastSeconds ? encounters.read() : null;
   }
 
   @Override

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only a window of tasks is held at once. That cannot deadlock across processes: all submit in
  * trace order, so the oldest unfinished encounter is in the window of both of its processes.
  */
-final class TaskScheduler {
+public final class TaskScheduler {
   private static final int WINDOW_TASK_COUNT = 1 << 19;
   private static final int LOCK_SPIN_COUNT =
       Runtime.getRuntime().availableProcessors() > 1 ? 10_000 : 0;
@@ -27,7 +27,7 @@ final class TaskScheduler {
   private static final long NO_DEPENDENT = Long.MAX_VALUE;
 
   /** Work on one or two nodes. */
-  abstract static class NodeTask {
+  public abstract static class NodeTask {
     final boolean urgent;
     private final int[] nodes;
     private final @Nullable NodeTask[] successors;
@@ -40,7 +40,7 @@ final class TaskScheduler {
     private int blockerCount;
 
     /** A task is {@code urgent} if another process may be waiting for it. */
-    NodeTask(boolean urgent, int... nodes) {
+    protected NodeTask(boolean urgent, int... nodes) {
       this.urgent = urgent;
       this.nodes = nodes;
       successors = new NodeTask[nodes.length];
@@ -52,7 +52,7 @@ final class TaskScheduler {
     }
 
     /** Returns false to keep the nodes, and run again after {@link TaskScheduler#resume}. */
-    abstract boolean run();
+    protected abstract boolean run();
   }
 
   private final ReentrantLock lock = new ReentrantLock();
@@ -79,7 +79,7 @@ final class TaskScheduler {
    * starve. Only for a single submitter, which calls {@link #addHeldTasks} before it waits for
    * input.
    */
-  void submit(NodeTask task) throws InterruptedException {
+  public void submit(NodeTask task) throws InterruptedException {
     heldTasks.add(task);
     if (heldTasks.size() == BATCH_TASK_COUNT) {
       addHeldTasks();
@@ -90,27 +90,23 @@ final class TaskScheduler {
     submit(
         new NodeTask(false, nodes) {
           @Override
-          boolean run() {
+          protected boolean run() {
             action.run();
             return true;
           }
         });
   }
 
-  void addHeldTasks() throws InterruptedException {
-    if (!heldTasks.isEmpty()) {
-      addTasks(heldTasks);
-      heldTasks.clear();
+  public void addHeldTasks() throws InterruptedException {
+    if (heldTasks.isEmpty()) {
+      return;
     }
-  }
-
-  private void addTasks(List<NodeTask> tasks) throws InterruptedException {
     acquireLock();
     try {
       if (pendingCount >= WINDOW_TASK_COUNT) {
         waitForPendingCount(WINDOW_TASK_COUNT * 7 / 8);
       }
-      for (NodeTask task : tasks) {
+      for (NodeTask task : heldTasks) {
         task.order = submittedCount++;
         pendingCount++;
         for (int node : task.nodes) {
@@ -127,13 +123,14 @@ final class TaskScheduler {
         }
         enqueueIfReady(task);
       }
+      heldTasks.clear();
     } finally {
       lock.unlock();
     }
   }
 
   /** Runs a task again that returned false. */
-  void resume(NodeTask task) {
+  public void resume(NodeTask task) {
     acquireLock();
     try {
       enqueueIfReady(task);
@@ -142,7 +139,7 @@ final class TaskScheduler {
     }
   }
 
-  @Nullable Throwable getFailure() {
+  public @Nullable Throwable getFailure() {
     return failure;
   }
 

@@ -4,14 +4,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Runs tasks on threads of its own. */
-final class ThreadRunner implements TaskRunner {
+public final class ThreadRunner implements TaskRunner {
   private final TaskScheduler scheduler;
   private final Listener listener;
   private final int threadCount;
   private final Semaphore stoppedThreads = new Semaphore(0);
   private final LongAdder busyNanos = new LongAdder();
 
-  ThreadRunner(TaskScheduler scheduler, int threadCount, Listener listener) {
+  public ThreadRunner(TaskScheduler scheduler, int threadCount, Listener listener) {
     this.scheduler = scheduler;
     this.listener = listener;
     this.threadCount = threadCount;
@@ -28,7 +28,8 @@ final class ThreadRunner implements TaskRunner {
   }
 
   @Override
-  public void waitUntilStopped() {
+  public void close() {
+    scheduler.close();
     stoppedThreads.acquireUninterruptibly(threadCount);
     stoppedThreads.release(threadCount);
   }

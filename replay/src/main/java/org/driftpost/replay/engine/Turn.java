@@ -9,7 +9,7 @@ import java.util.List;
  * from the start of the encounter.
  *
  * <p>The sides alternate, so a side reuses one turn and its frame buffers: within a process a frame
- * is neither allocated nor copied.
+ * is neither allocated nor copied. The initiator starts with an empty turn.
  */
 public final class Turn {
 
@@ -44,10 +44,7 @@ public final class Turn {
   boolean idle;
 
   /** Whether the encounter ends with this turn. */
-  boolean last;
-
-  /** Creates the turn with which the initiator starts. */
-  Turn() {}
+  public boolean last;
 
   FrameSlot getFrame(int index) {
     return slots.get(index);

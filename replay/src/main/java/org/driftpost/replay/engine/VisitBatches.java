@@ -11,7 +11,7 @@ import java.util.Map;
  * <p>A visit's task holds a slot, which is an index of the scheduler above those of the nodes, in
  * place of the relay. The batches follow from the trace alone. Only for the submitting thread.
  */
-final class VisitBatches {
+public final class VisitBatches {
   /** Slots are reused in turn, which only orders a visit after one that is long past. */
   static final int SLOT_COUNT = 1 << 16;
 
@@ -30,13 +30,12 @@ final class VisitBatches {
     this.scheduler = scheduler;
   }
 
-  /**
-   * Returns the index that the task of {@code slice} holds for {@code device}: a slot, or its own.
-   */
-  int acquireIndex(Event.EncounterSlice slice, ReplayDevice device) throws InterruptedException {
+  /** Returns the index that the task of {@code slice} holds: a slot, or that of {@code device}. */
+  public int acquireIndex(Event.EncounterSlice slice, ReplayDevice device)
+      throws InterruptedException {
     boolean batchable =
         device.isPassiveRelay()
-            && slice.peer() == device.getIndex()
+            && slice.peer() == device.index
             && !slice.peerCrashes()
             && settings.scenario().getLink(slice.link()).dutyCycle() == 1;
     Batch batch = batches.get(device);
@@ -49,17 +48,17 @@ final class VisitBatches {
       batch = null;
     }
     if (!batchable) {
-      return device.getIndex();
+      return device.index;
     }
     if (batch == null) {
       batch = new Batch(slice.timeSeconds(), new IntArrayList(), new IntArrayList());
       batches.put(device, batch);
-      scheduler.submit(() -> device.freezeLog(slice.timeSeconds()), device.getIndex());
+      scheduler.submit(() -> device.freezeLog(slice.timeSeconds()), device.index);
     }
     int slot = settings.nodeCount() + (slotIndex++ & (SLOT_COUNT - 1));
     batch.visitors.add(slice.node());
     batch.slots.add(slot);
-    scheduler.submit(() -> {}, device.getIndex(), slot);
+    scheduler.submit(() -> {}, device.index, slot);
     return slot;
   }
 
@@ -68,9 +67,9 @@ final class VisitBatches {
     Batch batch = batches.remove(device);
     if (batch != null) {
       for (int slot : batch.slots.toArray()) {
-        scheduler.submit(() -> {}, device.getIndex(), slot);
+        scheduler.submit(() -> {}, device.index, slot);
       }
-      scheduler.submit(device::unfreezeLog, device.getIndex());
+      scheduler.submit(device::unfreezeLog, device.index);
     }
   }
 }

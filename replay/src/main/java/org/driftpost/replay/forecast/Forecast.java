@@ -12,8 +12,8 @@ import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.engine.ProgressListener;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.RunSettings;
-import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.report.ReportWriter;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
@@ -101,8 +101,11 @@ public final class Forecast {
           RunSettings.create(scenario, deployment.createReplayNetwork(), seed)
               .withoutRestarts()
               .withDevices(assumed.createDeviceOptions(deployment));
+      int offsetSeconds = finishedRunCount++ * MapGenerator.DURATION_SECONDS;
+      ProgressListener progress = seconds -> replay.progress().onProgress(offsetSeconds + seconds);
       ReplayResult result =
-          createReplay(finishedRunCount++ * MapGenerator.DURATION_SECONDS)
+          new LocalReplay(
+                  replay.threadCount(), replay.memoryBytes(), replay.spillDirectory(), progress)
               .run(scenario, settings, EncounterHook.NONE);
       ObjectNode run = ReportWriter.createReport(scenario, result);
       report.setAll(run.deepCopy().retain("version", "message_ttl_s"));
@@ -132,18 +135,5 @@ public final class Forecast {
             relays,
             assumed.scaleStorage(Scenario.GATEWAY_STORAGE_BYTES, deployment),
             Scenario.GATEWAY_DAILY_BYTES);
-  }
-
-  private LocalReplay createReplay(int offsetSeconds) {
-    return new LocalReplay(
-        replay.threadCount(),
-        replay.memoryBytes(),
-        replay.spillDirectory(),
-        new ProgressListener() {
-          @Override
-          public void onProgress(int timeSeconds) {
-            replay.progress().onProgress(offsetSeconds + timeSeconds);
-          }
-        });
   }
 }

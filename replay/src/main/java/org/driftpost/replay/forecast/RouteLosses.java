@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.SiteRoute;
-import org.driftpost.replay.report.ReplayResult;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
@@ -53,13 +53,12 @@ final class RouteLosses {
   static ArrayNode estimate(
       RelayLayout layout, Scenario scenario, int firstRelay, ReplayResult result) {
     RouteLosses losses = new RouteLosses(layout);
-    int[] outcomes = result.getOutcomes();
     int offeredCount = 0;
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
       for (MessageRow message; (message = messages.read()) != null; ) {
         if (scenario.getSettings().isMeasured(message.timeSeconds())) {
           offeredCount++;
-          if (message.index() >= outcomes.length || outcomes[message.index()] < 0) {
+          if (result.getOutcome(message.index()) < 0) {
             losses.addLoss(
                 scenario.getNearestRelay(message.sender()) - firstRelay,
                 scenario.getNearestRelay(message.recipient()) - firstRelay);

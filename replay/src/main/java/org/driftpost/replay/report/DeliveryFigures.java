@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.Scenario;
 
@@ -17,12 +19,14 @@ final class DeliveryFigures {
   static final int MANY_CHANNELS = 400;
 
   private final Scenario scenario;
-  private final EnvelopeTrace trace;
+  private final EnvelopeTrace trace = new EnvelopeTrace();
+  private final BitSet urgentRows = new BitSet();
+  private final FloodingBound flooding;
+  private final FloodingBound urgentFlooding;
   private final RangeDistributions ranges = new RangeDistributions();
   private final Map<Integer, DelayDistribution> areas = new TreeMap<>();
   private final Map<Integer, DelayDistribution> villages = new TreeMap<>();
-  private final Map<Whereabouts.Circumstance, DelayDistribution> circumstances =
-      new EnumMap<>(Whereabouts.Circumstance.class);
+  private final Map<Whereabouts.Circumstance, DelayDistribution> circumstances = new TreeMap<>();
   private final Whereabouts whereabouts;
   private final DelayDistribution manyChannels = new DelayDistribution();
   private final DelayDistribution urgentDelays = new DelayDistribution();
@@ -31,30 +35,32 @@ final class DeliveryFigures {
   private long refusedCount;
   private long undeliveredCount;
 
-  DeliveryFigures(Scenario scenario, EnvelopeTrace trace) {
+  DeliveryFigures(Scenario scenario, ReplayResult result) {
     this.scenario = scenario;
-    this.trace = trace;
+    for (NodeLog log : result.logs) {
+      trace.addLog(log);
+      log.get(NodeLog.Table.URGENT).stream().forEach(row -> urgentRows.set((int) row));
+    }
+    flooding = new FloodingBound(scenario);
+    urgentFlooding = new FloodingBound(scenario);
     whereabouts = new Whereabouts(scenario);
   }
 
-  /** Adds a measured message, with its entry of {@link ReplayResult#getOutcomes}. */
-  void add(MessageRow message, int outcome, boolean urgent) {
+  /** Adds a measured message, with its {@link ReplayResult#getOutcome}. */
+  void add(MessageRow message, int outcome) {
     int delaySeconds = outcome < 0 ? -1 : outcome - message.timeSeconds();
     offeredCount++;
-    if (urgent) {
+    flooding.add(message);
+    if (urgentRows.get(message.index())) {
+      urgentFlooding.add(message);
       urgentDelays.add(delaySeconds);
     }
     ranges.add(scenario.getRange(message.sender(), message.recipient()), delaySeconds);
-    areas
-        .computeIfAbsent(
-            scenario.getNode(message.recipient()).area(), area -> new DelayDistribution())
-        .add(delaySeconds);
-    circumstances
-        .computeIfAbsent(whereabouts.classify(message), key -> new DelayDistribution())
-        .add(delaySeconds);
+    addDelay(areas, scenario.getNode(message.recipient()).area(), delaySeconds);
+    addDelay(circumstances, whereabouts.classify(message), delaySeconds);
     int village = scenario.getNearestRelay(message.recipient());
     if (village >= 0) {
-      villages.computeIfAbsent(village, key -> new DelayDistribution()).add(delaySeconds);
+      addDelay(villages, village, delaySeconds);
     }
     if (scenario.getContacts(message.recipient()).length >= MANY_CHANNELS) {
       manyChannels.add(delaySeconds);
@@ -63,15 +69,16 @@ final class DeliveryFigures {
       refusedCount++;
     } else if (outcome == ReplayResult.UNDELIVERED) {
       undeliveredCount++;
-      FailureCause cause =
-          trace.findCause(
-              message,
-              message.timeSeconds() + scenario.getSettings().messageTtlSeconds(),
-              whereabouts);
+      int expirySeconds = message.timeSeconds() + scenario.getSettings().messageTtlSeconds();
+      FailureCause cause = trace.findCause(message, expirySeconds, whereabouts);
       if (cause != null) {
         causeCounts[cause.ordinal()]++;
       }
     }
+  }
+
+  private static <K> void addDelay(Map<K, DelayDistribution> groups, K key, int delaySeconds) {
+    groups.computeIfAbsent(key, unused -> new DelayDistribution()).add(delaySeconds);
   }
 
   void addTo(ObjectNode report) {
@@ -83,25 +90,23 @@ final class DeliveryFigures {
         .min(Comparator.comparingDouble(area -> area.get("within_ttl").asDouble()))
         .ifPresent(area -> delivery.set("worst_area", area));
     delivery.set("many_channels", manyChannels.toJson(ttlSeconds));
-
     delivery.set("urgent", urgentDelays.toJson(ttlSeconds));
     addVillages(report.putArray("delivery_by_village"), ttlSeconds);
     addCircumstances(report.putObject("delivery_by_circumstance"), ttlSeconds);
+    addFailures(report.putObject("failures"));
+    ObjectNode bound = flooding.compute().set("urgent", urgentFlooding.compute().get("all"));
+    report.set("flooding_bound", bound);
+  }
 
+  private void addFailures(ObjectNode failures) {
     long sampledCount = Arrays.stream(causeCounts).sum();
-    ObjectNode failures = report.putObject("failures");
-    failures
-        .put("refused", refusedCount)
-        .put("undelivered", undeliveredCount)
-        .put("sampled", sampledCount);
+    failures.put("refused", refusedCount).put("undelivered", undeliveredCount);
+    failures.put("sampled", sampledCount);
     ObjectNode shares = failures.putObject("share_of_offered");
     for (FailureCause cause : FailureCause.values()) {
+      double weight = (double) undeliveredCount * causeCounts[cause.ordinal()];
       double estimate =
-          cause == FailureCause.REFUSED
-              ? refusedCount
-              : (double) undeliveredCount
-                  * causeCounts[cause.ordinal()]
-                  / Math.max(1, sampledCount);
+          cause == FailureCause.REFUSED ? refusedCount : weight / Math.max(1, sampledCount);
       shares.put(ReportWriter.toKey(cause), estimate / Math.max(1, offeredCount));
     }
   }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RemovalReason;
+import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.scenario.MessageRow;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The fate of a sample of envelopes, from the events of every node's listener. The sample is chosen
  * by address, so workers agree on it without communication. Not thread-safe.
  */
-public final class EnvelopeTrace {
-  /** One envelope in (nodes / this), rounded to a power of two, is traced. */
-  private static final int FULLY_TRACED_NODES = 64;
+final class EnvelopeTrace {
 
   /** A node stored a copy. */
   private record Copy(int node, Position position, int timeSeconds) {}
@@ -30,31 +30,26 @@ public final class EnvelopeTrace {
   }
 
   private final Map<Long, Fate> fates = new HashMap<>();
-  private final Map<Integer, Long> addressByMessage = new HashMap<>();
+  private final Map<Integer, Fate> fatesByMessage = new HashMap<>();
 
-  EnvelopeTrace() {}
-
-  /** An envelope is traced if its address has none of these bits. */
-  public static long getSampleMask(int nodeCount) {
-    return Integer.highestOneBit(Math.max(1, nodeCount / FULLY_TRACED_NODES)) - 1L;
-  }
-
-  /** Records the first envelope of row {@code message} of messages.csv. Do not pass re-sends. */
-  public void recordCreated(int message, long address) {
-    addressByMessage.put(message, address);
-  }
-
-  /** Records {@link NodeListener#onEnvelopeStored} of {@code node}, with its true position. */
-  public void recordStored(long address, int node, Position position, int timeSeconds) {
-    getFate(address).copies.add(new Copy(node, position, timeSeconds));
-  }
-
-  /** Records {@link NodeListener#onEnvelopeRemoved}, at a scenario time. */
-  public void recordRemoved(long address, RemovalReason reason, int timeSeconds) {
-    Fate fate = getFate(address);
-    fate.removedCount++;
-    fate.lastRemoval =
-        Math.max(fate.lastRemoval, 2 * timeSeconds + (reason == RemovalReason.EVICTED ? 1 : 0));
+  void addLog(NodeLog log) {
+    long[] created = log.get(Table.ENVELOPE_CREATED).toArray();
+    for (int offset = 0; offset < created.length; offset += 2) {
+      fatesByMessage.put((int) created[offset + 1], getFate(created[offset]));
+    }
+    long[] stored = log.get(Table.ENVELOPE_STORED).toArray();
+    for (int offset = 0; offset < stored.length; offset += 3) {
+      Position position =
+          new Position(NodeLog.getHigh(stored[offset + 1]), (int) stored[offset + 1]);
+      getFate(stored[offset]).copies.add(new Copy(log.node, position, (int) stored[offset + 2]));
+    }
+    long[] removed = log.get(Table.ENVELOPE_REMOVED).toArray();
+    for (int offset = 0; offset < removed.length; offset += 2) {
+      int evicted = NodeLog.getHigh(removed[offset + 1]) == RemovalReason.EVICTED.ordinal() ? 1 : 0;
+      Fate fate = getFate(removed[offset]);
+      fate.removedCount++;
+      fate.lastRemoval = Math.max(fate.lastRemoval, 2 * (int) removed[offset + 1] + evicted);
+    }
   }
 
   private Fate getFate(long address) {
@@ -63,27 +58,25 @@ public final class EnvelopeTrace {
 
   /** Returns the cause for an undelivered message, or null if it is outside the sample. */
   @Nullable FailureCause findCause(MessageRow message, int expirySeconds, Whereabouts whereabouts) {
-    Long address = addressByMessage.get(message.index());
-    if (address == null) {
+    Fate fate = fatesByMessage.get(message.index());
+    if (fate == null) {
       return null;
     }
-    Fate fate = getFate(address);
     if (fate.removedCount >= fate.copies.size()
         && fate.lastRemoval % 2 == 1
         && fate.lastRemoval / 2 < expirySeconds) {
       return FailureCause.EVICTED;
     }
-    List<Copy> carried =
-        fate.copies.stream().filter(copy -> copy.node != message.sender()).toList();
-    if (carried.isEmpty()) {
-      return FailureCause.NEVER_LEFT;
+    FailureCause cause = FailureCause.NEVER_LEFT;
+    for (Copy copy : fate.copies) {
+      if (copy.node != message.sender()) {
+        if (whereabouts.isInVillage(
+            message.recipient(), copy.position, copy.timeSeconds, expirySeconds)) {
+          return FailureCause.NOT_FETCHED;
+        }
+        cause = FailureCause.IN_TRANSIT;
+      }
     }
-    boolean arrived =
-        carried.stream()
-            .anyMatch(
-                copy ->
-                    whereabouts.isInVillage(
-                        message.recipient(), copy.position, copy.timeSeconds, expirySeconds));
-    return arrived ? FailureCause.NOT_FETCHED : FailureCause.IN_TRANSIT;
+    return cause;
   }
 }

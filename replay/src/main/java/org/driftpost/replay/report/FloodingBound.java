@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.driftpost.replay.scenario.EncounterRow;
+import org.driftpost.replay.scenario.MessageRange;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioSettings;
 
 /**
  * The earliest possible delivery of a sample of the measured messages: every device forwards
@@ -24,10 +26,26 @@ final class FloodingBound {
   private final Scenario scenario;
   private final List<MessageRow> sample = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(0);
+  private final int[] delays = new int[SAMPLE_SIZE];
+  private final ArrayDeque<Integer> changedNodes = new ArrayDeque<>();
+
+  /** By node, a bit for each message that it holds. */
+  private final long[][] held;
+
+  /** By node. A message also spreads over the encounters that are still open. */
+  private final List<List<EncounterRow>> openEncounters = new ArrayList<>();
+
   private int offeredCount;
+  private int createdCount;
+  private int deliveredCount;
 
   FloodingBound(Scenario scenario) {
     this.scenario = scenario;
+    held = new long[scenario.getNodeCount()][WORD_COUNT];
+    Arrays.fill(delays, -1);
+    for (int node = 0; node < held.length; node++) {
+      openEncounters.add(new ArrayList<>());
+    }
   }
 
   /** Offers a message to the reservoir sample. */
@@ -42,98 +60,70 @@ final class FloodingBound {
 
   ObjectNode compute() {
     sample.sort(Comparator.comparingInt(MessageRow::index));
-    int ttlSeconds = scenario.getSettings().messageTtlSeconds();
-    Flood flood = new Flood();
-    int lastSeconds =
-        Math.min(
-            scenario.getSettings().measureToSeconds() + ttlSeconds,
-            scenario.getSettings().durationSeconds());
-    try (RowReader<EncounterRow> reader = scenario.openEncounters()) {
-      for (EncounterRow row;
-          flood.pendingCount > 0
-              && (row = reader.read()) != null
-              && row.startSeconds() < lastSeconds; ) {
-        flood.createMessagesUntil(row.startSeconds());
-        flood.addEncounter(row);
-      }
+    ScenarioSettings settings = scenario.getSettings();
+    int ttlSeconds = settings.messageTtlSeconds();
+    int endSeconds = Math.min(settings.measureToSeconds() + ttlSeconds, settings.durationSeconds());
+    try (RowReader<EncounterRow> rows = scenario.openEncounters()) {
+      rows.readWhile(
+          row -> deliveredCount < sample.size() && row.startSeconds() < endSeconds,
+          this::addEncounter);
     }
-    flood.createMessagesUntil(lastSeconds);
+    createMessagesUntil(endSeconds);
     RangeDistributions ranges = new RangeDistributions();
     for (int i = 0; i < sample.size(); i++) {
-      MessageRow message = sample.get(i);
-      ranges.add(
-          scenario.getRange(message.sender(), message.recipient()),
-          flood.delays[i] < ttlSeconds ? flood.delays[i] : -1);
+      MessageRange range = scenario.getRange(sample.get(i).sender(), sample.get(i).recipient());
+      ranges.add(range, delays[i] < ttlSeconds ? delays[i] : -1);
     }
     return ranges.toJson(ttlSeconds);
   }
 
-  /** The messages that each node holds. They also spread over encounters that are still open. */
-  private final class Flood {
-    final int[] delays = new int[sample.size()];
-    final long[][] held = new long[scenario.getNodeCount()][WORD_COUNT];
-    final List<List<EncounterRow>> openEncounters = new ArrayList<>();
-    final ArrayDeque<Integer> changedNodes = new ArrayDeque<>();
-    int createdCount;
-    int pendingCount = sample.size();
-
-    Flood() {
-      Arrays.fill(delays, -1);
-      for (int node = 0; node < held.length; node++) {
-        openEncounters.add(new ArrayList<>());
-      }
+  private void createMessagesUntil(int timeSeconds) {
+    while (createdCount < sample.size() && sample.get(createdCount).timeSeconds() <= timeSeconds) {
+      MessageRow message = sample.get(createdCount);
+      held[message.sender()][createdCount / Long.SIZE] |= 1L << createdCount;
+      createdCount++;
+      spreadFrom(message.sender(), message.timeSeconds());
     }
+  }
 
-    void createMessagesUntil(int timeSeconds) {
-      while (createdCount < sample.size()
-          && sample.get(createdCount).timeSeconds() <= timeSeconds) {
-        MessageRow message = sample.get(createdCount);
-        held[message.sender()][createdCount / Long.SIZE] |= 1L << createdCount;
-        createdCount++;
-        spreadFrom(message.sender(), message.timeSeconds());
-      }
+  private void addEncounter(EncounterRow row) {
+    createMessagesUntil(row.startSeconds());
+    if (createdCount > 0 || row.endSeconds() >= sample.get(0).timeSeconds()) {
+      openEncounters.get(row.nodeA()).add(row);
+      openEncounters.get(row.nodeB()).add(row);
+      spreadFrom(row.nodeA(), row.startSeconds());
+      spreadFrom(row.nodeB(), row.startSeconds());
     }
+  }
 
-    void addEncounter(EncounterRow row) {
-      if (createdCount > 0 || row.endSeconds() >= sample.get(0).timeSeconds()) {
-        openEncounters.get(row.nodeA()).add(row);
-        openEncounters.get(row.nodeB()).add(row);
-        spreadFrom(row.nodeA(), row.startSeconds());
-        spreadFrom(row.nodeB(), row.startSeconds());
-      }
-    }
-
-    void spreadFrom(int firstNode, int timeSeconds) {
-      changedNodes.add(firstNode);
-      while (!changedNodes.isEmpty()) {
-        int node = changedNodes.poll();
-        List<EncounterRow> open = openEncounters.get(node);
-        open.removeIf(row -> row.endSeconds() < timeSeconds);
-        for (EncounterRow row : open) {
-          int peer = row.nodeA() == node ? row.nodeB() : row.nodeA();
-          if (copyMessages(node, peer, timeSeconds)) {
-            changedNodes.add(peer);
-          }
+  private void spreadFrom(int firstNode, int timeSeconds) {
+    changedNodes.add(firstNode);
+    while (!changedNodes.isEmpty()) {
+      int node = changedNodes.poll();
+      List<EncounterRow> open = openEncounters.get(node);
+      open.removeIf(row -> row.endSeconds() < timeSeconds);
+      for (EncounterRow row : open) {
+        int peer = row.nodeA() == node ? row.nodeB() : row.nodeA();
+        if (copyMessages(node, peer, timeSeconds)) {
+          changedNodes.add(peer);
         }
       }
     }
+  }
 
-    boolean copyMessages(int giver, int receiver, int timeSeconds) {
-      boolean changed = false;
-      for (int word = 0; word < WORD_COUNT; word++) {
-        for (long added = held[giver][word] & ~held[receiver][word];
-            added != 0;
-            added &= added - 1) {
-          int index = word * Long.SIZE + Long.numberOfTrailingZeros(added);
-          if (sample.get(index).recipient() == receiver) {
-            delays[index] = timeSeconds - sample.get(index).timeSeconds();
-            pendingCount--;
-          }
-          changed = true;
+  private boolean copyMessages(int giver, int receiver, int timeSeconds) {
+    boolean changed = false;
+    for (int word = 0; word < WORD_COUNT; word++) {
+      for (long added = held[giver][word] & ~held[receiver][word]; added != 0; added &= added - 1) {
+        int index = word * Long.SIZE + Long.numberOfTrailingZeros(added);
+        if (sample.get(index).recipient() == receiver) {
+          delays[index] = timeSeconds - sample.get(index).timeSeconds();
+          deliveredCount++;
         }
-        held[receiver][word] |= held[giver][word];
+        changed = true;
       }
-      return changed;
+      held[receiver][word] |= held[giver][word];
     }
+    return changed;
   }
 }

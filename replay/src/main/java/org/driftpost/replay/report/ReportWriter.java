@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
@@ -57,33 +58,18 @@ public final class ReportWriter {
   private static ObjectNode createReport(
       Scenario scenario, ReplayResult result, Map<String, ?> extraFields, Writer output)
       throws IOException {
-    DeliveryFigures delivery = new DeliveryFigures(scenario, result.getEnvelopeTrace());
-    FloodingBound flooding = new FloodingBound(scenario);
-    FloodingBound urgentFlooding = new FloodingBound(scenario);
-    int[] outcomes = result.getOutcomes();
+    DeliveryFigures delivery = new DeliveryFigures(scenario, result);
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
       output.write("message,status,delivered_s\n");
       for (MessageRow message; (message = messages.read()) != null; ) {
-        int outcome =
-            message.index() < outcomes.length
-                ? outcomes[message.index()]
-                : ReplayResult.UNDELIVERED;
-        output.write(
-            message.index()
-                + (outcome >= 0
-                    ? ",delivered," + outcome + "\n"
-                    : outcome == ReplayResult.REFUSED ? ",refused,\n" : ",undelivered,\n"));
+        int outcome = result.getOutcome(message.index());
+        String failure = outcome == ReplayResult.REFUSED ? ",refused," : ",undelivered,";
+        output.write(message.index() + (outcome >= 0 ? ",delivered," + outcome : failure) + "\n");
         if (scenario.getSettings().isMeasured(message.timeSeconds())) {
-          boolean urgent = result.isUrgent(message.index());
-          delivery.add(message, outcome, urgent);
-          flooding.add(message);
-          if (urgent) {
-            urgentFlooding.add(message);
-          }
+          delivery.add(message, outcome);
         }
       }
     }
-
     ObjectNode report = MAPPER.createObjectNode().put("version", VERSION);
     report.put("scenario", scenario.getSettings().name()).put("nodes", scenario.getNodeCount());
     report.put("message_ttl_s", scenario.getSettings().messageTtlSeconds());
@@ -91,9 +77,7 @@ public final class ReportWriter {
     report.put("promise_violations", result.getViolationCount());
     result.getViolationTexts().forEach(report.putArray("violations")::add);
     delivery.addTo(report);
-    report.set(
-        "flooding_bound", flooding.compute().set("urgent", urgentFlooding.compute().get("all")));
-    ResourceFigures.addTo(report, scenario, result);
+    new ResourceFigures(report, scenario, result).addAll();
     return report;
   }
 

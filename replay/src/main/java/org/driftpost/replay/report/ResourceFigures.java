@@ -1,139 +1,141 @@
 package org.driftpost.replay.report;
 
+import static org.driftpost.replay.report.DeliveryFigures.MANY_CHANNELS;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
+import java.util.function.ToDoubleFunction;
 import org.driftpost.core.model.Counter;
+import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.engine.ReplayResult;
+import org.driftpost.replay.engine.Usage;
 import org.driftpost.replay.scenario.LinkSettings;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.Scenario;
+import org.driftpost.replay.scenario.ScenarioSettings;
 
 /** The report's figures about airtime, storage and CPU time. They cover the whole replay. */
-final class ResourceFigures {
+record ResourceFigures(ObjectNode report, Scenario scenario, ReplayResult result) {
   private static final double DAY_SECONDS = 86_400;
   private static final String BYTES_SUFFIX = "_bytes";
 
   /** Flash is written in whole pages, so a sync costs one page more than its bytes, on average. */
-  private static final int FLASH_PAGE_BYTES = 4_096;
+  private static final int PAGE_BYTES = 4_096;
 
-  private ResourceFigures() {}
+  void addAll() {
+    List<NodeLog> relays = listLogs(scenario.listNodes(scenario::isRelay));
+    addCounters(relays);
+    addPhoneFigures(listLogs(scenario.listNodes(scenario::isPhone)));
+    List<NodeLog> gateways = listLogs(scenario.listGateways());
+    if (!gateways.isEmpty()) {
+      ScenarioSettings settings = scenario.getSettings();
+      double bytesPerMicro = settings.getLink(LinkType.INTERNET).bytesPerSecond() / 1e6;
+      double factor = bytesPerMicro * DAY_SECONDS / settings.durationSeconds();
+      ObjectNode target = report.putObject("gateway_bytes_per_day");
+      addDistribution(target, gateways, log -> log.getUsage(Usage.INTERNET_MICROS) * factor);
+    }
+    addRelayStorage(relays.stream().map(log -> log.get(Table.STORAGE).toArray()).toList());
+    ReplayResult.Timing timing = result.getTiming();
+    long encounterCount = sumUsage(result.logs, Usage.INITIATED_ENCOUNTERS);
+    report
+        .putObject("timing")
+        .put("encounters", encounterCount)
+        .put("wall_s", Math.round(timing.wallNanos() / 1e6) / 1e3)
+        .put("busy_share", (double) timing.busyNanos() / Math.max(1, timing.wallNanos()))
+        .put("cpu_s", Math.round(timing.cpuNanos() / 1e6) / 1e3)
+        .put("cpu_ms_per_encounter", timing.cpuNanos() / 1e6 / Math.max(1, encounterCount));
+  }
 
-  static void addTo(ObjectNode report, Scenario scenario, ReplayResult result) {
-    int[] nodes = IntStream.range(0, scenario.getNodeCount()).toArray();
-    int[] relays = Arrays.stream(nodes).filter(scenario::isRelay).toArray();
+  private void addCounters(List<NodeLog> relays) {
     ObjectNode airtime = report.putObject("airtime_bytes");
     ObjectNode totals = report.putObject("counters");
     ObjectNode relayTotals = report.putObject("relay_counters");
-    long frameBytes = result.sumCounter(nodes, Counter.FRAME_BYTES_SENT);
     for (Counter counter : Counter.values()) {
       String key = ReportWriter.toKey(counter);
-      totals.put(key, result.sumCounter(nodes, counter));
-      relayTotals.put(key, result.sumCounter(relays, counter));
+      totals.put(key, sumCounter(result.logs, counter));
+      relayTotals.put(key, sumCounter(relays, counter));
       // Each counter named X_BYTES is a purpose; the link's share is the rest of the frame bytes.
       if (key.endsWith(BYTES_SUFFIX)) {
         airtime.set(key.replace(BYTES_SUFFIX, ""), totals.get(key));
       }
     }
+    long frameBytes = sumCounter(result.logs, Counter.FRAME_BYTES_SENT);
     long recordBytes = airtime.valueStream().mapToLong(JsonNode::asLong).sum();
     airtime.put("link_overhead", Math.max(0, frameBytes - recordBytes));
-    double payloadBytes = (double) result.sumCounter(nodes, Counter.PAYLOAD_BYTES_RECEIVED);
+    double payloadBytes = (double) sumCounter(result.logs, Counter.PAYLOAD_BYTES_RECEIVED);
     report.put("payload_share", payloadBytes / Math.max(1, frameBytes));
-    addPhoneFigures(report, scenario, result);
-    int[] gateways = scenario.listGateways();
-    if (gateways.length > 0) {
-      double bytesPerMicroDay =
-          scenario.getSettings().getLink(LinkType.INTERNET).bytesPerSecond()
-              / 1e6
-              * DAY_SECONDS
-              / scenario.getSettings().durationSeconds();
-      addDistribution(
-          report.putObject("gateway_bytes_per_day"),
-          gateways,
-          node -> result.getUsage(node, Usage.INTERNET_MICROS) * bytesPerMicroDay);
-    }
-    addRelayStorage(
-        report.putObject("relay_storage"),
-        Arrays.stream(relays).mapToObj(result::getHourlyBytes).toList());
-    ReplayResult.Timing timing = result.getTiming();
-    report
-        .putObject("timing")
-        .put("encounters", result.getEncounterCount())
-        .put("wall_s", timing.wallMillis() / 1000.0)
-        .put("busy_share", (double) timing.busyMillis() / Math.max(1, timing.wallMillis()))
-        .put("cpu_s", timing.cpuMillis() / 1000.0)
-        .put(
-            "cpu_ms_per_encounter",
-            (double) timing.cpuMillis() / Math.max(1, result.getEncounterCount()));
   }
 
-  private static void addPhoneFigures(ObjectNode report, Scenario scenario, ReplayResult result) {
+  private void addPhoneFigures(List<NodeLog> phones) {
     double dayCount = scenario.getSettings().durationSeconds() / DAY_SECONDS;
-    int[] phones = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isPhone).toArray();
-    report.put(
-        "reenrollments",
-        Arrays.stream(phones).mapToLong(node -> result.getUsage(node, Usage.REENROLLMENTS)).sum());
-    ObjectNode airtime = report.putObject("phone_airtime_s_per_day");
+    report.put("reenrollments", sumUsage(phones, Usage.REENROLLMENTS));
     for (LinkType type : LinkType.LOCAL_TYPES) {
       LinkSettings link = scenario.getSettings().links().get(type);
       double beaconSeconds = link == null ? 0 : link.computeBeaconShare() * DAY_SECONDS;
       addDistribution(
-          airtime.putObject(ReportWriter.toKey(type)),
+          report.withObjectProperty("phone_airtime_s_per_day").putObject(ReportWriter.toKey(type)),
           phones,
-          node -> beaconSeconds + result.getUsage(node, Usage.getAirtime(type)) / 1e6 / dayCount);
+          log -> beaconSeconds + log.getUsage(Usage.getAirtime(type)) / 1e6 / dayCount);
     }
-    addDistribution(
-        report.putObject("phone_bytes_per_day"),
-        phones,
-        node -> result.getUsage(node, Usage.FRAME_BYTES) / dayCount);
-    addDistribution(
-        report.putObject("phone_appended_bytes_per_day"),
-        phones,
-        node -> result.getUsage(node, Usage.APPENDED_BYTES) / dayCount);
-    addDistribution(
-        report.putObject("phone_flash_bytes_per_day"),
-        phones,
-        node ->
-            (result.getUsage(node, Usage.APPENDED_BYTES)
-                    + FLASH_PAGE_BYTES * result.getUsage(node, Usage.FILE_SYNCS))
-                / dayCount);
+    ObjectNode frames = report.putObject("phone_bytes_per_day");
+    addDistribution(frames, phones, log -> log.getUsage(Usage.FRAME_BYTES) / dayCount);
+    ObjectNode appended = report.putObject("phone_appended_bytes_per_day");
+    addDistribution(appended, phones, log -> log.getUsage(Usage.APPENDED_BYTES) / dayCount);
+    ObjectNode flash = report.putObject("phone_flash_bytes_per_day");
+    addDistribution(flash, phones, log -> computeFlashBytes(log) / dayCount);
     int[] busyPhones =
-        Arrays.stream(phones)
-            .filter(node -> scenario.getContacts(node).length >= DeliveryFigures.MANY_CHANNELS)
-            .toArray();
+        scenario.listNodes(
+            node -> scenario.isPhone(node) && scenario.getContacts(node).length >= MANY_CHANNELS);
     ObjectNode tests = report.putObject("address_tests_per_announcement");
-    tests.put("all", getTestsPerAnnouncement(result, phones));
-    tests.put("many_channels", getTestsPerAnnouncement(result, busyPhones));
+    tests.put("all", getTestsPerAnnouncement(phones));
+    tests.put("many_channels", getTestsPerAnnouncement(listLogs(busyPhones)));
   }
 
-  private static void addDistribution(ObjectNode target, int[] nodes, IntToDoubleFunction figure) {
-    double[] values = Arrays.stream(nodes).mapToDouble(figure).sorted().toArray();
+  private void addRelayStorage(List<long[]> hourlyBytesByRelay) {
+    ObjectNode storage = report.putObject("relay_storage").put("relays", hourlyBytesByRelay.size());
+    storage.put(
+        "peak_bytes", hourlyBytesByRelay.stream().flatMapToLong(Arrays::stream).max().orElse(0));
+    ArrayNode meanBytes = storage.putArray("hourly_mean_bytes");
+    ArrayNode maxBytes = storage.putArray("hourly_max_bytes");
+    while (!hourlyBytesByRelay.isEmpty() && maxBytes.size() < hourlyBytesByRelay.get(0).length) {
+      int hour = maxBytes.size();
+      LongSummaryStatistics bytes =
+          hourlyBytesByRelay.stream().mapToLong(relay -> relay[hour]).summaryStatistics();
+      meanBytes.add((long) bytes.getAverage());
+      maxBytes.add(bytes.getMax());
+    }
+  }
+
+  private List<NodeLog> listLogs(int[] nodes) {
+    return Arrays.stream(nodes).mapToObj(result.logs::get).toList();
+  }
+
+  private static void addDistribution(
+      ObjectNode target, List<NodeLog> logs, ToDoubleFunction<NodeLog> figure) {
+    double[] values = logs.stream().mapToDouble(figure).sorted().toArray();
     target.put("mean", Arrays.stream(values).average().orElse(0));
     target.put("p99", values.length == 0 ? 0 : values[(int) Math.ceil(0.99 * values.length) - 1]);
   }
 
-  private static long getTestsPerAnnouncement(ReplayResult result, int[] phones) {
-    return result.sumCounter(phones, Counter.ADDRESS_TESTS)
-        / Math.max(1, result.sumCounter(phones, Counter.ANNOUNCEMENTS_TESTED));
+  private static long computeFlashBytes(NodeLog log) {
+    return log.getUsage(Usage.APPENDED_BYTES) + PAGE_BYTES * log.getUsage(Usage.FILE_SYNCS);
   }
 
-  private static void addRelayStorage(ObjectNode storage, List<long[]> relays) {
-    storage
-        .put("relays", relays.size())
-        .put("peak_bytes", relays.stream().flatMapToLong(Arrays::stream).max().orElse(0));
-    ArrayNode meanBytes = storage.putArray("hourly_mean_bytes");
-    ArrayNode maxBytes = storage.putArray("hourly_max_bytes");
-    for (int hour = 0; !relays.isEmpty() && hour < relays.get(0).length; hour++) {
-      LongSummaryStatistics bytes = new LongSummaryStatistics();
-      for (long[] hourlyBytes : relays) {
-        bytes.accept(hourlyBytes[hour]);
-      }
-      meanBytes.add((long) bytes.getAverage());
-      maxBytes.add(bytes.getMax());
-    }
+  private static long getTestsPerAnnouncement(List<NodeLog> phones) {
+    return sumCounter(phones, Counter.ADDRESS_TESTS)
+        / Math.max(1, sumCounter(phones, Counter.ANNOUNCEMENTS_TESTED));
+  }
+
+  private static long sumCounter(List<NodeLog> logs, Counter counter) {
+    return logs.stream().mapToLong(log -> log.get(Table.COUNTERS).get(counter.ordinal())).sum();
+  }
+
+  private static long sumUsage(List<NodeLog> logs, Usage usage) {
+    return logs.stream().mapToLong(log -> log.getUsage(usage)).sum();
   }
 }

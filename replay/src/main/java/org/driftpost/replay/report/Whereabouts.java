@@ -6,10 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
-import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.Nights;
-import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
 
 /**
@@ -48,17 +46,7 @@ final class Whereabouts {
     staysByNode = Stream.<List<Stay>>generate(ArrayList::new).limit(awayNights.length).toList();
     int[] lastAwaySeconds = new int[awayNights.length];
     Arrays.fill(lastAwaySeconds, -1);
-    try (RowReader<EncounterRow> rows = scenario.openEncounters()) {
-      for (EncounterRow row; (row = rows.read()) != null; ) {
-        if (row.position() != null) {
-          int relay = scenario.findNearestRelay(row.position());
-          extendStay(row.nodeA(), relay, row.startSeconds());
-          extendStay(row.nodeB(), relay, row.startSeconds());
-          addPosition(row.nodeA(), row.startSeconds(), row.position(), lastAwaySeconds);
-          addPosition(row.nodeB(), row.startSeconds(), row.position(), lastAwaySeconds);
-        }
-      }
-    }
+    scenario.readSightings(Integer.MAX_VALUE, sighting -> addSighting(sighting, lastAwaySeconds));
   }
 
   Circumstance classify(MessageRow message) {
@@ -88,19 +76,15 @@ final class Whereabouts {
                             <= Math.min(stay.lastSeconds, toSeconds));
   }
 
-  private void extendStay(int node, int relay, int timeSeconds) {
+  private void addSighting(Scenario.Sighting sighting, int[] lastAwaySeconds) {
+    int node = sighting.node();
+    int timeSeconds = sighting.timeSeconds();
     List<Stay> stays = staysByNode.get(node);
-    boolean continues = !stays.isEmpty() && stays.get(stays.size() - 1).relay == relay;
-    stays.add(
-        new Stay(
-            relay,
-            continues ? stays.remove(stays.size() - 1).startSeconds : timeSeconds,
-            timeSeconds));
-  }
-
-  private void addPosition(int node, int timeSeconds, Position position, int[] lastAwaySeconds) {
+    boolean continues = !stays.isEmpty() && stays.get(stays.size() - 1).relay == sighting.relay();
+    int startSeconds = continues ? stays.remove(stays.size() - 1).startSeconds : timeSeconds;
+    stays.add(new Stay(sighting.relay(), startSeconds, timeSeconds));
     Position home = scenario.getNode(node).position();
-    boolean away = home != null && home.getDistanceMetres(position) > AWAY_METRES;
+    boolean away = home != null && home.getDistanceMetres(sighting.position()) > AWAY_METRES;
     if (away && lastAwaySeconds[node] >= 0) {
       awayNights[node].set(
           Nights.countUntil(lastAwaySeconds[node]), Nights.countUntil(timeSeconds));

@@ -1,5 +1,7 @@
 package org.driftpost.replay.scenario;
 
+import static org.driftpost.replay.scenario.LinkType.INTERNET;
+
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Adds the gateways' encounters to those of encounters.csv. A gateway meets every phone that meets
  * its relay, and each other gateway once an hour.
  */
-final class GatewayEncounters implements RowReader<EncounterRow> {
+final class GatewayEncounters extends RowReader<EncounterRow> {
   private static final int BYTES_PER_SECOND = 250_000;
   private static final int CYCLE_SECONDS = 3_600;
   private static final int MAX_ENCOUNTER_SECONDS = 60;
@@ -20,20 +22,19 @@ final class GatewayEncounters implements RowReader<EncounterRow> {
   private final Map<Integer, Integer> gatewayByRelay = new HashMap<>();
   private final ArrayDeque<EncounterRow> pendingRows = new ArrayDeque<>();
 
-  /** The rounds of a round-robin tournament, in each of which a gateway has at most one peer. */
-  private final int roundsPerCycle;
-
+  /** A cycle is a round-robin tournament, in each round of which a gateway has at most one peer. */
   private final int roundSeconds;
+
   private int roundCount;
 
   GatewayEncounters(Scenario scenario, RowReader<EncounterRow> listedRows) {
+    super(listedRows::close);
     this.listedRows = listedRows;
     gateways = scenario.listGateways();
     for (int gateway : gateways) {
       gatewayByRelay.put(scenario.getNearestRelay(gateway), gateway);
     }
-    roundsPerCycle = gateways.length;
-    roundSeconds = Math.max(1, CYCLE_SECONDS / roundsPerCycle);
+    roundSeconds = Math.max(1, CYCLE_SECONDS / gateways.length);
   }
 
   /**
@@ -41,22 +42,13 @@ final class GatewayEncounters implements RowReader<EncounterRow> {
    * hours.
    */
   static LinkSettings createLink(long dailyBytes) {
+    double dutyCycle = Math.min(1, dailyBytes / 2.0 / 86_400 / BYTES_PER_SECOND);
     return new LinkSettings(
-        LinkKind.GATEWAY,
-        BYTES_PER_SECOND,
-        1_200,
-        60,
-        0,
-        0,
-        0,
-        1,
-        Math.min(1, dailyBytes / 2.0 / 86_400 / BYTES_PER_SECOND),
-        0,
-        0);
+        LinkKind.GATEWAY, BYTES_PER_SECOND, 1_200, 60, 0, 0, 0, 1, dutyCycle, 0, 0);
   }
 
   @Override
-  public @Nullable EncounterRow read() {
+  protected @Nullable EncounterRow computeNext() {
     EncounterRow row = pendingRows.isEmpty() ? listedRows.read() : null;
     if (row != null) {
       while (roundCount * roundSeconds <= row.startSeconds()) {
@@ -74,16 +66,11 @@ final class GatewayEncounters implements RowReader<EncounterRow> {
     int startSeconds = round * roundSeconds;
     int endSeconds = startSeconds + Math.min(roundSeconds, MAX_ENCOUNTER_SECONDS);
     for (int index = 0; index < gateways.length; index++) {
-      int peerIndex = Math.floorMod(round - index, roundsPerCycle);
+      int peerIndex = Math.floorMod(round - index, gateways.length);
       if (index < peerIndex) {
         pendingRows.add(
             new EncounterRow(
-                startSeconds,
-                endSeconds,
-                gateways[index],
-                gateways[peerIndex],
-                LinkType.INTERNET,
-                null));
+                startSeconds, endSeconds, gateways[index], gateways[peerIndex], INTERNET, null));
       }
     }
   }
@@ -95,10 +82,5 @@ final class GatewayEncounters implements RowReader<EncounterRow> {
           new EncounterRow(
               row.startSeconds(), row.endSeconds(), visitor, gateway, row.link(), row.position()));
     }
-  }
-
-  @Override
-  public void close() {
-    listedRows.close();
   }
 }

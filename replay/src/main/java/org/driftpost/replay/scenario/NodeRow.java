@@ -1,5 +1,6 @@
 package org.driftpost.replay.scenario;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.jspecify.annotations.Nullable;
@@ -11,5 +12,11 @@ public record NodeRow(
     DeviceKind kind, long storageBytes, int area, @Nullable Position position, String name) {
   public Role role() {
     return kind == DeviceKind.RELAY ? Role.RELAY : Role.PHONE;
+  }
+
+  /** Returns whether a worker carries the device. */
+  @JsonIgnore
+  public boolean isCarried() {
+    return kind == DeviceKind.PHONE || kind == DeviceKind.COURIER;
   }
 }

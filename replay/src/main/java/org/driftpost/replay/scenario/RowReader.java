@@ -1,14 +1,54 @@
 package org.driftpost.replay.scenario;
 
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Streams the rows of one scenario file in time order. Not thread-safe. */
-public interface RowReader<T> extends AutoCloseable {
-  /**
-   * Returns the next row, or null at the end. Throws {@link MalformedDataException} on a bad row.
-   */
-  @Nullable T read();
+/** Streams rows in time order. A bad row is a {@link MalformedDataException}. Not thread-safe. */
+public abstract class RowReader<T> implements AutoCloseable {
+  private final Runnable closeAction;
+  private @Nullable T nextRow;
+  private boolean exhausted;
+
+  protected RowReader(Runnable closeAction) {
+    this.closeAction = closeAction;
+  }
+
+  /** Returns the next row of the source. It is not called again after it has returned null. */
+  protected abstract @Nullable T computeNext();
+
+  /** Returns the next row without consuming it, or null at the end. */
+  public final @Nullable T peek() {
+    if (nextRow == null && !exhausted) {
+      nextRow = computeNext();
+      exhausted = nextRow == null;
+    }
+    return nextRow;
+  }
+
+  /** Returns the next row, or null at the end. */
+  public final @Nullable T read() {
+    T row = peek();
+    nextRow = null;
+    return row;
+  }
+
+  /** Consumes the rows before the first that fails {@code condition}. */
+  public final void readWhile(Predicate<T> condition, Consumer<T> action) {
+    for (T row; (row = peek()) != null && condition.test(row); nextRow = null) {
+      action.accept(row);
+    }
+  }
+
+  /** Consumes the remaining rows, and closes this reader. */
+  public final void readAll(Consumer<T> action) {
+    try (this) {
+      readWhile(row -> true, action);
+    }
+  }
 
   @Override
-  void close();
+  public final void close() {
+    closeAction.run();
+  }
 }

@@ -5,16 +5,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.Role;
 import org.driftpost.core.network.SiteTree;
 import org.driftpost.operator.table.TableReader;
+import org.driftpost.replay.scenario.FaultRow.FaultKind;
 
 /**
  * A scenario directory: settings, nodes and channels in memory, and the other files as streams.
@@ -51,10 +55,7 @@ public final class Scenario {
     this.directory = directory;
     this.settings = settings;
     this.nodes = nodes;
-    locatedRelays =
-        IntStream.range(0, nodes.size())
-            .filter(node -> isRelay(node) && getNode(node).position() != null)
-            .toArray();
+    locatedRelays = listNodes(node -> isRelay(node) && getNode(node).position() != null);
     relayTree = new SiteTree(Arrays.stream(locatedRelays).mapToObj(this::getHome).toList());
     nearestRelays =
         nodes.stream()
@@ -93,32 +94,24 @@ public final class Scenario {
    */
   public Scenario withGateways(List<Integer> relays, long storageBytes, long dailyBytes) {
     List<NodeRow> allNodes = new ArrayList<>(nodes);
-    relays.forEach(
-        relay ->
-            allNodes.add(
-                new NodeRow(
-                    DeviceKind.GATEWAY, storageBytes, getNode(relay).area(), getHome(relay), "")));
+    for (int relay : relays) {
+      int area = getNode(relay).area();
+      allNodes.add(new NodeRow(DeviceKind.GATEWAY, storageBytes, area, getHome(relay), ""));
+    }
     int[][] allContacts = Arrays.copyOf(contacts, allNodes.size());
     Arrays.fill(allContacts, contacts.length, allContacts.length, new int[0]);
+    LinkSettings link = GatewayEncounters.createLink(dailyBytes);
     return new Scenario(
-        directory,
-        settings.withLink(LinkType.INTERNET, GatewayEncounters.createLink(dailyBytes)),
-        List.copyOf(allNodes),
-        allContacts,
-        wifiUse);
+        directory, settings.withLink(LinkType.INTERNET, link), allNodes, allContacts, wifiUse);
   }
 
   /** Returns the relay of each area that is the nearest one for the most phones. */
   public List<Integer> listTownRelays() {
     int[] phoneCounts = countPhonesByRelay();
     Map<Integer, Integer> townByArea = new TreeMap<>();
-    for (int node = 0; node < nodes.size(); node++) {
-      if (phoneCounts[node] > 0) {
-        townByArea.merge(
-            getNode(node).area(),
-            node,
-            (first, second) -> phoneCounts[first] >= phoneCounts[second] ? first : second);
-      }
+    Comparator<Integer> byPhoneCount = Comparator.comparingInt(relay -> phoneCounts[relay]);
+    for (int relay : listNodes(node -> phoneCounts[node] > 0)) {
+      townByArea.merge(getNode(relay).area(), relay, BinaryOperator.maxBy(byPhoneCount));
     }
     return List.copyOf(townByArea.values());
   }
@@ -126,23 +119,23 @@ public final class Scenario {
   /** Returns, by node, the number of phones whose nearest relay it is. */
   public int[] countPhonesByRelay() {
     int[] phoneCounts = new int[nodes.size()];
-    for (int node = 0; node < nodes.size(); node++) {
-      if (isPhone(node) && nearestRelays[node] >= 0) {
-        phoneCounts[nearestRelays[node]]++;
-      }
+    for (int phone : listNodes(node -> isPhone(node) && nearestRelays[node] >= 0)) {
+      phoneCounts[nearestRelays[phone]]++;
     }
     return phoneCounts;
   }
 
-  public int[] listGateways() {
-    return IntStream.range(0, nodes.size())
-        .filter(node -> getNode(node).kind() == DeviceKind.GATEWAY)
-        .toArray();
+  public int[] listNodes(IntPredicate filter) {
+    return IntStream.range(0, nodes.size()).filter(filter).toArray();
   }
 
-  /** Returns whether a worker carries the node, as a phone or as a courier. */
+  public int[] listGateways() {
+    return listNodes(node -> getNode(node).kind() == DeviceKind.GATEWAY);
+  }
+
+  /** Couriers are phones too. */
   public boolean isPhone(int node) {
-    return !isRelay(node) && getNode(node).kind() != DeviceKind.GATEWAY;
+    return getNode(node).isCarried();
   }
 
   public WifiUse getWifiUse() {
@@ -176,20 +169,15 @@ public final class Scenario {
   }
 
   public boolean isRelay(int node) {
-    return nodes.get(node).role() == Role.RELAY;
+    return getNode(node).kind() == DeviceKind.RELAY;
   }
 
-  /**
-   * Returns the nodes that have a channel with {@code node}, ascending. The caller must not change
-   * the array.
-   */
+  /** Returns the nodes that have a channel with {@code node}, ascending. The array is shared. */
   public int[] getContacts(int node) {
     return contacts[node];
   }
 
-  /**
-   * Returns the relay node nearest to the home of {@code node}, or -1 without relays or positions.
-   */
+  /** Returns the relay nearest to the home of {@code node}, or -1 without relays or positions. */
   public int getNearestRelay(int node) {
     return nearestRelays[node];
   }
@@ -210,9 +198,26 @@ public final class Scenario {
   }
 
   public RowReader<EncounterRow> openEncounters() {
-    return listGateways().length == 0
-        ? openListedEncounters()
-        : new GatewayEncounters(this, openListedEncounters());
+    RowReader<EncounterRow> rows = openListedEncounters();
+    return listGateways().length == 0 ? rows : new GatewayEncounters(this, rows);
+  }
+
+  /** A node at the position of one of its encounters, to which {@code relay} is nearest. */
+  public record Sighting(int node, int timeSeconds, Position position, int relay) {}
+
+  /**
+   * Reads both sides of each encounter that has a position and starts before {@code endSeconds}.
+   */
+  public void readSightings(int endSeconds, Consumer<Sighting> action) {
+    try (RowReader<EncounterRow> rows = openEncounters()) {
+      for (EncounterRow row; (row = rows.read()) != null && row.startSeconds() < endSeconds; ) {
+        if (row.position() != null) {
+          int relay = findNearestRelay(row.position());
+          action.accept(new Sighting(row.nodeA(), row.startSeconds(), row.position(), relay));
+          action.accept(new Sighting(row.nodeB(), row.startSeconds(), row.position(), relay));
+        }
+      }
+    }
   }
 
   private RowReader<EncounterRow> openListedEncounters() {
@@ -223,7 +228,7 @@ public final class Scenario {
         table,
         (index, startSeconds) -> {
           int endSeconds = table.getInt(1, startSeconds, ScenarioSettings.MAX_SECONDS);
-          int nodeA = table.getInt(2, 0, nodes.size() - 1);
+          int nodeA = readNode(table, 2);
           int nodeB = getOtherNode(table, 3, nodeA, nodes.size());
           LinkType link = table.getEnum(4, LINK_TYPES);
           if (!settings.links().containsKey(link)) {
@@ -252,8 +257,8 @@ public final class Scenario {
     return new TimedRowReader<>(
         table,
         (index, timeSeconds) -> {
-          int sender = table.getInt(1, 0, nodes.size() - 1);
-          int recipient = table.getInt(2, 0, nodes.size() - 1);
+          int sender = readNode(table, 1);
+          int recipient = readNode(table, 2);
           if (Arrays.binarySearch(contacts[sender], recipient) < 0) {
             throw table.createError(
                 "channels.csv has no channel between sender %s and recipient %s"
@@ -270,25 +275,20 @@ public final class Scenario {
 
   /** Returns no rows if the scenario has no faults.csv. */
   public List<FaultRow> readFaults() {
-    Path file = directory.resolve("faults.csv");
-    if (!Files.exists(file)) {
-      return List.of();
-    }
     List<FaultRow> faults = new ArrayList<>();
-    try (TableReader table = new TableReader(file, 3, "time_s", "node", "fault");
-        RowReader<FaultRow> rows =
-            new TimedRowReader<>(
-                table,
-                (index, timeSeconds) ->
-                    new FaultRow(
-                        timeSeconds,
-                        table.getInt(1, 0, nodes.size() - 1),
-                        table.getEnum(2, FaultRow.FaultKind.values())))) {
-      for (FaultRow row; (row = rows.read()) != null; ) {
-        faults.add(row);
-      }
+    Path file = directory.resolve("faults.csv");
+    if (Files.exists(file)) {
+      TableReader table = new TableReader(file, 3, "time_s", "node", "fault");
+      TimedRowReader.Parser<FaultRow> parser =
+          (index, timeSeconds) ->
+              new FaultRow(timeSeconds, readNode(table, 1), table.getEnum(2, FaultKind.values()));
+      new TimedRowReader<>(table, parser).readAll(faults::add);
     }
     return faults;
+  }
+
+  private int readNode(TableReader table, int column) {
+    return table.getInt(column, 0, nodes.size() - 1);
   }
 
   private static int getOtherNode(TableReader table, int column, int firstNode, int nodeCount) {

@@ -30,6 +30,10 @@ public record ScenarioSettings(
   /** The largest time in a scenario, about 31 years: a time plus a lifetime still fits an int. */
   public static final int MAX_SECONDS = 1_000_000_000;
 
+  public ScenarioSettings {
+    links = Collections.unmodifiableMap(links);
+  }
+
   /** Returns the settings of {@code type}, which every encounter that a reader returns has. */
   public LinkSettings getLink(LinkType type) {
     return Objects.requireNonNull(links.get(type));
@@ -44,12 +48,7 @@ public record ScenarioSettings(
     changed.putAll(links);
     changed.put(type, link);
     return new ScenarioSettings(
-        name,
-        durationSeconds,
-        messageTtlSeconds,
-        measureFromSeconds,
-        measureToSeconds,
-        Collections.unmodifiableMap(changed));
+        name, durationSeconds, messageTtlSeconds, measureFromSeconds, measureToSeconds, changed);
   }
 
   static ScenarioSettings load(Path file) {
@@ -64,72 +63,75 @@ public record ScenarioSettings(
     }
     Map<LinkType, LinkSettings> links = new EnumMap<>(LinkType.class);
     for (LinkType type : LinkType.LOCAL_TYPES) {
-      String table = "links." + type.name().toLowerCase(Locale.ROOT);
-      if (!find(root, table).isMissingNode()) {
-        links.put(type, readLink(file, root, table, LinkKind.valueOf(type.name())));
+      String name = type.name().toLowerCase(Locale.ROOT);
+      if (root.path("links").has(name)) {
+        TomlTable table = new TomlTable(file + ": links." + name + ".", root.at("/links/" + name));
+        links.put(type, table.readLink(LinkKind.valueOf(type.name())));
       }
     }
-    int measureFromSeconds = getInt(file, root, "measure_from_s", 0, MAX_SECONDS);
+    TomlTable table = new TomlTable(file + ": ", root);
+    int measureFromSeconds = table.getInt("measure_from_s", 0, MAX_SECONDS);
     return new ScenarioSettings(
         root.path("name").asText("unnamed"),
-        getInt(file, root, "duration_s", 1, MAX_SECONDS),
-        getInt(file, root, "message_ttl_s", 1, Envelope.MAX_TTL_SECONDS),
+        table.getInt("duration_s", 1, MAX_SECONDS),
+        table.getInt("message_ttl_s", 1, Envelope.MAX_TTL_SECONDS),
         measureFromSeconds,
-        getInt(file, root, "measure_to_s", measureFromSeconds, MAX_SECONDS),
-        Collections.unmodifiableMap(links));
+        table.getInt("measure_to_s", measureFromSeconds, MAX_SECONDS),
+        links);
   }
 
-  private static LinkSettings readLink(Path file, JsonNode root, String table, LinkKind kind) {
-    double setupMinSeconds = getOptionalNumber(file, root, table + ".setup_min_s", 3_600, 0);
-    LinkSettings link =
-        new LinkSettings(
-            kind,
-            getInt(file, root, table + ".bytes_per_s", 1, Integer.MAX_VALUE),
-            getInt(file, root, table + ".mtu_bytes", 64, 65_535),
-            getInt(file, root, table + ".packet_overhead_bytes", 0, 65_535),
-            getNumber(file, root, table + ".loss", 0, 1),
-            setupMinSeconds,
-            getOptionalNumber(file, root, table + ".setup_max_s", 3_600, setupMinSeconds),
-            1,
-            getOptionalNumber(file, root, table + ".duty_cycle", 1, 1),
-            getOptionalNumber(file, root, table + ".beacon_interval_s", 3_600, 0),
-            (int) getOptionalNumber(file, root, table + ".beacon_bytes", 65_535, 0));
-    if (link.setupMaxSeconds() < setupMinSeconds) {
-      throw new MalformedDataException(
-          file + ": " + table + ".setup_max_s is below setup_min_s, " + setupMinSeconds);
+  /** {@code location} precedes a key of the table in an error message. */
+  private record TomlTable(String location, JsonNode values) {
+    LinkSettings readLink(LinkKind kind) {
+      double setupMinSeconds = getOptionalNumber("setup_min_s", 3_600, 0);
+      LinkSettings link =
+          new LinkSettings(
+              kind,
+              getInt("bytes_per_s", 1, Integer.MAX_VALUE),
+              getInt("mtu_bytes", 64, 65_535),
+              getInt("packet_overhead_bytes", 0, 65_535),
+              getNumber("loss", 0, 1),
+              setupMinSeconds,
+              getOptionalNumber("setup_max_s", 3_600, setupMinSeconds),
+              1,
+              getOptionalNumber("duty_cycle", 1, 1),
+              getOptionalNumber("beacon_interval_s", 3_600, 0),
+              (int) getOptionalNumber("beacon_bytes", 65_535, 0));
+      if (link.setupMaxSeconds() < setupMinSeconds) {
+        throw new MalformedDataException(
+            location + "setup_max_s is below setup_min_s, " + setupMinSeconds);
+      }
+      if (link.dutyCycle() <= link.computeBeaconShare()) {
+        String expected = "above the beacons' share of the time, " + link.computeBeaconShare();
+        throw createError("duty_cycle", expected, link.dutyCycle());
+      }
+      return link;
     }
-    if (link.dutyCycle() <= link.computeBeaconShare()) {
-      throw new MalformedDataException(
-          "%s: %s.duty_cycle must be above the beacons' share of the time, %s, but is %s"
-              .formatted(file, table, link.computeBeaconShare(), link.dutyCycle()));
+
+    double getOptionalNumber(String key, int maximum, double defaultValue) {
+      return values.has(key) ? getNumber(key, 0, maximum) : defaultValue;
     }
-    return link;
-  }
 
-  private static double getOptionalNumber(
-      Path file, JsonNode root, String key, int maximum, double defaultValue) {
-    return find(root, key).isMissingNode() ? defaultValue : getNumber(file, root, key, 0, maximum);
-  }
-
-  private static JsonNode find(JsonNode root, String key) {
-    return root.at("/" + key.replace('.', '/'));
-  }
-
-  private static int getInt(Path file, JsonNode root, String key, int minimum, int maximum) {
-    double value = getNumber(file, root, key, minimum, maximum);
-    if (value != Math.rint(value)) {
-      throw new MalformedDataException(file + ": " + key + " must be an integer, but is " + value);
+    int getInt(String key, int minimum, int maximum) {
+      double value = getNumber(key, minimum, maximum);
+      if (value != Math.rint(value)) {
+        throw createError(key, "an integer", value);
+      }
+      return (int) value;
     }
-    return (int) value;
-  }
 
-  private static double getNumber(Path file, JsonNode root, String key, int minimum, int maximum) {
-    JsonNode value = find(root, key);
-    if (value.isNumber() && value.asDouble() >= minimum && value.asDouble() <= maximum) {
-      return value.asDouble();
+    double getNumber(String key, int minimum, int maximum) {
+      JsonNode value = values.path(key);
+      if (value.isNumber() && value.asDouble() >= minimum && value.asDouble() <= maximum) {
+        return value.asDouble();
+      }
+      String expected = "a number from " + minimum + " to " + maximum;
+      throw createError(key, expected, value.isMissingNode() ? "missing" : value);
     }
-    throw new MalformedDataException(
-        "%s: %s must be a number from %s to %s, but is %s"
-            .formatted(file, key, minimum, maximum, value.isMissingNode() ? "missing" : value));
+
+    MalformedDataException createError(String key, String expected, Object actual) {
+      return new MalformedDataException(
+          location + key + " must be " + expected + ", but is " + actual);
+    }
   }
 }

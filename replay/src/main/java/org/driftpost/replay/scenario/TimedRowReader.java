@@ -4,7 +4,7 @@ import org.driftpost.operator.table.TableReader;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table whose column 0 is a time that never decreases. */
-final class TimedRowReader<T> implements RowReader<T> {
+final class TimedRowReader<T> extends RowReader<T> {
   /** Converts the table's current row. */
   interface Parser<T> {
     T parseRow(int index, int timeSeconds);
@@ -16,12 +16,13 @@ final class TimedRowReader<T> implements RowReader<T> {
   private int previousSeconds;
 
   TimedRowReader(TableReader table, Parser<T> parser) {
+    super(table::close);
     this.table = table;
     this.parser = parser;
   }
 
   @Override
-  public @Nullable T read() {
+  protected @Nullable T computeNext() {
     if (!table.advance()) {
       return null;
     }
@@ -32,10 +33,5 @@ final class TimedRowReader<T> implements RowReader<T> {
     }
     previousSeconds = timeSeconds;
     return parser.parseRow(rowCount++, timeSeconds);
-  }
-
-  @Override
-  public void close() {
-    table.close();
   }
 }

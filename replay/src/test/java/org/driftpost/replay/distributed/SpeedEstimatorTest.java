@@ -32,6 +32,6 @@ class SpeedEstimatorTest {
   }
 
   private static Messages.Status createStatus(long cost, long busySeconds) {
-    return new Messages.Status(0, 0, 0, cost, 0, 0, 0, busySeconds * 1_000_000_000, 0, false, null);
+    return new Messages.Status(0, 0, 0, cost, 0, 0, busySeconds * 1_000_000_000, 0, false, null);
   }
 }

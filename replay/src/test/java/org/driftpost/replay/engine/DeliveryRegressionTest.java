@@ -15,7 +15,6 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.network.Design;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
-import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.report.ReportWriter;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioNetwork;

@@ -86,14 +86,11 @@ class EncounterSlicerTest {
         new RunSettings(scenario, 4, new byte[0], 1, 3_600, DeviceOptions.DEFAULT);
     ArrayDeque<EncounterRow> remaining = new ArrayDeque<>(List.of(rows));
     RowReader<EncounterRow> reader =
-        new RowReader<>() {
+        new RowReader<>(() -> {}) {
           @Override
-          public EncounterRow read() {
+          protected EncounterRow computeNext() {
             return remaining.poll();
           }
-
-          @Override
-          public void close() {}
         };
     List<EncounterSlice> encounters = new ArrayList<>();
     try (EncounterSlicer stream = new EncounterSlicer(reader, faults, settings, node -> false)) {

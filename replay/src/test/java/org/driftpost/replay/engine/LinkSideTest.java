@@ -50,8 +50,7 @@ class LinkSideTest {
   @Test
   void airtimeOfBothSidesIncludesLostFrames() {
     LinkSide[] sides = runLink(new FakeEncounter(30, 0), new FakeEncounter(20, 0), 0.25, 60_000);
-    assertThat(sides)
-        .allSatisfy(side -> assertThat(side.getAirtimeMicros() / 1000).isEqualTo(5_000));
+    assertThat(sides).allSatisfy(side -> assertThat(side.airtimeMicros / 1000).isEqualTo(5_000));
   }
 
   private static LinkSide[] runLink(
@@ -72,7 +71,7 @@ class LinkSideTest {
               millis,
               side.clock,
               new TransmitBudget(link),
-              Seeds.createRandom(1, Seeds.Purpose.LOSS, 0, index));
+              RandomStream.LOSS.create(1, 0, index));
     }
     Turn turn = new Turn();
     for (int index = 0; turn != null; index++) {

@@ -6,8 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.driftpost.replay.engine.NodeLog.Table;
-import org.driftpost.replay.report.ReplayResult;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +65,7 @@ class ResultCollectorTest {
 
     ReplayResult result = collectResult();
 
-    assertThat(result.getOutcomes()).endsWith(-1, 130).hasSize(10);
+    assertThat(IntStream.range(7, 11).map(result::getOutcome)).containsExactly(-1, -1, 130, -1);
     assertThat(result.getViolationTexts()).containsExactly("message 8 arrived again at 200 s");
   }
 
@@ -73,6 +73,14 @@ class ResultCollectorTest {
   void violationOfANodeIsReported() {
     logs.get(2).addViolation("above its cap");
     assertThat(collectViolations()).containsExactly("node 2: above its cap");
+  }
+
+  @Test
+  void repeatedViolationDoesNotHideThoseOfOtherNodes() {
+    IntStream.range(0, 100).forEach(index -> logs.get(0).addViolation("above its cap"));
+    logReceived(1, TEXT_HASH + 1, 500);
+    assertThat(collectViolations())
+        .containsExactly("node 0: above its cap", "message 7 arrived with other bytes");
   }
 
   private void logReceived(int node, int textHash, int timeSeconds) {
@@ -88,12 +96,14 @@ class ResultCollectorTest {
     ScenarioSettings scenario = new ScenarioSettings("test", 2_000, 1_000, 0, 2_000, Map.of());
     return ResultCollector.collect(
         new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, DeviceOptions.DEFAULT),
-        logs.stream().map(log -> NodeLog.read(encodeLog(log))).toList());
+        logs.stream().map(ResultCollectorTest::copyLog).toList());
   }
 
-  private static ByteBuf encodeLog(NodeLog log) {
+  private static NodeLog copyLog(NodeLog log) {
     ByteBuf buffer = Unpooled.buffer();
     log.write(buffer);
-    return buffer;
+    NodeLog copy = new NodeLog(log.node);
+    copy.read(buffer);
+    return copy;
   }
 }

@@ -51,8 +51,7 @@ class TaskSchedulerTest {
   void noTaskRunsAfterClose() throws InterruptedException {
     submit("dropped", false, 0);
     scheduler.addHeldTasks();
-    scheduler.close();
-    runner.waitUntilStopped();
+    runner.close();
     runCommands();
 
     assertThat(steps).doesNotContain("dropped");
@@ -62,7 +61,7 @@ class TaskSchedulerTest {
     scheduler.submit(
         new TaskScheduler.NodeTask(urgent, nodes) {
           @Override
-          boolean run() {
+          protected boolean run() {
             return steps.add(name);
           }
         });

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
-import org.driftpost.replay.report.ReplayResult;
+import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioFiles;
 import org.junit.jupiter.api.Test;
@@ -32,8 +34,10 @@ class RouteLossesTest {
             directory,
             "messages.csv",
             "time_s,sender,recipient,size_bytes\n200,0,2,10\n300,0,3,10\n");
-    ReplayResult result = new ReplayResult(scenario.getNodeCount());
-    result.recordDelivered(0, 900);
+    ReplayResult result =
+        new ReplayResult(
+            IntStream.range(0, scenario.getNodeCount()).mapToObj(NodeLog::new).toList());
+    result.setOutcome(0, 900);
 
     JsonNode routes =
         RouteLosses.estimate(

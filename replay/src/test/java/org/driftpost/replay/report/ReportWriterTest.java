@@ -9,7 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RemovalReason;
+import org.driftpost.replay.engine.NodeLog;
+import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.engine.ReplayResult;
+import org.driftpost.replay.engine.Usage;
 import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.ScenarioFiles;
 import org.junit.jupiter.api.Test;
@@ -38,27 +44,32 @@ class ReportWriterTest {
         """,
             "encounters.csv",
             "start_s,end_s,node_a,node_b,link\n50,250,1,2,radio\n150,210,0,1,radio\n");
-    ReplayResult result = new ReplayResult(scenario.getNodeCount());
-    result.recordDelivered(1, 160);
-    result.recordUrgent(2);
+    ReplayResult result =
+        new ReplayResult(
+            IntStream.range(0, scenario.getNodeCount()).mapToObj(NodeLog::new).toList());
+    result.setOutcome(1, 160);
+    NodeLog sender = result.logs.get(0);
+    sender.get(Table.URGENT).add(2);
     for (int relay = 4; relay < 7; relay++) {
-      result.recordRelayStorage(relay, new long[] {0, 0, relay == 4 ? 900 : 0});
+      result.logs.get(relay).get(Table.STORAGE).add(0, 0, relay == 4 ? 900 : 0);
     }
-    result.addUsage(0, Usage.RADIO_MICROS, 400_000_000);
-    result.addUsage(0, Usage.APPENDED_BYTES, 395_904);
-    result.addUsage(0, Usage.FILE_SYNCS, 1);
-    result.recordDelivered(2, 100_000);
-    result.recordRefused(3);
+    sender.addUsage(Usage.RADIO_MICROS, 400_000_000);
+    sender.addUsage(Usage.APPENDED_BYTES, 395_904);
+    sender.addUsage(Usage.FILE_SYNCS, 1);
+    result.setOutcome(2, 100_000);
+    result.setOutcome(3, ReplayResult.REFUSED);
     result.recordViolation("<late>");
     for (int message = 4; message < 8; message++) {
-      result.getEnvelopeTrace().recordCreated(message, message);
-      result.getEnvelopeTrace().recordStored(message, 0, scenario.getHome(0), 400);
+      sender.get(Table.ENVELOPE_CREATED).add(message, message);
+      logStored(result.logs.get(0), message, scenario.getHome(0), 400);
     }
-    result.getEnvelopeTrace().recordStored(5, 5, scenario.getHome(5), 450);
-    result.getEnvelopeTrace().recordStored(6, 6, scenario.getHome(6), 450);
-    result.getEnvelopeTrace().recordStored(7, 5, scenario.getHome(5), 450);
-    result.getEnvelopeTrace().recordRemoved(7, RemovalReason.HANDED_OVER, 500);
-    result.getEnvelopeTrace().recordRemoved(7, RemovalReason.EVICTED, 600);
+    logStored(result.logs.get(5), 5, scenario.getHome(5), 450);
+    logStored(result.logs.get(6), 6, scenario.getHome(6), 450);
+    logStored(result.logs.get(5), 7, scenario.getHome(5), 450);
+    sender
+        .get(Table.ENVELOPE_REMOVED)
+        .add(7, NodeLog.pack(RemovalReason.HANDED_OVER.ordinal(), 500));
+    sender.get(Table.ENVELOPE_REMOVED).add(7, NodeLog.pack(RemovalReason.EVICTED.ordinal(), 600));
 
     Path output = directory.resolve("report");
     assertThat(ReportWriter.write(scenario, result, Map.of("seed", 3), output))
@@ -102,5 +113,10 @@ class ReportWriterTest {
             "28% of 7 messages",
             "worst served village, relay 6", "28.57%", "&lt;b&gt;small", "&lt;late&gt;", "<svg")
         .doesNotContain("<late>", "http");
+  }
+
+  private static void logStored(NodeLog log, long address, Position position, int timeSeconds) {
+    log.get(Table.ENVELOPE_STORED)
+        .add(address, NodeLog.pack(position.xMetres(), position.yMetres()), timeSeconds);
   }
 }

@@ -58,11 +58,7 @@ public final class ScenarioFiles {
 
   public static <T> List<T> readAll(RowReader<T> reader) {
     List<T> rows = new ArrayList<>();
-    try (reader) {
-      for (T row; (row = reader.read()) != null; ) {
-        rows.add(row);
-      }
-    }
+    reader.readAll(rows::add);
     return rows;
   }
 }

@@ -1,27 +1,34 @@
-package org.driftpost.replay.engine;
+package org.driftpost.replay.distributed;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.driftpost.replay.engine.EncounterHook;
+import org.driftpost.replay.engine.EncounterSide;
+import org.driftpost.replay.engine.Event;
+import org.driftpost.replay.engine.ReplayDevice;
+import org.driftpost.replay.engine.RunSettings;
+import org.driftpost.replay.engine.TaskScheduler;
+import org.driftpost.replay.engine.Turn;
 import org.jspecify.annotations.Nullable;
 
 /** The hosted sides of the encounters whose other side runs in another process. Thread-safe. */
 final class RemoteEncounters {
   private final RunSettings settings;
   private final TaskScheduler scheduler;
-  private final ShardHost host;
+  private final WorkerAttempt host;
 
   /** Guards itself and {@link #waitingTasks}. Both are keyed by encounter ID. */
   private final Map<Long, Turn> arrivedTurns = new HashMap<>();
 
   private final Map<Long, TaskScheduler.NodeTask> waitingTasks = new HashMap<>();
 
-  RemoteEncounters(RunSettings settings, TaskScheduler scheduler, ShardHost host) {
+  RemoteEncounters(RunSettings settings, TaskScheduler scheduler, WorkerAttempt host) {
     this.settings = settings;
     this.scheduler = scheduler;
     this.host = host;
   }
 
-  /** {@code index} is the one that {@link VisitBatches#acquireIndex} returned. */
+  /** {@code index} is the one that {@code VisitBatches.acquireIndex} returned. */
   void submit(Event.EncounterSlice slice, ReplayDevice device, int index, int peerWorker)
       throws InterruptedException {
     scheduler.submit(new SideTask(slice, device, index, peerWorker));
@@ -53,8 +60,8 @@ final class RemoteEncounters {
     }
 
     @Override
-    boolean run() {
-      boolean initiator = slice.node() == device.getIndex();
+    protected boolean run() {
+      boolean initiator = slice.node() == device.index;
       Turn incoming = initiator && side == null ? new Turn() : pollTurn();
       while (incoming != null) {
         if (side == null) {
@@ -68,7 +75,7 @@ final class RemoteEncounters {
           side.end();
           // The task may be in the old generation by now, and would get the side promoted.
           side = null;
-          host.recordSide(slice, device.getIndex(), true);
+          host.recordSide(slice, device.index, true);
           return true;
         }
         incoming = pollTurn();

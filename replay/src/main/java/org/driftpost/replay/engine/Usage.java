@@ -1,4 +1,4 @@
-package org.driftpost.replay.report;
+package org.driftpost.replay.engine;
 
 import org.driftpost.replay.scenario.LinkType;
 
