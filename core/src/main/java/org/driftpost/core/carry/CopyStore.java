@@ -1,5 +1,7 @@
 package org.driftpost.core.carry;
 
+import static org.driftpost.core.model.Durations.HOUR_SECONDS;
+
 import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
@@ -23,7 +25,6 @@ import org.driftpost.core.time.NodeClock;
  * are staged, and the caller commits. Any change may move slots. Not thread-safe.
  */
 public final class CopyStore {
-  private static final int HOUR_SECONDS = 3600;
   private static final int MAX_PLAUSIBLE_HOURS = Envelope.MAX_REMAINING_SECONDS / HOUR_SECONDS + 24;
 
   /** Urgent envelopes take at most this fraction of the cache, half of it under each label. */

@@ -9,27 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The count arithmetic of the four-step handoff, in protocol order. Each open handoff locks its
  * copies, so that they are neither offered twice, nor removed, nor capped.
+ *
+ * @param countCap the most copies of an envelope that a node keeps under each label
  */
-public final class HandoffLedger {
+public record HandoffLedger(
+    CopyStore copies, RandomSource random, double adjustmentProbability, int countCap) {
   /** The most copies that one handoff moves. */
   public static final int MAX_GIVEN_COUNT = 255;
 
   /** One side of one open handoff. */
   public record Handoff(long id, Label label, long address, int givenCount) {}
-
-  private final CopyStore copies;
-  private final RandomSource random;
-  private final double adjustmentProbability;
-  private final int countCap;
-
-  /** A node keeps at most {@code countCap} copies of an envelope under each label. */
-  public HandoffLedger(
-      CopyStore copies, RandomSource random, double adjustmentProbability, int countCap) {
-    this.copies = copies;
-    this.random = random;
-    this.adjustmentProbability = adjustmentProbability;
-    this.countCap = countCap;
-  }
 
   /** Step 1, giver: reserves copies in memory. */
   public Handoff reserve(long id, Label label, long address, int givenCount) {

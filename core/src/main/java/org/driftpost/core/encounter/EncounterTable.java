@@ -28,15 +28,12 @@ public final class EncounterTable {
   /** Oldest first. */
   private final List<Entry> entries = new ArrayList<>();
 
-  private boolean prefersProvedPeers;
+  private final boolean prefersProvedPeers;
 
-  public EncounterTable(Clock clock) {
+  /** A phone {@code prefersProvedPeers}: links to relays, however busy, must keep no phone out. */
+  public EncounterTable(Clock clock, boolean prefersProvedPeers) {
     this.clock = clock;
-  }
-
-  /** On a phone, links to relays must never keep a phone out, however busy they are. */
-  public void setPrefersProvedPeers(boolean value) {
-    prefersProvedPeers = value;
+    this.prefersProvedPeers = prefersProvedPeers;
   }
 
   public int getOpenCount() {

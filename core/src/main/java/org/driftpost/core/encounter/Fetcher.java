@@ -53,7 +53,7 @@ final class Fetcher {
     search = new AddressSearch(node, peerRole);
     int queryCount = forwarding.getListing().queryCount();
     if (queryCount > 0) {
-      query = search.createQuery(forwarding.getDisclosure(), queryCount, ownSalt).encode();
+      query = search.createQuery(forwarding.disclosure(), queryCount, ownSalt).encode();
     } else {
       startAnnouncement();
     }
@@ -88,7 +88,7 @@ final class Fetcher {
     } else if (query.zones().length > 0) {
       ValueTable table = new ValueTable(Query.VALUE_BITS);
       table.addPage(query.values());
-      for (Label label : forwarding.getDisclosure().labels()) {
+      for (Label label : forwarding.disclosure().labels()) {
         CopyIndex index = node.copies().getCopies(label);
         IntArrayList slots = forwarding.findTested(index, query.zones());
         table.scan(index, slots, peerSalt, slot -> addReply(index, index.getAddress(slot)));
@@ -107,7 +107,7 @@ final class Fetcher {
     announcedValues = table;
     lastPageReceived = page.last();
     table.addPage(page.values());
-    if (forwarding.getDisclosure().resident()) {
+    if (forwarding.disclosure().resident()) {
       boolean withDecoy = forwarding.getListing().isPadded();
       Request request = search.createRequest(table, page, peerSalt, withDecoy);
       if (request.entries().length > 0) {

@@ -141,8 +141,8 @@ final class OfferSender {
     int slot = selection.findSlot(position);
     int availableCount =
         slot == CopyIndex.ABSENT ? 0 : node.copies().getAvailableCount(index, slot);
-    int givenCount =
-        Math.min(HandoffLedger.MAX_GIVEN_COUNT, forwarding.getGivenCount(availableCount));
+    // Binary spray: the peer gets half of the count, and otherwise a cache copy.
+    int givenCount = Math.min(HandoffLedger.MAX_GIVEN_COUNT, availableCount / 2);
     if (givenCount > 0 && !giver.canReserve()) {
       return false;
     }

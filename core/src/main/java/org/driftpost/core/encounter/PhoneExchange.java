@@ -53,7 +53,7 @@ final class PhoneExchange implements Round {
     }
     byte[] codes = new byte[offer.prefixes().length];
     vaccines.addOffered(offer, codes);
-    for (Label label : forwarding.getDisclosure().labels()) {
+    for (Label label : forwarding.disclosure().labels()) {
       mergeHeld(node.copies().getCopies(label), offer, codes);
     }
     answer = Offer.encodeAnswers(codes);

@@ -36,7 +36,7 @@ final class VaccineSender {
 
   /** Queues the vaccines for the offered envelopes, and marks those in {@code answers}. */
   void addOffered(Offer offer, byte[] answers) {
-    for (Label label : forwarding.getDisclosure().labels()) {
+    for (Label label : forwarding.disclosure().labels()) {
       CopyIndex index = copies.getVaccines(label);
       int[] slots = index.findPrefixes(offer.prefixes());
       for (int i = 0; i < slots.length; i++) {
@@ -48,7 +48,7 @@ final class VaccineSender {
   }
 
   void addAnnounced(ValueTable table, AddressPrf salt) {
-    for (Label label : forwarding.getDisclosure().labels()) {
+    for (Label label : forwarding.disclosure().labels()) {
       CopyIndex index = copies.getVaccines(label);
       table.scan(index, forwarding.findTested(index), salt, slot -> addVaccine(index, slot));
     }
@@ -81,7 +81,7 @@ final class VaccineSender {
   }
 
   private boolean readVaccine(long address, byte[] item) {
-    for (Label label : forwarding.getDisclosure().labels()) {
+    for (Label label : forwarding.disclosure().labels()) {
       CopyIndex index = copies.getVaccines(label);
       int slot = index.find(address);
       if (slot != CopyIndex.ABSENT) {

@@ -2,11 +2,10 @@ package org.driftpost.core.envelope;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.DigestException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Sha256;
 
 /**
  * The preimage of an envelope's address, which only the two ends of a channel know until one of
@@ -26,28 +25,27 @@ public final class Vaccine {
 
   private static final int MAX_EXPIRY_DAYS = 4;
   private static final byte[] LABEL = "driftpost vaccine".getBytes(UTF_8);
-  private static final ThreadLocal<Hasher> HASHERS = ThreadLocal.withInitial(Hasher::new);
 
   private Vaccine() {}
 
   public static byte[] create(long secret, int zone, int epoch) {
-    byte[] vaccine = new byte[BYTES];
-    writeFields(secret, zone, epoch, vaccine, 0);
-    return vaccine;
+    return ByteBuffer.allocate(BYTES)
+        .putLong(secret)
+        .putShort((short) zone)
+        .put((byte) epoch)
+        .array();
   }
 
   /** Returns the address of the envelope that the vaccine at {@code offset} deletes. */
   public static long computeAddress(byte[] buffer, int offset) {
-    Hasher hasher = HASHERS.get();
-    System.arraycopy(buffer, offset, hasher.input, LABEL.length, BYTES);
-    return hasher.hashInput();
+    byte[] input = Arrays.copyOf(LABEL, LABEL.length + BYTES);
+    System.arraycopy(buffer, offset, input, LABEL.length, BYTES);
+    return Sha256.hash64(input, 0, input.length);
   }
 
   /** Returns the address for the vaccine with these fields. */
   public static long computeAddress(long secret, int zone, int epoch) {
-    Hasher hasher = HASHERS.get();
-    writeFields(secret, zone, epoch, hasher.input, LABEL.length);
-    return hasher.hashInput();
+    return computeAddress(create(secret, zone, epoch), 0);
   }
 
   public static int getZone(byte[] buffer, int offset) {
@@ -64,37 +62,5 @@ public final class Vaccine {
     return getZone(buffer, offset) == envelopeZone
         && days >= MIN_EXPIRY_DAYS
         && days <= MAX_EXPIRY_DAYS;
-  }
-
-  private static void writeFields(long secret, int zone, int epoch, byte[] target, int offset) {
-    Pack.longToBigEndian(secret, target, offset);
-    Pack.shortToBigEndian((short) zone, target, offset + ZONE_OFFSET);
-    target[offset + EPOCH_OFFSET] = (byte) epoch;
-  }
-
-  /** One thread's digest and buffers, so that a hash allocates nothing. */
-  private static final class Hasher {
-    final byte[] input = Arrays.copyOf(LABEL, LABEL.length + BYTES);
-    private final MessageDigest digest;
-    private final byte[] output;
-
-    Hasher() {
-      try {
-        digest = MessageDigest.getInstance("SHA-256");
-      } catch (NoSuchAlgorithmException e) {
-        throw new IllegalStateException("the platform lacks SHA-256", e);
-      }
-      output = new byte[digest.getDigestLength()];
-    }
-
-    long hashInput() {
-      digest.update(input);
-      try {
-        digest.digest(output, 0, output.length);
-      } catch (DigestException e) {
-        throw new IllegalStateException("SHA-256 refused " + output.length + " output bytes", e);
-      }
-      return Pack.bigEndianToLong(output, 0);
-    }
   }
 }

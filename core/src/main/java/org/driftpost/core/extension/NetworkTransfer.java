@@ -5,6 +5,7 @@ import static org.bouncycastle.util.Arrays.prepend;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.encounter.Extension;
+import org.driftpost.core.encounter.wire.RecordKind;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.MalformedDataException;
@@ -193,7 +195,7 @@ public final class NetworkTransfer implements Extension.Factory {
     private final List<byte[]> catchUpKeys = keyring.getCatchUpKeys(nowSeconds.getAsLong());
     private boolean offerRepeated;
 
-    private byte[] servedFile = new byte[0];
+    private BitSet[] servedBlocks = {};
     private int servedRequestCount;
     private int pendingSymbolCount;
 
@@ -249,7 +251,7 @@ public final class NetworkTransfer implements Extension.Factory {
       return ByteBuffer.allocate(1 + Integer.BYTES + FountainCode.BLOCK_BYTES)
           .put(SYMBOL)
           .putInt(seed)
-          .put(FountainCode.encodeSymbol(servedFile, seed))
+          .put(FountainCode.encodeSymbol(servedBlocks, seed))
           .array();
     }
 
@@ -257,21 +259,15 @@ public final class NetworkTransfer implements Extension.Factory {
     public void handleRecord(byte[] buffer, int offset, int length) {
       ByteBuffer record = ByteBuffer.wrap(buffer, offset, length);
       byte kind = record.get();
-      switch (kind) {
-        case OFFER -> {
-          if (acceptsPlainOffer()) {
-            handleOffer(FileOffer.read(record), new byte[] {REQUEST});
-          }
-        }
-        case REQUEST -> {
-          if (plainFile != null) {
-            handleRequest(plainFile);
-          }
-        }
-        case SEALED_OFFER, SEALED_REQUEST ->
-            handleSealed(kind, Arrays.copyOfRange(buffer, offset + 1, offset + length));
-        case SYMBOL -> handleSymbol(record);
-        default -> {} // A later version may add kinds.
+      // Other kinds are ignored, since a later version may add some.
+      if (kind == OFFER && acceptsPlainOffer()) {
+        handleOffer(FileOffer.read(record), new byte[] {REQUEST});
+      } else if (kind == REQUEST && plainFile != null) {
+        handleRequest(plainFile);
+      } else if (kind == SEALED_OFFER || kind == SEALED_REQUEST) {
+        handleSealed(kind, RecordKind.readBytes(record, record.remaining()));
+      } else if (kind == SYMBOL) {
+        handleSymbol(record);
       }
     }
 
@@ -333,8 +329,8 @@ public final class NetworkTransfer implements Extension.Factory {
     private void handleRequest(NetworkFile file) {
       if (servedRequestCount < MAX_REQUEST_COUNT) {
         servedRequestCount++;
-        servedFile = file.encode();
-        pendingSymbolCount = getSymbolsPerRequest(servedFile.length);
+        servedBlocks = FountainCode.splitBlocks(file.encode());
+        pendingSymbolCount = getSymbolsPerRequest(file.getEncodedLength());
       }
     }
 
@@ -345,8 +341,7 @@ public final class NetworkTransfer implements Extension.Factory {
       }
       expectedSymbolCount--;
       int seed = record.getInt();
-      byte[] symbol = new byte[FountainCode.BLOCK_BYTES];
-      record.get(symbol);
+      byte[] symbol = RecordKind.readBytes(record, FountainCode.BLOCK_BYTES);
       byte[] file = current.decoder().addSymbol(seed, symbol);
       if (file != null && tryInstall(file)) {
         download = null;

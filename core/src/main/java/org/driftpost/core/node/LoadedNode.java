@@ -117,7 +117,7 @@ public final class LoadedNode implements EncounterHost {
             copies,
             platform.random(),
             network.get(Setting.ADJUSTMENT_PROBABILITY),
-            policy.getCountCap());
+            policy.getCopyRules().countCap());
     ownCopies =
         new OwnCopies(
             records, copies, ledger, policy, movement, committer, clock, platform.random());
@@ -147,8 +147,7 @@ public final class LoadedNode implements EncounterHost {
             platform,
             counters);
     relayLinks = new RelayLinks(parts, storage);
-    encounters = new EncounterTable(platform.clock());
-    encounters.setPrefersProvedPeers(role == Role.PHONE);
+    encounters = new EncounterTable(platform.clock(), role == Role.PHONE);
     stateSavedMillis = platform.clock().getMonotonicMillis();
     if (records.isRollbackPossible()) {
       // A lost deduplication entry or address index has the same effect as an old disk.

@@ -12,6 +12,7 @@ import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.platform.RandomSource;
+import org.driftpost.core.policy.CopyRules;
 import org.driftpost.core.policy.CountedEviction;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.routing.MovementTracker;
@@ -84,12 +85,13 @@ final class OwnCopies implements Carrier {
   @Override
   public void addOwnEnvelope(byte[] envelope, Priority priority) {
     boolean control = priority == Priority.CONTROL;
-    int count = policy.getInitialCount(control);
-    count += policy.adjustsInitialCount() ? ledger.sampleAdjustment(count / 2) : 0;
+    CopyRules rules = policy.getCopyRules();
+    CopyRules.NewCopy copy = control ? rules.control() : rules.message();
+    int count = copy.count() + (copy.adjusted() ? ledger.sampleAdjustment(copy.count() / 2) : 0);
     int slot = copies.addAuthored(envelope, count);
     if (slot != CopyIndex.ABSENT) {
       CopyIndex index = copies.getCopies(Label.PRIVATE);
-      index.setWeight(slot, policy.getInitialWeight(control));
+      index.setWeight(slot, copy.weight());
       index.setFlag(slot, CopyIndex.CONTROL, control);
       index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     }
@@ -110,7 +112,7 @@ final class OwnCopies implements Carrier {
 
   @Override
   public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
-    if (policy.hasCache()) {
+    if (policy.getCopyRules().caching()) {
       PendingVaccine pending = new PendingVaccine(vaccine, (int) (expirySeconds / 3600));
       committer.runAfterCommit(() -> committedVaccines.add(pending));
     }
@@ -165,7 +167,8 @@ final class OwnCopies implements Carrier {
   }
 
   private void delayVaccine(long address) {
-    long delaySeconds = (long) (2 * random.nextDouble() * policy.getMeanVaccineDelaySeconds());
+    long delaySeconds =
+        (long) (2 * random.nextDouble() * policy.getCopyRules().meanVaccineDelaySeconds());
     delayedVaccines.add(new DelayedVaccine(address, clock.getNowSeconds() + delaySeconds));
   }
 

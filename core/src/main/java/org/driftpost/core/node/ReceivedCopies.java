@@ -137,7 +137,7 @@ final class ReceivedCopies implements CopyReceiver {
   /** Each label keeps the vaccine only for a copy of its own, so neither shows in the other. */
   @Override
   public void applyVaccine(byte[] buffer, int offset) {
-    if (!policy.hasCache()) {
+    if (!policy.getCopyRules().caching()) {
       return;
     }
     long address = Vaccine.computeAddress(buffer, offset);

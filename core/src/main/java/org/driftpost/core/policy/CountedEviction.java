@@ -11,20 +11,12 @@ import org.driftpost.core.store.RecordStore;
  * Frees space in the durable store, oldest copy first. Locked copies, and own envelopes that no
  * other device has taken, are never evicted.
  */
-public final class CountedEviction {
+public record CountedEviction(RecordStore records, CopyStore copies) {
   /** One scan frees this fraction of the store, so that a full store does not scan per envelope. */
   private static final int SCAN_DIVISOR = 256;
 
   /** Peers cannot fill this fraction of the store, so the owner rarely waits for an eviction. */
   private static final int OWNER_RESERVE_DIVISOR = 16;
-
-  private final RecordStore records;
-  private final CopyStore copies;
-
-  public CountedEviction(RecordStore records, CopyStore copies) {
-    this.records = records;
-    this.copies = copies;
-  }
 
   /**
    * Frees space for the owner's data, and returns whether it now fits. Own envelopes that have left

@@ -20,7 +20,7 @@ public interface Forwarding {
     }
   }
 
-  Disclosure getDisclosure();
+  Disclosure disclosure();
 
   Listing getListing();
 
@@ -37,9 +37,6 @@ public interface Forwarding {
 
   /** Returns the bytes of envelopes and vaccines that this node may send in the round. */
   long getPayloadBudgetBytes();
-
-  /** Returns the part of {@code availableCount} that the peer gets; 0 for a cache copy. */
-  int getGivenCount(int availableCount);
 
   /** Returns what the peer gets with the copy. */
   default Share getShare(CopyIndex index, int slot) {

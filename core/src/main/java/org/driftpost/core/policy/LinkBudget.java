@@ -14,9 +14,6 @@ final class LinkBudget {
   /** On a fast link the price stands for the receiver's storage, not for airtime. */
   private static final float MIN_PRICE = 0.03f;
 
-  /** About the share of the time for which a phone would transmit without a duty cycle. */
-  private static final double NEEDED_DUTY_CYCLE = 0.02;
-
   /** At the owner's limit, a round carries little more than the two phones' own envelopes. */
   private static final int EXHAUSTED_DIVISOR = 80;
 
@@ -31,15 +28,11 @@ final class LinkBudget {
     this.network = network;
     this.throttle = throttle;
     fast = link.isFast();
-    double rate = link.bytesPerSecond() * Math.min(1, link.dutyCycle() / NEEDED_DUTY_CYCLE);
+    double rate = link.getBudgetedBytesPerSecond();
     bytesPerSecond =
         throttle == Claim.MAX_THROTTLE
             ? Math.min(rate, MAX_EXHAUSTED_BYTES_PER_SECOND) / EXHAUSTED_DIVISOR
             : rate / (1 << throttle);
-  }
-
-  boolean isThrottled() {
-    return throttle > 1;
   }
 
   /** Returns the bytes that {@code seconds} of airtime allow. */

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Weight;
 
 /**
@@ -18,9 +17,10 @@ import org.driftpost.core.carry.Weight;
 public final class OfferQueue {
   public static final int NONE = -1;
 
-  /** Level 0 is for flooded copies. Each further level halves the value. */
-  private static final int LEVEL_COUNT = 32;
+  /** The level of flooded copies. Each further level halves the value. */
+  static final int FLOOD_LEVEL = 0;
 
+  private static final int LEVEL_COUNT = 32;
   private static final int LEVEL_SHIFT = 8;
 
   /** Recent copies that no offer has found held, other recent ones, and two classes of older. */
@@ -76,13 +76,22 @@ public final class OfferQueue {
   private long floodBytes;
   private long ordinaryBytes;
 
-  private OfferQueue(Builder builder, float price, long floodAllowanceBytes, long seed) {
+  /**
+   * @param sampled whether the candidates come from a part of the store
+   * @param floodAllowanceBytes what flooding may take, however little else is sent
+   */
+  OfferQueue(
+      Selection.Builder candidates,
+      boolean sampled,
+      float price,
+      long floodAllowanceBytes,
+      long seed) {
     this.price = price;
     this.floodAllowanceBytes = floodAllowanceBytes;
-    selection = builder.candidates.build(MAX_CANDIDATE_COUNT);
-    starts = builder.candidates.getRankStarts(STRATUM_COUNT, selection.getSize());
+    selection = candidates.build(MAX_CANDIDATE_COUNT);
+    starts = selection.rankStarts;
     strata = IntStream.range(0, STRATUM_COUNT).filter(i -> starts[i] < starts[i + 1]).toArray();
-    sampled = builder.sampled;
+    this.sampled = sampled;
     rotation = (int) (seed >>> (Integer.SIZE + 1));
   }
 
@@ -191,40 +200,16 @@ public final class OfferQueue {
     return best;
   }
 
-  /** Collects the candidates. Their slots must not move before {@link #build}. */
-  static final class Builder {
-    private final Selection.Builder candidates;
-    private boolean sampled;
+  /** Adds a copy to {@code candidates} with its stratum as the rank. */
+  static void addCandidate(Selection.Builder candidates, CopyIndex index, int slot, float value) {
+    int level = 1 + ((Weight.CODE_LIMIT - 1 - Weight.encode(value)) >> LEVEL_SHIFT);
+    addAtLevel(candidates, index, slot, Math.min(LEVEL_COUNT - 1, level));
+  }
 
-    Builder(CopyStore copies) {
-      candidates = new Selection.Builder(copies);
-    }
-
-    void add(CopyIndex index, int slot, float value) {
-      int level = 1 + ((Weight.CODE_LIMIT - 1 - Weight.encode(value)) >> LEVEL_SHIFT);
-      addAtLevel(index, slot, Math.min(LEVEL_COUNT - 1, level));
-    }
-
-    void addFlooded(CopyIndex index, int slot) {
-      addAtLevel(index, slot, 0);
-    }
-
-    void markSampled() {
-      sampled = true;
-    }
-
-    /** Flooding may take {@code floodAllowanceBytes}, however little else is sent. */
-    OfferQueue build(float price, long floodAllowanceBytes, long seed) {
-      return new OfferQueue(this, price, floodAllowanceBytes, seed);
-    }
-
-    private void addAtLevel(CopyIndex index, int slot, int level) {
-      int backoff = index.getBackoff(slot);
-      int copyClass =
-          index.isRecent(slot)
-              ? Math.min(backoff, 1)
-              : FIRST_OLDER_CLASS + (backoff < LAST_CLASS_BACKOFF ? 0 : 1);
-      candidates.addAtRank(index, slot, level * CLASS_COUNT + copyClass);
-    }
+  static void addAtLevel(Selection.Builder candidates, CopyIndex index, int slot, int level) {
+    int backoff = index.getBackoff(slot);
+    int olderClass = FIRST_OLDER_CLASS + (backoff < LAST_CLASS_BACKOFF ? 0 : 1);
+    int copyClass = index.isRecent(slot) ? Math.min(backoff, 1) : olderClass;
+    candidates.addAtRank(index, slot, level * CLASS_COUNT + copyClass);
   }
 }

@@ -2,7 +2,6 @@ package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
 
@@ -28,13 +27,8 @@ final class OfferSelector {
   /** A fifth of the shortest encounter. */
   private static final float FLOOD_SECONDS = 2;
 
-  private final CopyStore copies;
-  private final Disclosure disclosure;
+  private final WeightedForwarding round;
   private final Valuation valuation;
-  private final LinkBudget budget;
-  private final Claim peer;
-  private final boolean remote;
-  private final boolean flooding;
   private final float localPrice;
   private final float transitPrice;
   private final float hubUtility;
@@ -43,21 +37,13 @@ final class OfferSelector {
   /** Most copies are too light for any offer, and one comparison of integers skips them. */
   private final int[] minWeightCodes;
 
-  OfferSelector(
-      CopyStore copies,
-      Disclosure disclosure,
-      Valuation valuation,
-      LinkBudget budget,
-      WeightedForwarding.Sides sides) {
-    this.copies = copies;
-    this.disclosure = disclosure;
-    this.valuation = valuation;
-    this.budget = budget;
-    peer = sides.peer();
-    float[] remoteCosts = sides.remoteCosts();
-    remote = remoteCosts != null;
-    flooding = disclosure.resident() || remote;
-    float price = budget.getPrice() * getLoadFactor(copies, disclosure);
+  OfferSelector(WeightedForwarding round) {
+    this.round = round;
+    valuation = round.valuation();
+    Claim peer = round.peer();
+    LinkBudget budget = round.budget();
+    float[] remoteCosts = round.remoteCosts();
+    float price = budget.getPrice() * getLoadFactor();
     boolean carrier = !peer.resident() || peer.heading().probability() > CARRIER_PROBABILITY;
     transitPrice = price * (budget.fast && carrier ? CARRIER_PRICE_FACTOR : 1);
     localPrice = price * (budget.fast && peer.resident() ? RESIDENT_PRICE_FACTOR : 1);
@@ -69,54 +55,54 @@ final class OfferSelector {
       boolean offRoute =
           remoteCosts != null
               && remoteCosts[zone] >= valuation.getCost(zone) - MIN_GATEWAY_PROGRESS;
-      minWeightCodes[zone] =
-          offRoute
-              ? Weight.CODE_LIMIT
-              : Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
+      int minCode = Weight.encode(getPrice(zone) / (utilities[zone] + hubUtility)) - 1;
+      minWeightCodes[zone] = offRoute ? Weight.CODE_LIMIT : minCode;
     }
   }
 
-  OfferQueue select(boolean whole, long seed) {
-    OfferQueue.Builder builder = new OfferQueue.Builder(copies);
+  OfferQueue select(boolean whole) {
+    Selection.Builder builder = new Selection.Builder(round.copies());
+    boolean sampled = false;
     for (Label label : Label.VALUES) {
-      boolean visible = disclosure.labels().contains(label);
-      if (!visible && !(label == Label.PRIVATE && disclosure.authoredCopies())) {
+      boolean visible = round.disclosure().labels().contains(label);
+      if (!visible && !(label == Label.PRIVATE && round.disclosure().authoredCopies())) {
         continue;
       }
-      CopyIndex index = copies.getCopies(label);
-      if (visible && !whole && index.getSize() > SAMPLED_COUNT) {
-        builder.markSampled();
-      }
+      CopyIndex index = round.copies().getCopies(label);
       int maxCount = visible && !whole ? SAMPLED_COUNT : Integer.MAX_VALUE;
-      IntArrayList slots = index.findHeavier(minWeightCodes, maxCount, seed);
+      sampled |= index.getSize() > maxCount;
+      IntArrayList slots = index.findHeavier(minWeightCodes, maxCount, round.seed());
       for (int i = 0; i < slots.size(); i++) {
         if (visible || index.hasFlag(slots.buffer[i], CopyIndex.AUTHORED)) {
           addCandidate(builder, index, slots.buffer[i]);
         }
       }
-      if (visible && flooding) {
-        index.forEachUrgent(slot -> builder.addFlooded(index, slot));
+      if (visible && round.showsUrgency()) {
+        index.forEachUrgent(
+            slot -> OfferQueue.addAtLevel(builder, index, slot, OfferQueue.FLOOD_LEVEL));
       }
-      index.ageRecent(seed);
+      index.ageRecent(round.seed());
     }
-    return builder.build(Math.min(localPrice, transitPrice), budget.getBytes(FLOOD_SECONDS), seed);
+    int floodBytes = round.budget().getBytes(FLOOD_SECONDS);
+    return new OfferQueue(
+        builder, sampled, Math.min(localPrice, transitPrice), floodBytes, round.seed());
   }
 
-  private void addCandidate(OfferQueue.Builder builder, CopyIndex index, int slot) {
+  private void addCandidate(Selection.Builder builder, CopyIndex index, int slot) {
     int destination = index.getZone(slot);
     int remainingHours = valuation.getRemainingHours(index, slot);
-    boolean atRelay = !remote && index.hasFlag(slot, CopyIndex.AT_RELAY);
+    boolean atRelay = round.remoteCosts() == null && index.hasFlag(slot, CopyIndex.AT_RELAY);
     float value =
         index.getWeight(slot)
             * (utilities[destination] + (atRelay ? 0 : hubUtility))
             * Valuation.getTimeFactor(remainingHours);
     float rank =
         valuation.isLocal(destination) ? value : value * Valuation.getAgeFactor(remainingHours);
-    if (remainingHours > 0 && copies.isUnsent(index, slot)) {
+    if (remainingHours > 0 && round.copies().isUnsent(index, slot)) {
       // However short-lived, a message must leave its author.
-      builder.add(index, slot, Math.max(rank, getPrice(destination)));
-    } else if (value > getPrice(destination) && rank >= peer.admissionValue()) {
-      builder.add(index, slot, rank);
+      OfferQueue.addCandidate(builder, index, slot, Math.max(rank, getPrice(destination)));
+    } else if (value > getPrice(destination) && rank >= round.peer().admissionValue()) {
+      OfferQueue.addCandidate(builder, index, slot, rank);
     }
   }
 
@@ -124,10 +110,10 @@ final class OfferSelector {
     return valuation.isLocal(destination) ? localPrice : transitPrice;
   }
 
-  private static float getLoadFactor(CopyStore copies, Disclosure disclosure) {
+  private float getLoadFactor() {
     int visibleCount = 0;
-    for (Label label : disclosure.labels()) {
-      visibleCount += copies.getCopies(label).getSize();
+    for (Label label : round.disclosure().labels()) {
+      visibleCount += round.copies().getCopies(label).getSize();
     }
     float load = Math.min(1, visibleCount / LOADED_COPY_COUNT);
     return load * load * load;

@@ -1,5 +1,7 @@
 package org.driftpost.core.policy;
 
+import static org.driftpost.core.model.Durations.DAY_SECONDS;
+
 import java.nio.ByteBuffer;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Setting;
@@ -22,7 +24,6 @@ final class PeerHistory {
   /** From {@link Setting#NIGHT_HOUR_UTC}, which is 02:00 local time, to the end of the night. */
   private static final int MORNING_OFFSET_HOURS = 4;
 
-  private static final int DAY_SECONDS = 86_400;
   private static final byte VERSION = 2;
   private static final int VERSION_1_BYTES = 20;
 

@@ -14,7 +14,7 @@ public final class RelayReports {
   /** Returns up to {@code maxCount} private copies for one phone, and lowers their weights. */
   public static Selection take(CopyStore copies, int maxCount) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
-    Selection.Builder builder = new Selection.Builder(copies.getCopies(Label.LOCAL), index);
+    Selection.Builder builder = new Selection.Builder(copies);
     for (int slot = 0; slot < index.getSize(); slot++) {
       if (index.getWeight(slot) >= MIN_WEIGHT && index.getExpiryHour(slot) > copies.getNowHour()) {
         builder.add(index, slot, index.getWeight(slot));

@@ -83,8 +83,7 @@ public final class RelayVisit {
    * that its duration does not measure a large store.
    */
   public Selection selectUploads(LongFunction<Listing> listings, int maxCount) {
-    Selection.Builder builder =
-        new Selection.Builder(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
+    Selection.Builder builder = new Selection.Builder(copies);
     int[] minWeightCodes = new int[valuation.getZoneCount()];
     Arrays.fill(minWeightCodes, Weight.encode(MIN_UPLOADED_WEIGHT));
     remainingUrgentCount = Math.max(1, maxCount / URGENT_DIVISOR);

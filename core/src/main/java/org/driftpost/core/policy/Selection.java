@@ -1,7 +1,6 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
@@ -21,19 +20,26 @@ public final class Selection {
   /** The label above the slot that the copy had when it was selected. */
   private final int[] keys;
 
-  private Selection(CopyIndex localIndex, CopyIndex privateIndex, int size) {
-    this.localIndex = localIndex;
-    this.privateIndex = privateIndex;
+  /** The first position of each rank, and the size. */
+  final int[] rankStarts = new int[RANK_COUNT + 1];
+
+  private Selection(Builder builder, int size) {
+    localIndex = builder.localIndex;
+    privateIndex = builder.privateIndex;
     addresses = new long[size];
     keys = new int[size];
-  }
-
-  /** Returns the copies at {@code slots} of a local index, in that order. */
-  static Selection create(CopyIndex index, int[] slots) {
-    Selection selection = new Selection(index, index, slots.length);
-    System.arraycopy(slots, 0, selection.keys, 0, slots.length);
-    Arrays.setAll(selection.addresses, position -> index.getAddress(slots[position]));
-    return selection;
+    for (int rank = 0; rank < RANK_COUNT; rank++) {
+      rankStarts[rank + 1] = Math.min(size, rankStarts[rank] + builder.countsByRank[rank]);
+    }
+    int[] nextPositions = rankStarts.clone();
+    for (int i = 0; i < builder.keys.size(); i++) {
+      int key = builder.keys.buffer[i];
+      int position = nextPositions[key >>> RANK_SHIFT]++;
+      if (position < size) {
+        keys[position] = key;
+        addresses[position] = getIndex(position).getAddress(key & (PRIVATE_BIT - 1));
+      }
+    }
   }
 
   public int getSize() {
@@ -70,7 +76,7 @@ public final class Selection {
     private final CopyIndex localIndex;
     private final CopyIndex privateIndex;
     private final IntArrayList keys = new IntArrayList(1024);
-    private final int[] rankStarts = new int[RANK_COUNT + 1];
+    private final int[] countsByRank = new int[RANK_COUNT];
 
     Builder(CopyStore copies) {
       this(copies.getCopies(Label.LOCAL), copies.getCopies(Label.PRIVATE));
@@ -105,33 +111,12 @@ public final class Selection {
 
     /** Rank 0 comes first. */
     void addAtRank(CopyIndex index, int slot, int rank) {
-      rankStarts[rank + 1]++;
+      countsByRank[rank]++;
       keys.add(rank << RANK_SHIFT | (index == localIndex ? 0 : PRIVATE_BIT) | slot);
     }
 
-    /** After {@link #build}, returns where each rank starts, and where the last one ends. */
-    int[] getRankStarts(int rankCount, int size) {
-      int[] starts = new int[rankCount + 1];
-      Arrays.setAll(starts, rank -> rank == 0 ? 0 : Math.min(size, rankStarts[rank - 1]));
-      return starts;
-    }
-
     Selection build(int maxCount) {
-      for (int rank = 0; rank < RANK_COUNT; rank++) {
-        rankStarts[rank + 1] += rankStarts[rank];
-      }
-      Selection selection =
-          new Selection(localIndex, privateIndex, Math.min(maxCount, keys.size()));
-      for (int i = 0; i < keys.size(); i++) {
-        int key = keys.buffer[i];
-        int position = rankStarts[key >>> RANK_SHIFT]++;
-        if (position < selection.keys.length) {
-          selection.keys[position] = key;
-          selection.addresses[position] =
-              selection.getIndex(position).getAddress(key & (PRIVATE_BIT - 1));
-        }
-      }
-      return selection;
+      return new Selection(this, Math.min(maxCount, keys.size()));
     }
   }
 }

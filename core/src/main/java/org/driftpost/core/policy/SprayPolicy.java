@@ -16,12 +16,13 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
 
   private final CopyStore copies;
   private final CountedEviction eviction;
-  private final int initialCount;
+  private final CopyRules rules;
 
   SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount) {
     this.copies = copies;
     this.eviction = eviction;
-    this.initialCount = initialCount;
+    CopyRules.NewCopy copy = new CopyRules.NewCopy(initialCount, /* adjusted= */ false, 1);
+    rules = new CopyRules(/* caching= */ false, copy, copy, HandoffLedger.MAX_GIVEN_COUNT, 0);
   }
 
   @Override
@@ -30,28 +31,8 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
   }
 
   @Override
-  public boolean hasCache() {
-    return false;
-  }
-
-  @Override
-  public int getInitialCount(boolean control) {
-    return initialCount;
-  }
-
-  @Override
-  public boolean adjustsInitialCount() {
-    return false;
-  }
-
-  @Override
-  public float getInitialWeight(boolean control) {
-    return 1;
-  }
-
-  @Override
-  public int getCountCap() {
-    return HandoffLedger.MAX_GIVEN_COUNT;
+  public CopyRules getCopyRules() {
+    return rules;
   }
 
   @Override
@@ -71,7 +52,7 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
   }
 
   @Override
-  public Disclosure getDisclosure() {
+  public Disclosure disclosure() {
     return Disclosure.UNRESTRICTED;
   }
 
@@ -89,19 +70,15 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
 
   @Override
   public OfferQueue selectOffered(boolean whole) {
-    OfferQueue.Builder builder = new OfferQueue.Builder(copies);
-    collectNewestFirst(2, builder::add);
-    return builder.build(0, 0, 0);
+    Selection.Builder builder = new Selection.Builder(copies);
+    collectNewestFirst(
+        2, (index, slot, value) -> OfferQueue.addCandidate(builder, index, slot, value));
+    return new OfferQueue(builder, false, 0, 0, 0);
   }
 
   @Override
   public long getPayloadBudgetBytes() {
     return Long.MAX_VALUE;
-  }
-
-  @Override
-  public int getGivenCount(int availableCount) {
-    return availableCount / 2;
   }
 
   private void collectNewestFirst(int minCount, Collector collector) {

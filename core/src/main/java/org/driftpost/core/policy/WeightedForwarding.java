@@ -10,8 +10,22 @@ import org.driftpost.core.carry.Weight;
 import org.driftpost.core.network.Setting;
 import org.jspecify.annotations.Nullable;
 
-/** Weighted replication between two phones: offer while a copy's value exceeds the link's price. */
-final class WeightedForwarding implements Forwarding {
+/**
+ * Weighted replication between two phones: offer while a copy's value exceeds the link's price.
+ *
+ * @param remoteCosts the peer's route costs if it is in another zone
+ */
+record WeightedForwarding(
+    CopyStore copies,
+    Disclosure disclosure,
+    Valuation valuation,
+    LinkBudget budget,
+    Claim own,
+    Claim peer,
+    float @Nullable [] remoteCosts,
+    boolean linkClasses,
+    long seed)
+    implements Forwarding {
   private static final float ANNOUNCEMENT_ENTRY_BYTES = 1.6f;
 
   private static final float QUERY_VALUE_BYTES = 2.2f;
@@ -29,50 +43,14 @@ final class WeightedForwarding implements Forwarding {
 
   private static final int MAX_TESTED_COUNT = 24_576;
 
-  private final CopyStore copies;
-  private final Disclosure disclosure;
-  private final Valuation valuation;
-  private final LinkBudget budget;
-  private final Sides sides;
-  private final boolean depositing;
-  private final long seed;
-
-  /** The two claims of a round, and the peer's route costs if it is in another zone. */
-  record Sides(Claim own, Claim peer, float @Nullable [] remoteCosts, boolean linkClasses) {}
-
-  WeightedForwarding(
-      CopyStore copies,
-      Disclosure disclosure,
-      Valuation valuation,
-      LinkBudget budget,
-      Sides sides,
-      long seed) {
-    this.copies = copies;
-    this.disclosure = disclosure;
-    this.valuation = valuation;
-    this.budget = budget;
-    this.seed = seed;
-    this.sides = sides;
-    depositing = sides.peer().resident() || sides.own().resident();
-  }
-
-  @Override
-  public Disclosure getDisclosure() {
-    return disclosure;
-  }
-
   /** A bit costs as much as a false match on a radio, where a phone tests some 500 addresses. */
   @Override
   public Listing getListing() {
     float count = budget.getBytes(Setting.PHONE_ANNOUNCEMENT_SECONDS) / QUERY_VALUE_BYTES;
-    return new Listing(
-        sides.linkClasses() ? Math.max(MIN_QUERY_COUNT, (int) count) : 0,
-        getAnnouncedCount(),
-        budget.fast ? 14 : 8,
-        Math.max(
-            MIN_OFFER_COUNT,
-            Math.min(
-                MAX_FIRST_OFFER_COUNT, budget.getBytes(FIRST_OFFER_SECONDS) / OFFER_ENTRY_BYTES)));
+    int queryCount = linkClasses ? Math.max(MIN_QUERY_COUNT, (int) count) : 0;
+    int offerCount = budget.getBytes(FIRST_OFFER_SECONDS) / OFFER_ENTRY_BYTES;
+    offerCount = Math.max(MIN_OFFER_COUNT, Math.min(MAX_FIRST_OFFER_COUNT, offerCount));
+    return new Listing(queryCount, getAnnouncedCount(), budget.fast ? 14 : 8, offerCount);
   }
 
   private int getAnnouncedCount() {
@@ -109,7 +87,7 @@ final class WeightedForwarding implements Forwarding {
 
   @Override
   public OfferQueue selectOffered(boolean whole) {
-    return new OfferSelector(copies, disclosure, valuation, budget, sides).select(whole, seed);
+    return new OfferSelector(this).select(whole);
   }
 
   @Override
@@ -118,20 +96,15 @@ final class WeightedForwarding implements Forwarding {
   }
 
   @Override
-  public int getGivenCount(int availableCount) {
-    return availableCount / 2;
-  }
-
-  @Override
   public Share getShare(CopyIndex index, int slot) {
     return new Share(
         index.getWeight(slot) / 2,
-        index.hasFlag(slot, CopyIndex.AT_RELAY) && sides.remoteCosts() == null,
+        index.hasFlag(slot, CopyIndex.AT_RELAY) && remoteCosts == null,
         index.hasFlag(slot, CopyIndex.URGENT) && showsUrgency());
   }
 
-  private boolean showsUrgency() {
-    return disclosure.resident() || sides.remoteCosts() != null;
+  boolean showsUrgency() {
+    return disclosure.resident() || remoteCosts != null;
   }
 
   @Override
@@ -153,7 +126,7 @@ final class WeightedForwarding implements Forwarding {
     float weight = index.getWeight(slot);
     // Another link may have taken weight since the offer.
     index.setWeight(slot, Math.max(weight - givenWeight, weight / 4));
-    if (depositing) {
+    if (peer.resident() || own.resident()) {
       valuation.markDeposited(index, slot);
     }
   }
@@ -168,7 +141,6 @@ final class WeightedForwarding implements Forwarding {
   public void handleReceived(CopyIndex index, int slot, Share share, int hint) {
     index.setHint(slot, Math.min(hint, index.getHint(slot)));
     takeShare(index, slot, share);
-    float[] remoteCosts = sides.remoteCosts();
     if (remoteCosts != null) {
       WeightAging.renewCopy(index, slot, remoteCosts[index.getZone(slot)], valuation);
     }
@@ -179,11 +151,11 @@ final class WeightedForwarding implements Forwarding {
     if (share.urgent()) {
       copies.markUrgent(index, slot);
     }
-    if (sides.remoteCosts() == null) {
+    if (remoteCosts == null) {
       if (share.atRelay()) {
         index.setFlag(slot, CopyIndex.AT_RELAY, true);
       }
-      if (depositing) {
+      if (peer.resident() || own.resident()) {
         valuation.markDeposited(index, slot);
       }
     }

@@ -11,7 +11,6 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.routing.Heading;
 import org.driftpost.core.routing.MovementTracker;
-import org.jspecify.annotations.Nullable;
 
 /** Weighted replication with vaccines, inside the disclosure rules of the link classes. */
 final class ZonedPolicy implements RoutingPolicy {
@@ -34,7 +33,7 @@ final class ZonedPolicy implements RoutingPolicy {
   private final UsageMeter usage;
   private final Platform platform;
   private final boolean linkClasses;
-  private final int privacyDelaySeconds;
+  private final CopyRules rules;
   private final PeerHistory history;
   private final CacheBudget cacheBudget;
   private final WeightAging aging;
@@ -60,7 +59,11 @@ final class ZonedPolicy implements RoutingPolicy {
     this.history = history;
     this.platform = platform;
     linkClasses = !network.areKeysDerived();
-    privacyDelaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS);
+    int count = network.getInt(Setting.COUNTED_COPIES);
+    int delaySeconds = network.getInt(Setting.PRIVACY_DELAY_SECONDS) / VACCINE_DELAY_DIVISOR;
+    CopyRules.NewCopy message = new CopyRules.NewCopy(count, /* adjusted= */ true, MESSAGE_WEIGHT);
+    CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
+    rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
     aging = new WeightAging(copies, movement);
     blindRelay = Policies.isBlindRelay(network, role);
@@ -73,33 +76,8 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean hasCache() {
-    return true;
-  }
-
-  @Override
-  public int getInitialCount(boolean control) {
-    return control ? 1 : network.getInt(Setting.COUNTED_COPIES);
-  }
-
-  @Override
-  public boolean adjustsInitialCount() {
-    return true;
-  }
-
-  @Override
-  public float getInitialWeight(boolean control) {
-    return control ? CONTROL_WEIGHT : MESSAGE_WEIGHT;
-  }
-
-  @Override
-  public int getMeanVaccineDelaySeconds() {
-    return privacyDelaySeconds / VACCINE_DELAY_DIVISOR;
-  }
-
-  @Override
-  public int getCountCap() {
-    return 2 * network.getInt(Setting.COUNTED_COPIES);
+  public CopyRules getCopyRules() {
+    return rules;
   }
 
   @Override
@@ -120,7 +98,7 @@ final class ZonedPolicy implements RoutingPolicy {
     if (link.isGateway()) {
       gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
     }
-    int throttle = getThrottle(link);
+    int throttle = usage.getThrottle(link);
     float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
     if (getZone() == NO_ZONE) {
       return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
@@ -140,38 +118,30 @@ final class ZonedPolicy implements RoutingPolicy {
   public Forwarding createForwarding(
       LinkProperties link, LinkClass peerClass, Claim own, Claim peer) {
     Valuation valuation = createValuation();
-    Disclosure disclosure;
+    Disclosure disclosure = Disclosure.UNRESTRICTED;
     if (linkClasses) {
       disclosure =
           Disclosure.select(
               peerClass, getZone() != NO_ZONE, history.isWithoutResidents(), privateTravel);
       history.recordLink(peerClass);
-    } else {
-      disclosure = Disclosure.UNRESTRICTED;
     }
     int peerZone = peer.heading().zone();
     float[] remoteCosts =
         link.isGateway() && peerZone != NO_ZONE && peerZone != valuation.zone
             ? movement.getRoutes().getCosts(peerZone)
             : null;
+    LinkBudget budget =
+        new LinkBudget(network, link, Math.max(usage.getThrottle(link), peer.throttle()));
+    long seed = platform.random().nextLong();
     return new WeightedForwarding(
-        copies,
-        disclosure,
-        valuation,
-        new LinkBudget(network, link, Math.max(getThrottle(link), peer.throttle())),
-        new WeightedForwarding.Sides(own, peer, remoteCosts, linkClasses),
-        platform.random().nextLong());
+        copies, disclosure, valuation, budget, own, peer, remoteCosts, linkClasses, seed);
   }
 
   @Override
-  public @Nullable RelayVisit createRelayVisit(LinkProperties link) {
-    if (!linkClasses) {
-      return null;
-    }
-    Valuation valuation = createValuation();
-    Claim own = createClaim(link);
+  public RelayVisit createRelayVisit(LinkProperties link) {
+    boolean isolated = history.isWithoutPhones();
     return new RelayVisit(
-        copies, valuation, own, cacheBudget, history.isWithoutPhones(), platform.random());
+        copies, createValuation(), createClaim(link), cacheBudget, isolated, platform.random());
   }
 
   @Override
@@ -208,10 +178,6 @@ final class ZonedPolicy implements RoutingPolicy {
     aging.renewInNewZone(createValuation());
     cacheBudget.handleStayEnded();
     usage.reset();
-  }
-
-  private int getThrottle(LinkProperties link) {
-    return link.isGateway() ? 0 : usage.getThrottle(link);
   }
 
   private long getCountedLimitBytes() {

@@ -1,7 +1,7 @@
 package org.driftpost.core.routing;
 
-import static org.driftpost.core.routing.MovementHistory.DAY_SECONDS;
-import static org.driftpost.core.routing.MovementHistory.HOUR_SECONDS;
+import static org.driftpost.core.model.Durations.DAY_SECONDS;
+import static org.driftpost.core.model.Durations.HOUR_SECONDS;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.util.List;

@@ -1,5 +1,7 @@
 package org.driftpost.core.routing;
 
+import static org.driftpost.core.model.Durations.DAY_SECONDS;
+import static org.driftpost.core.model.Durations.HOUR_SECONDS;
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.nio.ByteBuffer;
@@ -9,8 +11,6 @@ import org.driftpost.core.model.MalformedDataException;
 
 /** The node's own recent zone visits, home zone and trip. It never leaves the device. */
 final class MovementHistory {
-  static final int HOUR_SECONDS = 3600;
-  static final int DAY_SECONDS = 24 * HOUR_SECONDS;
   static final int RETENTION_DAYS = 14;
 
   private static final int VERSION = 1;
@@ -20,6 +20,9 @@ final class MovementHistory {
 
   /** A stay this long that includes a night is a relocation: a traveller moves on sooner. */
   private static final int RELOCATION_SECONDS = 20 * HOUR_SECONDS;
+
+  /** A stay this long away from home makes that zone the phone's second receiving zone. */
+  private static final int LONG_STAY_SECONDS = 7 * HOUR_SECONDS;
 
   /** How long a zone stays the second receiving zone after a night or a long stay there. */
   private static final int SECOND_ZONE_SECONDS = 3 * DAY_SECONDS;
@@ -40,9 +43,8 @@ final class MovementHistory {
    * Records a position fix, and returns whether the history must be stored again.
    *
    * @param nightSeconds the second of the UTC day at which workers are asleep
-   * @param longStaySeconds the stay that makes a zone the second receiving zone
    */
-  boolean recordFix(int zone, long nowSeconds, int nightSeconds, int longStaySeconds) {
+  boolean recordFix(int zone, long nowSeconds, int nightSeconds) {
     if (visits.isEmpty()) {
       homeZone = homeZone == NO_ZONE ? zone : homeZone;
       lastFixSeconds = nowSeconds;
@@ -62,7 +64,7 @@ final class MovementHistory {
       visits.add(new Visit(zone, nowSeconds));
       changed = true;
     } else if (zone != homeZone && zone != getStatedTripZone(nowSeconds)) {
-      changed |= recordStayAway(zone, nowSeconds, longStaySeconds);
+      changed |= recordStayAway(zone, nowSeconds);
     }
     lastFixSeconds = nowSeconds;
     long oldestSeconds = nowSeconds - RETENTION_DAYS * DAY_SECONDS;
@@ -73,7 +75,7 @@ final class MovementHistory {
     return changed;
   }
 
-  private boolean recordStayAway(int zone, long nowSeconds, int longStaySeconds) {
+  private boolean recordStayAway(int zone, long nowSeconds) {
     long staySeconds = nowSeconds - getArrivalSeconds();
     if (zone == lastNightZone && staySeconds >= RELOCATION_SECONDS) {
       setHomeZone(zone);
@@ -81,7 +83,7 @@ final class MovementHistory {
     }
     // Renewal waits half a day, so that a long stay does not write a record at each fix.
     boolean recent = secondZoneUntilSeconds - nowSeconds > SECOND_ZONE_SECONDS - DAY_SECONDS / 2;
-    if (staySeconds < longStaySeconds || (zone == secondZone && recent)) {
+    if (staySeconds < LONG_STAY_SECONDS || (zone == secondZone && recent)) {
       return false;
     }
     setSecondZone(zone, nowSeconds);

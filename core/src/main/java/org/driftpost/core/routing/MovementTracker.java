@@ -1,6 +1,7 @@
 package org.driftpost.core.routing;
 
 import java.nio.ByteBuffer;
+import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
@@ -23,9 +24,6 @@ public final class MovementTracker {
 
   /** About the time in which a traveller reaches another zone. */
   private static final long STAY_FIX_MILLIS = 30 * 60_000;
-
-  /** A stay this long away from home makes that zone the phone's second receiving zone. */
-  private static final int LONG_STAY_SECONDS = 7 * MovementHistory.HOUR_SECONDS;
 
   /** A phone knows the sites only to the nearest kilometre. */
   private static final int NEAR_SITE_METRES = 1000;
@@ -249,9 +247,8 @@ public final class MovementTracker {
     if (role == Role.RELAY && zone != history.getHomeZone()) {
       history = new MovementHistory();
     }
-    int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * MovementHistory.HOUR_SECONDS;
-    if (history.recordFix(
-        routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds, LONG_STAY_SECONDS)) {
+    int nightSeconds = network.getInt(Setting.NIGHT_HOUR_UTC) * Durations.HOUR_SECONDS;
+    if (history.recordFix(routes.resolveZone(zone), clock.getNowSeconds(), nightSeconds)) {
       storeHistory();
     }
   }

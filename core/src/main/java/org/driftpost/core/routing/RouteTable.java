@@ -1,6 +1,7 @@
 package org.driftpost.core.routing;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.WeakHashMap;
@@ -22,51 +23,42 @@ public final class RouteTable {
 
   private static final Map<ZoneMap, RouteTable> TABLES = new WeakHashMap<>();
 
+  private record Edge(int neighbor, float cost) {}
+
   // The zone map is not referenced, so that its cache entry can be collected.
-  private final int[][] neighbors;
-  private final float[][] edgeCosts;
+  private final Edge[][] edges;
   private final int[] resolvedZones;
   private final AtomicReferenceArray<float[]> costsByOrigin;
 
   private RouteTable(ZoneMap zones) {
-    int zoneCount = zones.getZoneCount();
-    neighbors = new int[zoneCount][];
-    int[][] dailyTrips = new int[zoneCount][];
-    edgeCosts = new float[zoneCount][];
-    resolvedZones = new int[zoneCount];
-    costsByOrigin = new AtomicReferenceArray<>(zoneCount);
+    edges = new Edge[zones.getZoneCount()][];
+    resolvedZones = IntStream.range(0, edges.length).map(zones::resolveZone).toArray();
+    costsByOrigin = new AtomicReferenceArray<>(edges.length);
     int maxTrips = 1;
-    for (int zone = 0; zone < zoneCount; zone++) {
-      resolvedZones[zone] = zones.resolveZone(zone);
-      neighbors[zone] = findNeighbors(zones, zone);
-      dailyTrips[zone] = new int[neighbors[zone].length];
-      for (int i = 0; i < neighbors[zone].length; i++) {
-        dailyTrips[zone][i] = Math.max(1, zones.getDailyTrips(zone, neighbors[zone][i]));
-        maxTrips = Math.max(maxTrips, dailyTrips[zone][i]);
+    for (int zone = 0; zone < edges.length; zone++) {
+      for (int neighbor : zones.getNeighbors(zone)) {
+        maxTrips = Math.max(maxTrips, zones.getDailyTrips(zone, neighbor));
       }
     }
     // Without estimates every link has one trip a day, and the cost is then twice the hop count.
     float breakEvenTrips = Math.min(BREAK_EVEN_TRIPS, maxTrips);
-    for (int zone = 0; zone < zoneCount; zone++) {
-      edgeCosts[zone] = new float[neighbors[zone].length];
-      for (int i = 0; i < neighbors[zone].length; i++) {
-        boolean gatewayRoute = isGateway(zones, zone) && isGateway(zones, neighbors[zone][i]);
-        edgeCosts[zone][i] = 1 + (gatewayRoute ? 0 : breakEvenTrips / dailyTrips[zone][i]);
+    Arrays.setAll(edges, zone -> findEdges(zones, zone, breakEvenTrips));
+  }
+
+  /** Returns the edges to adjoining zones, and from a gateway's zone to the other gateways. */
+  private static Edge[] findEdges(ZoneMap zones, int zone, float breakEvenTrips) {
+    Map<Integer, Edge> edgesByNeighbor = new LinkedHashMap<>();
+    for (int neighbor : zones.getNeighbors(zone)) {
+      float cost = 1 + breakEvenTrips / Math.max(1, zones.getDailyTrips(zone, neighbor));
+      edgesByNeighbor.put(neighbor, new Edge(neighbor, cost));
+    }
+    if (Arrays.stream(zones.getGatewayZones()).anyMatch(gatewayZone -> gatewayZone == zone)) {
+      for (int gatewayZone : zones.getGatewayZones()) {
+        edgesByNeighbor.put(gatewayZone, new Edge(gatewayZone, 1));
       }
     }
-  }
-
-  /** Returns the adjoining zones, and from a gateway's zone also those of the other gateways. */
-  private static int[] findNeighbors(ZoneMap zones, int zone) {
-    int[] remoteZones = isGateway(zones, zone) ? zones.getGatewayZones() : new int[0];
-    return IntStream.concat(Arrays.stream(zones.getNeighbors(zone)), Arrays.stream(remoteZones))
-        .filter(neighbor -> neighbor != zone)
-        .distinct()
-        .toArray();
-  }
-
-  private static boolean isGateway(ZoneMap zones, int zone) {
-    return Arrays.stream(zones.getGatewayZones()).anyMatch(gatewayZone -> gatewayZone == zone);
+    edgesByNeighbor.remove(zone);
+    return edgesByNeighbor.values().toArray(new Edge[0]);
   }
 
   static RouteTable getShared(ZoneMap zones) {
@@ -76,7 +68,7 @@ public final class RouteTable {
   }
 
   public int getZoneCount() {
-    return neighbors.length;
+    return edges.length;
   }
 
   /** Returns {@code zone}, or its successor if it is retired. */
@@ -84,19 +76,15 @@ public final class RouteTable {
     return resolvedZones[zone];
   }
 
-  public float getCost(int zone, int destination) {
-    return getCosts(zone)[destination];
-  }
-
   /** Returns the next zone on the cheapest route, or {@code zone} if there is none. */
   public int getNextHop(int zone, int destination) {
     int bestZone = zone;
     float bestCost = zone == destination ? 0 : UNREACHABLE;
-    for (int i = 0; i < neighbors[zone].length; i++) {
-      float cost = edgeCosts[zone][i] + getCost(neighbors[zone][i], destination);
+    for (Edge edge : edges[zone]) {
+      float cost = edge.cost + getCosts(edge.neighbor)[destination];
       if (cost < bestCost) {
         bestCost = cost;
-        bestZone = neighbors[zone][i];
+        bestZone = edge.neighbor;
       }
     }
     return bestZone;
@@ -105,8 +93,8 @@ public final class RouteTable {
   /** Returns the least cost to each destination from {@code zone} or a zone one route away. */
   public float[] computeCostsAfterOneMove(int zone) {
     float[] costs = getCosts(zone).clone();
-    for (int neighbor : neighbors[zone]) {
-      float[] neighborCosts = getCosts(neighbor);
+    for (Edge edge : edges[zone]) {
+      float[] neighborCosts = getCosts(edge.neighbor);
       for (int destination = 0; destination < costs.length; destination++) {
         costs[destination] = Math.min(costs[destination], neighborCosts[destination]);
       }
@@ -126,7 +114,7 @@ public final class RouteTable {
 
   /** Dijkstra's algorithm. Non-negative floats order like their bits, so a long is a queue key. */
   private float[] computeCosts(int origin) {
-    float[] costs = new float[neighbors.length];
+    float[] costs = new float[edges.length];
     Arrays.fill(costs, UNREACHABLE);
     costs[origin] = 0;
     PriorityQueue<Long> queue = new PriorityQueue<>();
@@ -137,12 +125,11 @@ public final class RouteTable {
       if (Float.intBitsToFloat((int) (key >>> Integer.SIZE)) > costs[zone]) {
         continue;
       }
-      for (int i = 0; i < neighbors[zone].length; i++) {
-        int neighbor = neighbors[zone][i];
-        float cost = costs[zone] + edgeCosts[zone][i];
-        if (cost < costs[neighbor]) {
-          costs[neighbor] = cost;
-          queue.add((long) Float.floatToIntBits(cost) << Integer.SIZE | neighbor);
+      for (Edge edge : edges[zone]) {
+        float cost = costs[zone] + edge.cost;
+        if (cost < costs[edge.neighbor]) {
+          costs[edge.neighbor] = cost;
+          queue.add((long) Float.floatToIntBits(cost) << Integer.SIZE | edge.neighbor);
         }
       }
     }

@@ -26,7 +26,7 @@ public record Timeouts(
   /** Returns a time between {@code minimum} and {@code maximum} privacy delays from now. */
   public long drawDelayedSeconds(double minimum, double maximum) {
     double factor = minimum + (maximum - minimum) * random.nextDouble();
-    return clock.getNowSeconds() + (long) (factor * policy.getPrivacyDelaySeconds());
+    return clock.getNowSeconds() + (long) (factor * policy.privacyDelaySeconds());
   }
 
   /** Returns the expected one-way delay, on the assumption that both directions are alike. */
@@ -49,7 +49,7 @@ public record Timeouts(
   }
 
   private long getTimeoutSeconds(Channel channel, double roundTripCount) {
-    double receiptDelaySeconds = Receipts.DELAY_FACTOR * policy.getPrivacyDelaySeconds();
+    double receiptDelaySeconds = Receipts.DELAY_FACTOR * policy.privacyDelaySeconds();
     double roundTripSeconds = 2 * getDelaySeconds(channel) + receiptDelaySeconds;
     return (long) (roundTripSeconds * roundTripCount) + Durations.HOUR_SECONDS;
   }

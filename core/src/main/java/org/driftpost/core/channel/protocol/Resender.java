@@ -66,7 +66,7 @@ public record Resender(
   /** Returns when to re-send for a missing receipt: never, if the copy would arrive too late. */
   public long getOverdueSeconds(OutboxEntry entry, Channel recipient) {
     Transmission transmission = entry.getTransmission();
-    if (!policy.sendsReceipts() || transmission.timeoutCount >= policy.getMaxResendCount()) {
+    if (!policy.sendsReceipts() || transmission.timeoutCount >= policy.maxResendCount()) {
       return Epochs.NEVER;
     }
     long dueSeconds =

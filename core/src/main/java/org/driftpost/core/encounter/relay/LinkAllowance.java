@@ -11,9 +11,6 @@ final class LinkAllowance {
   /** A link that stays up earns a block in this time, for the messages that the owner writes. */
   private static final long RENEWAL_MILLIS = 5 * 60_000;
 
-  /** About the share of the time for which a phone would transmit without a duty cycle. */
-  private static final double NEEDED_DUTY_CYCLE = 0.02;
-
   private final Clock clock;
   private final long startMillis;
   private final double bytesPerSecond;
@@ -22,7 +19,7 @@ final class LinkAllowance {
   LinkAllowance(LinkProperties link, Clock clock) {
     this.clock = clock;
     startMillis = clock.getMonotonicMillis();
-    bytesPerSecond = link.bytesPerSecond() * Math.min(1, link.dutyCycle() / NEEDED_DUTY_CYCLE);
+    bytesPerSecond = link.getBudgetedBytesPerSecond();
   }
 
   /** Returns how many items of {@code itemBytes} fit in {@code seconds} of airtime; at least 1. */

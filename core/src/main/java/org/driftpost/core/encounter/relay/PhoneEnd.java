@@ -7,7 +7,6 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.NodeParts;
@@ -151,7 +150,7 @@ final class PhoneEnd implements RelaySession {
 
   private RelayVisit getVisit() {
     if (visit == null) {
-      visit = Objects.requireNonNull(node.policy().createRelayVisit(link));
+      visit = node.policy().createRelayVisit(link);
     }
     return visit;
   }
