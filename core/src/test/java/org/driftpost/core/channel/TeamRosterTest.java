@@ -404,4 +404,17 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
     assertThat(listMemberNames(carol)).containsExactly("alice", "ben");
   }
+
+  @Test
+  void removalFromALostDiskThatArrivesAfterTheCatchUpReachesTheCreator() {
+    createGroup(false, "ben", "carol");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().removeContact("carol");
+    List<byte[]> removal = alice.takeEnvelopes();
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    ben.fetch(removal);
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+  }
 }

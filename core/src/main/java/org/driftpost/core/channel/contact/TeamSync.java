@@ -11,6 +11,7 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.Recovery;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.RosterEntry;
@@ -145,12 +146,19 @@ public record TeamSync(
     if ((channel.removed && !isOwn) || !entry.isAuthentic(team.id, team.signatureKey)) {
       return;
     }
+    int previousDigest = team.computeDigest();
     GroupMember subject = rosters.merge(channel, entry);
     referrals.setMembership(channel, rosters.updateMembership(team), sender, "team");
     if (subject != null
         && subject.getEntryHash() != entry.computeHash()
         && (findPeer(team, sender) != null || subject.matches(sender) || isOwn)) {
       sendEntry(team, sender, subject);
+    }
+    GroupMember peer = findPeer(team, sender);
+    if (peer != null
+        && team.computeDigest() != previousDigest
+        && mayHaveLost(sender, team, entry)) {
+      notices.repeat(team, peer, GroupNotices.HEADER);
     }
   }
 
@@ -164,19 +172,20 @@ public record TeamSync(
       return;
     }
     BitSet bits = BitSet.valueOf(filter);
+    boolean differs = digest != team.computeDigest();
+    boolean peerLacksEntry = false;
     for (GroupMember member : team.members) {
-      if (member.getEntry() != null
-          && digest != team.computeDigest()
+      if (differs
+          && member.getEntry() != null
           && !selectBits(member, salt, filter.length).allMatch(bits::get)) {
         peer.addDueItem(Group.getItem(member.getEntryHash()));
+        peerLacksEntry = true;
       }
     }
+    boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
       peer.addDueItem(GroupNotices.INVENTORY_REPLY);
-    } else if (digest == team.computeDigest()
-        || hasDueEntry(peer)
-        || team.members.size() >= Group.MAX_TEAM_INDEXES
-        || team.signatureKey.length == 0) {
+    } else if (!differs || peerLacksEntry || !canMerge) {
       peer.answered = true;
     } else {
       // The filter hid an entry, or the peer relied on a receipt for one that this node dropped.
@@ -257,6 +266,14 @@ public record TeamSync(
     }
     team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
     return true;
+  }
+
+  /** Returns whether {@code sender} signed the entry, and has restored a backup since. */
+  private static boolean mayHaveLost(Channel sender, Group team, RosterEntry entry) {
+    Recovery recovery = sender.session.recovery;
+    return Arrays.equals(team.creatorKey, sender.session.peerStaticKey)
+        && recovery.peerInstance != 0
+        && Group.getVersionSeconds(entry.version()) <= recovery.peerRestoreSeconds;
   }
 
   private static boolean hasDueEntry(GroupMember member) {
