@@ -6,11 +6,12 @@ import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.contact.ContactDevices;
 import org.driftpost.core.channel.contact.ContactManager;
+import org.driftpost.core.channel.contact.ContactViews;
+import org.driftpost.core.channel.contact.Conversations;
 import org.driftpost.core.channel.contact.GroupManager;
 import org.driftpost.core.channel.contact.GroupNotices;
 import org.driftpost.core.channel.contact.GroupSender;
 import org.driftpost.core.channel.contact.HeldPackets;
-import org.driftpost.core.channel.contact.ListHandler;
 import org.driftpost.core.channel.contact.ListOwner;
 import org.driftpost.core.channel.contact.ListSender;
 import org.driftpost.core.channel.contact.ListSubscriber;
@@ -196,7 +197,8 @@ public final class Endpoint {
     TeamRosters rosters = new TeamRosters(clock, random, identity, zones, channels);
     TeamSync teams = new TeamSync(clock, random, identity, channels, referrals, rosters, notices);
     ListOwner listOwner = new ListOwner(clock, random, channels, outbox, notices);
-    ListSubscriber subscriber = new ListSubscriber(clock, identity, channels, referrals, notices);
+    ListSubscriber subscriber =
+        new ListSubscriber(clock, identity, channels, referrals, notices, messages);
     ListSender lists =
         new ListSender(store, clock, zones, channels, outbox, transmitter, listOwner);
     HeldPackets held = new HeldPackets(store, clock, identity, channels);
@@ -216,7 +218,7 @@ public final class Endpoint {
             notices);
     receiver.setHandler(Packet.Kind.MESSAGE, router);
     receiver.setHandler(Packet.Kind.NOTICE, router);
-    receiver.setChainHandler(ReceiveChain.Kind.LIST, new ListHandler(channels, messages));
+    receiver.setChainHandler(ReceiveChain.Kind.LIST, subscriber);
     receiver.setChainHandler(ReceiveChain.Kind.PAIR, pairs);
     GroupSender sender =
         new GroupSender(
@@ -252,6 +254,7 @@ public final class Endpoint {
             notices,
             sender,
             router);
+    ContactViews views = new ContactViews(clock, identity, channels);
     messenger =
         new StoredMessenger(
             store,
@@ -264,7 +267,9 @@ public final class Endpoint {
             maintenance,
             contacts,
             composer,
-            groups);
+            groups,
+            views,
+            new Conversations(store, clock, channels, inbox, outbox, drafts, views));
   }
 
   public Messenger getMessenger() {

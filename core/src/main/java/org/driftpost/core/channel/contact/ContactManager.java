@@ -65,13 +65,9 @@ public record ContactManager(
 
   @Nullable String findInvitation(Channel channel) {
     Session session = channel.session;
-    if (session.invitationSecret == null || !hasInvitation(channel)) {
-      return null;
-    }
-    int zone = Zones.getHome(channel.zones.announced);
-    return createInvitation(
-            identity.getPublicKey(), session.invitationSecret, zone, session.invitationEpoch)
-        .toUri();
+    return session.invitationSecret != null && hasInvitation(channel)
+        ? createOwnInvitation(channel, session.invitationSecret, session.invitationEpoch).toUri()
+        : null;
   }
 
   void acceptInvitation(String name, Invitation invitation) {
@@ -137,8 +133,7 @@ public record ContactManager(
   void unblock(Channel channel) {
     DeviceRestriction block = channel.restriction;
     if (block == null || !canUnblock(channel, new DeviceIndex(channels))) {
-      throw new RefusedException(
-          "nothing_pending", "contact '" + channel.name + "' is not blocked");
+      throw createRefusal("nothing_pending", channel, "is not blocked");
     }
     prepareHandshake();
     channel.setRestriction(null);
@@ -168,15 +163,14 @@ public record ContactManager(
     return inviteDevice(channel);
   }
 
-  void reportReplacement(Channel replaced, Channel recipient) {
+  void reportReplacement(long replacedId, long recipientId) {
+    Channel replaced = channels.get(replacedId);
+    Channel recipient = channels.get(recipientId);
     if (replaced.replacedKeyHashes.length == 0 || replaced.equals(recipient)) {
-      throw new RefusedException(
+      throw createRefusal(
           "nothing_pending",
-          "contact '"
-              + replaced.name
-              + "' has no replaced device to report to '"
-              + recipient.name
-              + "'");
+          replaced,
+          "has no replaced device to report to '" + recipient.name + "'");
     }
     Notice notice = new Notice(Notice.Type.REPLACEMENT, null, "", replaced.replacedKeyHashes);
     composer.sendNotices(new Channel[] {recipient}, notice);
@@ -308,12 +302,8 @@ public record ContactManager(
 
   private String inviteDevice(Channel channel) {
     channel.zones.startWithZones(zones.getOwnZones());
-    Invitation invitation =
-        createInvitation(
-            identity.getPublicKey(),
-            random.nextBytes(Fields.KEY_BYTES),
-            Zones.getHome(channel.zones.announced),
-            handshaker.getFirstEpoch());
+    byte[] secret = random.nextBytes(Fields.KEY_BYTES);
+    Invitation invitation = createOwnInvitation(channel, secret, handshaker.getFirstEpoch());
     handshaker.awaitInitiation(channel.session, invitation);
     channel.session.recovery.markOriginal();
     channels.save(channel);
@@ -322,22 +312,18 @@ public record ContactManager(
 
   private Notice createIntroduction(Notice.Type type, Channel subject, byte[] secret) {
     byte[] key = subject.session.peerStaticKey;
-    if (key == null) {
-      throw new RefusedException(
-          "contact_blocked",
-          "contact '" + subject.name + "' cannot be introduced: its static key is not known");
-    }
     int zone = Zones.getHome(subject.zones.peer);
-    if (zone == Zones.NONE) {
-      throw new RefusedException(
-          "contact_blocked",
-          "contact '" + subject.name + "' cannot be introduced before it has connected");
+    if (key == null || zone == Zones.NONE) {
+      String reason = key == null ? ": its static key is not known" : " before it has connected";
+      throw createRefusal("contact_blocked", subject, "cannot be introduced" + reason);
     }
-    return new Notice(
-        type,
-        createInvitation(key, secret, zone, handshaker.getFirstEpoch()),
-        subject.name,
-        subject.replacedKeyHashes);
+    Invitation invitation = createInvitation(key, secret, zone, handshaker.getFirstEpoch());
+    return new Notice(type, invitation, subject.name, subject.replacedKeyHashes);
+  }
+
+  private Invitation createOwnInvitation(Channel channel, byte[] secret, int firstEpoch) {
+    int zone = Zones.getHome(channel.zones.announced);
+    return createInvitation(identity.getPublicKey(), secret, zone, firstEpoch);
   }
 
   private Invitation createInvitation(byte[] staticKey, byte[] secret, int zone, int firstEpoch) {
@@ -390,7 +376,10 @@ public record ContactManager(
   }
 
   static RefusedException createNothingPending(Channel channel) {
-    return new RefusedException(
-        "nothing_pending", "contact '" + channel.name + "' has nothing to confirm or decline");
+    return createRefusal("nothing_pending", channel, "has nothing to confirm or decline");
+  }
+
+  static RefusedException createRefusal(String code, Channel contact, String reason) {
+    return new RefusedException(code, "contact '" + contact.name + "' " + reason);
   }
 }

@@ -22,7 +22,7 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Describes channels as the owner sees them. */
-record ContactViews(NodeClock clock, Identity identity, Channels channels) {
+public record ContactViews(NodeClock clock, Identity identity, Channels channels) {
   static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
 
   List<Contact> describeAll(Collection<Channel> selected) {

@@ -25,13 +25,15 @@ import org.jspecify.annotations.Nullable;
  * Merges the inbox and the outbox by contact. Each call scans the in-memory entries, about a
  * millisecond for 100,000, which saves every node the memory of an index.
  */
-final class Conversations {
+public final class Conversations {
   /** Puts the messages of release 0.1.0, which only their times order, before all others. */
   private static final long UNNUMBERED_POSITION = -(1L << 40);
 
+  private static final int CURSOR_RADIX = Character.MAX_RADIX;
+
   /**
-   * A place in display order. A late message shares the position of its successor, and precedes it
-   * by {@code tieBreaker}.
+   * A position in display order. A late message shares the position of its successor, and precedes
+   * it by {@code tieBreaker}.
    */
   private record Row(
       long position, long tieBreaker, @Nullable MessageEntry entry, long missingCount) {
@@ -39,30 +41,26 @@ final class Conversations {
         Comparator.comparingLong(Row::position).thenComparingLong(Row::tieBreaker);
 
     static Row create(MessageEntry entry) {
-      if (entry.getConversation().isTeam()) {
-        long orderKey =
-            entry instanceof InboxEntry received
-                ? received.orderKey
-                : ((OutboxEntry) entry).getProgress().orderKey;
-        return new Row(orderKey, entry.messageId, entry, 0);
+      boolean isTeam = entry.getConversation().isTeam();
+      if (entry instanceof InboxEntry received) {
+        return isTeam
+            ? new Row(received.orderKey, entry.messageId, entry, 0)
+            : new Row(getPosition(entry), received.orderKey, entry, 0);
       }
-      return new Row(
-          getPosition(entry),
-          entry instanceof InboxEntry received
-              ? received.orderKey
-              : -Long.MAX_VALUE + entry.getListNumber(),
-          entry,
-          0);
+      return isTeam
+          ? new Row(((OutboxEntry) entry).getProgress().orderKey, entry.messageId, entry, 0)
+          : new Row(getPosition(entry), -Long.MAX_VALUE + entry.getListNumber(), entry, 0);
+    }
+
+    boolean isUnread() {
+      return entry instanceof InboxEntry && entry.hasAnyFlag(InboxEntry.UNREAD);
     }
 
     static Row parse(String cursor) {
       String[] parts = cursor.split("_", -1);
       try {
-        return new Row(
-            Long.parseLong(parts[0], Character.MAX_RADIX),
-            Long.parseLong(parts[1], Character.MAX_RADIX),
-            null,
-            0);
+        long position = Long.parseLong(parts[0], CURSOR_RADIX);
+        return new Row(position, Long.parseLong(parts[1], CURSOR_RADIX), null, 0);
       } catch (NumberFormatException | ArrayIndexOutOfBoundsException e) {
         throw new MalformedDataException(
             "cursor '" + cursor + "' is not from a conversation's page");
@@ -70,9 +68,7 @@ final class Conversations {
     }
 
     String formatCursor() {
-      return Long.toString(position, Character.MAX_RADIX)
-          + "_"
-          + Long.toString(tieBreaker, Character.MAX_RADIX);
+      return Long.toString(position, CURSOR_RADIX) + "_" + Long.toString(tieBreaker, CURSOR_RADIX);
     }
   }
 
@@ -101,7 +97,7 @@ final class Conversations {
   private final ContactViews contacts;
   private long listedWallSeconds;
 
-  Conversations(
+  public Conversations(
       ChannelStore store,
       NodeClock clock,
       Channels channels,
@@ -160,13 +156,7 @@ final class Conversations {
     List<Conversation.Item> items = new ArrayList<>();
     rows.subList(start, start + count).forEach(row -> items.add(readItem(row)));
     String firstUnreadCursor =
-        rows.stream()
-            .filter(
-                row ->
-                    row.entry() instanceof InboxEntry entry && entry.hasAnyFlag(InboxEntry.UNREAD))
-            .findFirst()
-            .map(Row::formatCursor)
-            .orElse(null);
+        rows.stream().filter(Row::isUnread).findFirst().map(Row::formatCursor).orElse(null);
     return new Conversation.Page(items, start > 0, start + count < rows.size(), firstUnreadCursor);
   }
 

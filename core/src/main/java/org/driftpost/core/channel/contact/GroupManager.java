@@ -326,9 +326,8 @@ public record GroupManager(
       if (!group.announceOnly
           && !TeamRosters.canJoin(member)
           && !TeamRosters.hasMember(group, member)) {
-        throw new RefusedException(
-            "contact_blocked",
-            "contact '" + member.name + "' cannot join a team before it has connected");
+        throw ContactManager.createRefusal(
+            "contact_blocked", member, "cannot join a team before it has connected");
       }
       members.add(member);
     }

@@ -39,20 +39,18 @@ public final class HeldPackets {
     this.clock = clock;
     this.identity = identity;
     this.channels = channels;
-    store.records.forEach(
-        RecordType.HELD_PACKET,
-        (recordId, buffer, offset, length) -> {
-          ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
-          Fields.getVersion(input, VERSION);
-          long contactId = input.getLong();
-          long deviceHash = input.getLong();
-          Packet packet = Packet.decode(input, Fields.getSeconds(input));
-          if (packet == null) {
-            throw new MalformedDataException(
-                "the held packet of record " + recordId + " is malformed");
-          }
-          all.add(new Held(recordId, contactId, deviceHash, packet));
-        });
+    store.forEach(RecordType.HELD_PACKET, this::load);
+  }
+
+  private void load(ByteBuffer input, int recordId) {
+    Fields.getVersion(input, VERSION);
+    long contactId = input.getLong();
+    long deviceHash = input.getLong();
+    Packet packet = Packet.decode(input, Fields.getSeconds(input));
+    if (packet == null) {
+      throw new MalformedDataException("the held packet of record " + recordId + " is malformed");
+    }
+    all.add(new Held(recordId, contactId, deviceHash, packet));
   }
 
   /** Stages the packet, and returns false if there is no space for it. */

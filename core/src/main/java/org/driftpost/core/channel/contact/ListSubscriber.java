@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.protocol.MessageHandler;
+import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
@@ -19,15 +21,48 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
-/** This node's membership of other nodes' lists. The caller saves the group. */
+/** This node's membership of other nodes' lists, and their messages. The caller saves the group. */
 public record ListSubscriber(
     NodeClock clock,
     Identity identity,
     Channels channels,
     Referrals referrals,
-    GroupNotices notices) {
+    GroupNotices notices,
+    MessageHandler messages)
+    implements PacketHandler {
   /** What one status notice holds. */
   private static final int MAX_ENDED_TERMS = 26;
+
+  /** Any member can seal a packet on the chain, so an unsigned one must not retire its address. */
+  @Override
+  public Outcome handlePacket(ReceiveChain chain, Packet packet) {
+    Group list = chain.channel.group;
+    Channel owner = list == null ? null : channels.find(list.ownerId);
+    if (list == null
+        || owner == null
+        || !owner.isOpen()
+        || !packet.kind.hasMessageId()
+        || packet.signature == null) {
+      return Outcome.DEFERRED;
+    }
+    byte[] content = ListSender.encodeContent(list, packet);
+    byte[] digest =
+        ListSender.computeSignedDigest(
+            content, (int) chain.sessionId, packet.envelopeEpoch, packet.envelopeIndex);
+    if (!Ed25519.verify(list.signatureKey, digest, packet.signature)) {
+      return Outcome.DEFERRED;
+    }
+    // The signature covers no option.
+    packet.messageId = Fields.hash64(content);
+    packet.previousEpochCount = Packet.UNKNOWN_COUNT;
+    packet.sealedSeconds = packet.createdSeconds;
+    packet.recipientInstance = 0;
+    Outcome outcome = messages.deliver(owner, chain.channel, packet);
+    if (outcome != Outcome.DEFERRED) {
+      channels.save(owner);
+    }
+    return outcome;
+  }
 
   /** Tells an owner that has restored a backup what it may have forgotten. */
   void markDueItems(Group list) {

@@ -216,7 +216,7 @@ public record MessageRouter(
           && group.membership != Contact.Membership.LEFT
           && !sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED);
     }
-    GroupMember member = group.findMember(candidate -> candidate.matches(sender));
+    GroupMember member = group.findByDevice(sender);
     RosterEntry entry = member == null ? null : member.getEntry();
     return group.isActive()
         && member != null

@@ -115,8 +115,7 @@ public record Referrals(
     }
     if (channel.isTeam() && membership == Contact.Membership.ACTIVE) {
       // This node got no entries while it was outside the team, and may have erased the roster.
-      int index = group.findIndex(sender.id);
-      GroupMember member = index < 0 ? group.addMember(sender.id) : group.members.get(index);
+      GroupMember member = group.findOrAddMember(sender.id);
       member.setActive(member.isActive() || member.getEntry() == null);
       member.addDueItem(GroupNotices.INVENTORY);
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.MessageQuery;
@@ -32,53 +31,27 @@ import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the owner's requests, passes them on, and commits. */
-public final class StoredMessenger implements Messenger {
+public record StoredMessenger(
+    ChannelStore store,
+    NodeClock clock,
+    Identity identity,
+    Channels channels,
+    Inbox inbox,
+    Outbox outbox,
+    Drafts drafts,
+    Maintenance maintenance,
+    ContactManager contacts,
+    MessageComposer composer,
+    GroupManager groups,
+    ContactViews views,
+    Conversations conversations)
+    implements Messenger {
   private static final int MAX_RETENTION_DAYS = 3650;
-
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Identity identity;
-  private final Channels channels;
-  private final Inbox inbox;
-  private final Outbox outbox;
-  private final Drafts drafts;
-  private final Maintenance maintenance;
-  private final ContactManager contacts;
-  private final MessageComposer composer;
-  private final GroupManager groups;
-  private final ContactViews views;
-  private final Conversations conversations;
-
-  public StoredMessenger(
-      ChannelStore store,
-      NodeClock clock,
-      Identity identity,
-      Channels channels,
-      Inbox inbox,
-      Outbox outbox,
-      Drafts drafts,
-      Maintenance maintenance,
-      ContactManager contacts,
-      MessageComposer composer,
-      GroupManager groups) {
-    this.groups = groups;
-    this.store = store;
-    this.clock = clock;
-    this.identity = identity;
-    this.channels = channels;
-    this.inbox = inbox;
-    this.outbox = outbox;
-    this.drafts = drafts;
-    this.maintenance = maintenance;
-    this.contacts = contacts;
-    this.composer = composer;
-    views = new ContactViews(clock, identity, channels);
-    conversations = new Conversations(store, clock, channels, inbox, outbox, drafts, views);
-  }
 
   @Override
   public String createInvitation(String name) {
-    return commitResult(() -> contacts.createInvitation(name));
+    requireReady();
+    return commitResult(contacts.createInvitation(name));
   }
 
   @Override
@@ -106,7 +79,8 @@ public final class StoredMessenger implements Messenger {
 
   @Override
   public long createGroup(String name, List<String> memberNames, boolean announceOnly) {
-    return commitResult(() -> groups.create(name, memberNames, announceOnly));
+    requireReady();
+    return commitResult(groups.create(name, memberNames, announceOnly));
   }
 
   @Override
@@ -202,10 +176,7 @@ public final class StoredMessenger implements Messenger {
 
   @Override
   public void reportReplacement(long replacedContactId, long recipientContactId) {
-    commitChange(
-        () ->
-            contacts.reportReplacement(
-                channels.get(replacedContactId), channels.get(recipientContactId)));
+    commitChange(() -> contacts.reportReplacement(replacedContactId, recipientContactId));
   }
 
   @Override
@@ -253,45 +224,39 @@ public final class StoredMessenger implements Messenger {
       return existing.messageId;
     }
     MessageComposer.checkMessage(text, ttlSeconds);
-    return commitResult(
-        () -> {
-          Channel channel = channels.get(name);
-          if (urgent && channel.group != null) {
-            throw new RefusedException(
-                "urgent_to_group",
-                "'" + channel.name + "' is a group; an urgent message goes to one contact");
-          }
-          return channel.group != null
-              ? groups.send(channel, text, ttlSeconds, idempotencyKey)
-              : composer.send(channel, text, ttlSeconds, idempotencyKey, urgent);
-        });
+    requireReady();
+    Channel channel = channels.get(name);
+    if (channel.group == null) {
+      return commitResult(composer.send(channel, text, ttlSeconds, idempotencyKey, urgent));
+    }
+    if (urgent) {
+      throw new RefusedException(
+          "urgent_to_group",
+          "'" + channel.name + "' is a group; an urgent message goes to one contact");
+    }
+    return commitResult(groups.send(channel, text, ttlSeconds, idempotencyKey));
   }
 
   @Override
   public long resendMessage(long messageId) {
-    return commitResult(
-        () -> {
-          OutboxEntry entry = getSentEntry(messageId);
-          return entry.progress != null ? groups.resend(entry) : composer.resend(entry);
-        });
+    requireReady();
+    OutboxEntry entry = getSentEntry(messageId);
+    return commitResult(entry.progress != null ? groups.resend(entry) : composer.resend(entry));
   }
 
   @Override
   public int resendRefusedMessages(long contactId) {
     Channel channel = channels.get(contactId);
-    int[] count = {0};
+    List<OutboxEntry> refused =
+        outbox.entries.select(entry -> entry.channel.equals(channel) && entry.isRefused());
+    List<Long> resentIds = new ArrayList<>();
+    // A resend can remove an expired message to make space.
     runBatch(
-        () -> {
-          for (OutboxEntry entry :
-              outbox.entries.select(
-                  candidate -> candidate.channel.equals(channel) && candidate.isRefused())) {
-            if (entry.isListed()) {
-              resendMessage(entry.messageId);
-              count[0]++;
-            }
-          }
-        });
-    return count[0];
+        () ->
+            refused.stream()
+                .filter(OutboxEntry::isListed)
+                .forEach(entry -> resentIds.add(resendMessage(entry.messageId))));
+    return resentIds.size();
   }
 
   @Override
@@ -516,9 +481,7 @@ public final class StoredMessenger implements Messenger {
     store.commit();
   }
 
-  private <T> T commitResult(Supplier<T> change) {
-    requireReady();
-    T result = change.get();
+  private <T> T commitResult(T result) {
     store.commit();
     return result;
   }

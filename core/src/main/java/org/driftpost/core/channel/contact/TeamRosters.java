@@ -17,6 +17,7 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.RosterEntry;
+import org.driftpost.core.channel.wire.RosterEntry.Kind;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
@@ -50,13 +51,8 @@ public record TeamRosters(
     team.signatureKey = Ed25519.generatePublicKey(derivePrivateKey(team.tag));
     team.creatorKey = identity.getPublicKey();
     List<GroupMember> unsigned = new ArrayList<>(team.members);
-    sign(
-        team,
-        team.addMember(GroupMember.SELF_ID),
-        RosterEntry.Kind.DEVICE,
-        team.creatorKey,
-        Zones.getHome(zones.getOwnZones()),
-        "");
+    int zone = Zones.getHome(zones.getOwnZones());
+    sign(team, team.addMember(GroupMember.SELF_ID), Kind.DEVICE, team.creatorKey, zone, "");
     for (GroupMember member : unsigned) {
       Channel contact = channels.find(member.contactId);
       if (member.isActive() && contact != null && canJoin(contact)) {
@@ -66,7 +62,7 @@ public record TeamRosters(
           && contact.replacedKeyHashes.length > 0
           && !contact.removed) {
         // Its new device is not connected yet.
-        sign(team, member, RosterEntry.Kind.DEVICE_REVOKED, new byte[Fields.KEY_BYTES], 0, "");
+        sign(team, member, Kind.DEVICE_REVOKED, new byte[Fields.KEY_BYTES], 0, "");
       } else {
         member.setActive(false);
       }
@@ -92,13 +88,12 @@ public record TeamRosters(
           && member.isCurrent()
           && member.contactId != GroupMember.SELF_ID
           && !contacts.contains(channels.find(member.contactId))) {
-        revoke(team, member, RosterEntry.Kind.REMOVED);
+        revoke(team, member, Kind.REMOVED);
       }
     }
     for (Channel contact : contacts) {
       if (!hasMember(team, contact)) {
-        int index = team.findIndex(contact.id);
-        GroupMember member = index < 0 ? team.addMember(contact.id) : team.members.get(index);
+        GroupMember member = team.findOrAddMember(contact.id);
         member.decided = identity.restoreSeconds != 0;
         admit(team, member, contact);
       }
@@ -117,9 +112,9 @@ public record TeamRosters(
       }
       boolean replaced = ContactDevices.wasReplaced(contact, entry.staticKey());
       if (contact.removed) {
-        revoke(team, member, RosterEntry.Kind.REMOVED);
+        revoke(team, member, Kind.REMOVED);
       } else if (entry.isActive() && replaced && !member.matches(contact)) {
-        revoke(team, member, RosterEntry.Kind.DEVICE_REVOKED);
+        revoke(team, member, Kind.DEVICE_REVOKED);
       }
       if (member.isCurrent()
           && !member.isActive()
@@ -134,9 +129,7 @@ public record TeamRosters(
   @Nullable GroupMember merge(Channel channel, RosterEntry entry) {
     Group team = channel.getGroup();
     boolean isOwn = Arrays.equals(entry.staticKey(), identity.getPublicKey());
-    GroupMember member =
-        team.findMember(
-            other -> other.getEntry() != null && other.getEntry().memberId() == entry.memberId());
+    GroupMember member = team.findById(entry.memberId());
     if (member == null) {
       member = team.findMember(other -> isUnsigned(other, entry));
     }
@@ -160,7 +153,7 @@ public record TeamRosters(
     team.leavePending |= undoesDecision && isOwn;
     Channel contact = channels.find(member.contactId);
     if (team.isOwned() && previous != null && isUndoneByLostEntry(previous, entry)) {
-      revoke(team, member, RosterEntry.Kind.REMOVED);
+      revoke(team, member, Kind.REMOVED);
     } else if (undoesDecision && entry.isEnded() && contact != null && canJoin(contact)) {
 
       admit(team, member, contact);
@@ -175,13 +168,9 @@ public record TeamRosters(
     return member;
   }
 
-  @Nullable GroupMember findOwnMember(Group team) {
-    return team.findMember(member -> member.contactId == GroupMember.SELF_ID);
-  }
-
   /** Signs a pending leave if this node's entry is known, and returns the resulting membership. */
   Contact.Membership updateMembership(Group team) {
-    GroupMember own = findOwnMember(team);
+    GroupMember own = team.findMember(member -> member.contactId == GroupMember.SELF_ID);
     RosterEntry entry = own == null ? null : own.getEntry();
     if (own == null || entry == null) {
       boolean replaced = team.expectedEntryCount > 0 && team.isRosterComplete() && team.isActive();
@@ -203,7 +192,7 @@ public record TeamRosters(
 
   /** An entry that the creator does not know predates its restore, whatever the clocks said. */
   private boolean isUndoneByLostEntry(RosterEntry previous, RosterEntry entry) {
-    return previous.kind() == RosterEntry.Kind.REMOVED
+    return previous.kind() == Kind.REMOVED
         && !predatesRestore(previous)
         && !entry.isEnded()
         && entry.namedVersion() != previous.version();
@@ -220,13 +209,7 @@ public record TeamRosters(
 
   private void admit(Group team, GroupMember member, Channel contact) {
     byte[] key = Objects.requireNonNull(contact.session.peerStaticKey);
-    sign(
-        team,
-        member,
-        RosterEntry.Kind.DEVICE,
-        key,
-        Zones.getHome(contact.zones.peer),
-        contact.name);
+    sign(team, member, Kind.DEVICE, key, Zones.getHome(contact.zones.peer), contact.name);
     member.removeDueItems(item -> true);
     member.addDueItem(GroupNotices.INVITATION);
     for (GroupMember other : team.members) {
@@ -236,15 +219,14 @@ public record TeamRosters(
     }
   }
 
-  private void revoke(Group team, GroupMember member, RosterEntry.Kind kind) {
+  private void revoke(Group team, GroupMember member, Kind kind) {
     sign(team, member, kind, Objects.requireNonNull(member.getEntry()).staticKey(), 0, "");
-    if (kind == RosterEntry.Kind.REMOVED) {
+    if (kind == Kind.REMOVED) {
       member.addDueItem(Group.getItem(member.getEntryHash()));
     }
   }
 
-  private void sign(
-      Group team, GroupMember member, RosterEntry.Kind kind, byte[] key, int zone, String name) {
+  private void sign(Group team, GroupMember member, Kind kind, byte[] key, int zone, String name) {
     RosterEntry previous = member.getEntry();
     long version = team.takeVersion(clock.getNowSeconds(), random);
     RosterEntry entry =
@@ -256,9 +238,7 @@ public record TeamRosters(
             key,
             zone,
             ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES),
-            kind == RosterEntry.Kind.DEVICE
-                ? Fields.hash64(deriveLeaveToken(team, key, version))
-                : 0,
+            kind == Kind.DEVICE ? Fields.hash64(deriveLeaveToken(team, key, version)) : 0,
             new byte[0],
             new byte[0]);
     setEntry(team, member, entry.sign(team.id, derivePrivateKey(team.tag)));
@@ -271,10 +251,7 @@ public record TeamRosters(
     Channel contact = channels.find(member.contactId);
     long[] hashes = contact == null ? Fields.NO_LONGS : contact.replacedKeyHashes;
     long id = hashes.length == 0 ? Fields.hash64(key) : hashes[hashes.length - 1];
-    boolean used =
-        team.findMember(other -> other.getEntry() != null && other.getEntry().memberId() == id)
-            != null;
-    return used ? random.nextLong() : id;
+    return team.findById(id) != null ? random.nextLong() : id;
   }
 
   /** Whoever was to get the member's previous entry gets this one instead. */

@@ -213,8 +213,7 @@ public record TeamSync(
     }
     if (peer != null && takePull(team, sender)) {
       peer.addDueItem(GroupNotices.INVENTORY);
-    } else if ((team.leavePending || team.findMember(member -> member.matches(sender)) == null)
-        && takePull(team, sender)) {
+    } else if ((team.leavePending || team.findByDevice(sender) == null) && takePull(team, sender)) {
       notices.send(
           sender,
           team.id,
@@ -225,15 +224,12 @@ public record TeamSync(
 
   /** Returns the sender's member if both it and this node are in the team, or null. */
   static @Nullable GroupMember findPeer(Group team, Channel sender) {
-    return team.isActive()
-        ? team.findMember(member -> member.isActive() && member.matches(sender))
-        : null;
+    GroupMember member = team.findByDevice(sender);
+    return team.isActive() && member != null && member.isActive() ? member : null;
   }
 
   static boolean mayBecomePeer(Group team, Channel sender) {
-    return team.isActive()
-        && !team.isRosterComplete()
-        && team.findMember(member -> member.matches(sender)) == null;
+    return team.isActive() && !team.isRosterComplete() && team.findByDevice(sender) == null;
   }
 
   /**
@@ -242,7 +238,7 @@ public record TeamSync(
   private void sendMemberships(Group team, Channel contact) {
     for (GroupMember member : team.members) {
       if (member.contactId == GroupMember.SELF_ID
-          ? !member.isActive() || team.findMember(other -> other.matches(contact)) == null
+          ? !member.isActive() || team.findByDevice(contact) == null
           : !member.isActive() && member.matches(contact)) {
         sendEntry(team, contact, member);
       }

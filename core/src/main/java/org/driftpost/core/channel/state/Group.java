@@ -130,6 +130,20 @@ public final class Group {
         .orElse(null);
   }
 
+  /** Returns the member that has the current device of {@code contact}, or null. */
+  public @Nullable GroupMember findByDevice(Channel contact) {
+    return findMember(member -> member.matches(contact));
+  }
+
+  public @Nullable GroupMember findById(long memberId) {
+    return findMember(other -> other.getEntry() != null && other.getEntry().memberId() == memberId);
+  }
+
+  public GroupMember findOrAddMember(long contactId) {
+    int index = findIndex(contactId);
+    return index < 0 ? addMember(contactId) : members.get(index);
+  }
+
   public GroupMember addMember(long contactId) {
     GroupMember member = new GroupMember(contactId);
     members.add(member);

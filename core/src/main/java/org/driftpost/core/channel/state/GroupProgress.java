@@ -15,7 +15,7 @@ public final class GroupProgress {
   /** The copies on the members' own channels, by contact ID. Not stored. */
   public final Map<Long, OutboxEntry> copies = new LinkedHashMap<>();
 
-  /** The message's place in a team's conversation; 0 in a list. */
+  /** The message's position in a team's conversation; 0 in a list. */
   public long orderKey;
 
   /** Whether the roster was incomplete, so that further recipients may become known. */
