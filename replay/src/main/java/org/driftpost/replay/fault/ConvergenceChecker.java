@@ -60,7 +60,10 @@ final class ConvergenceChecker {
     Set<String> roster = group.creator.getRoster(group);
     return phones.stream()
         .filter(phone -> phone != group.creator)
-        .filter(phone -> !roster.contains(phone.owner) || group.creator.distrusted.contains(phone))
+        .filter(
+            phone ->
+                !(roster.contains(phone.owner) || group.mayRegain(phone.owner))
+                    || group.creator.distrusted.contains(phone))
         .toList();
   }
 

@@ -80,6 +80,12 @@ final class GroupModel {
                 && (!entry.additionPending || phone == creator)));
   }
 
+  /** Returns whether a member may return an addition that the creator's restore has lost. */
+  boolean mayRegain(String owner) {
+    Entry entry = entries.get(owner);
+    return entry != null && entry.member && creator.restoreMillis > 0;
+  }
+
   boolean reachesCreator(Phone phone) {
     return phone == creator || phone.peers.contains(creator);
   }
