@@ -19,15 +19,13 @@ final class AnnouncementChecker implements Device.Observer {
 
   private static final int COMPARED_PAGE_COUNT = 8;
 
-  private final SimulationContext context;
-  private final String deviceName;
+  private final Device device;
 
   /** The sorted values of the latest records, for each kind. */
   private final Map<Statistic, Deque<int[]>> recentValues = new EnumMap<>(Statistic.class);
 
-  AnnouncementChecker(SimulationContext context, String deviceName) {
-    this.context = context;
-    this.deviceName = deviceName;
+  AnnouncementChecker(Device device) {
+    this.device = device;
   }
 
   @Override
@@ -55,7 +53,7 @@ final class AnnouncementChecker implements Device.Observer {
     int[] values = sentValues.sorted().distinct().toArray();
     Deque<int[]> recentPages = recentValues.computeIfAbsent(kind, unused -> new ArrayDeque<>());
     for (int[] earlier : recentPages) {
-      context.count(kind);
+      device.context.count(kind);
       // For independent values, P(at least k shared) <= mean^k / k!.
       double mean = (double) values.length * earlier.length / (1L << valueBits);
       double probability = 1;
@@ -66,7 +64,7 @@ final class AnnouncementChecker implements Device.Observer {
         }
       }
       if (probability < FALSE_ALARM_PROBABILITY) {
-        throw new Violation("P4", "two lists of %s share %s entries", deviceName, sharedCount);
+        throw new Violation("P4", "two lists of %s share %s entries", device, sharedCount);
       }
     }
     recentPages.add(values);

@@ -40,34 +40,33 @@ final class ByzantinePeer implements Device.Observer {
   private final boolean expectsWorkerRecords;
 
   /** One that {@code floods} follows the protocol, and has many envelopes for nobody. */
-  ByzantinePeer(SimulationContext context, Population population, Device target, boolean floods) {
-    this.context = context;
+  ByzantinePeer(Population population, Device target, boolean floods) {
+    context = target.context;
     history = population.history;
+    Topology topology = population.topology;
     faultProbability = floods ? 0 : context.random.nextDouble(0.8);
     boolean isRelay =
         context.countIf(!floods && context.drawChance(0.25), Statistic.BYZANTINE_RELAYS);
     Role role = isRelay ? Role.RELAY : Role.PHONE;
-    device =
-        new Device(
-            context, population.topology, "byzantine", role, CAPACITY_BYTES, target.getSite());
+    device = new Device(context, topology, "byzantine", role, CAPACITY_BYTES, target.site);
     if (!floods && role == Role.PHONE && context.drawChance(0.4)) {
       device.code =
           context.drawChance(0.6)
               ? null
-              : population.topology.findCode(context.random.nextInt(population.siteCount));
+              : topology.findCode(context.random.nextInt(population.siteCount));
     }
     expectsWorkerRecords =
-        population.network.areKeysDerived() || target.role == Role.RELAY || device.code != null;
+        topology.network.areKeysDerived() || target.role == Role.RELAY || device.code != null;
     device.observers.add(this);
     device.createNode();
     if (role == Role.PHONE) {
-      writeMessages(floods ? FLOOD_MESSAGE_COUNT : context.drawSkewed(10), population);
+      writeMessages(floods ? FLOOD_MESSAGE_COUNT : context.drawSkewed(10), topology);
     }
   }
 
-  private void writeMessages(int count, Population population) {
+  private void writeMessages(int count, Topology topology) {
     Messenger messenger = device.getMessenger();
-    int zone = context.random.nextInt(population.network.getZoneMap().getZoneCount());
+    int zone = context.random.nextInt(topology.network.getZoneMap().getZoneCount());
     messenger.runBatch(
         () -> {
           messenger.importChannel("nobody", context.createRandomSource().nextBytes(32), true, zone);

@@ -1,10 +1,12 @@
 package org.driftpost.replay.fault;
 
+import static org.driftpost.replay.fault.Violation.failIf;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,22 +34,17 @@ final class CacheChecker implements Device.Observer {
 
     private final Map<Long, Long> messageIdsByAddress = new HashMap<>();
     private final Set<Long> deliveredMessageIds = new HashSet<>();
-    private final Collection<Message> messages;
-
-    History(Collection<Message> messages) {
-      this.messages = messages;
-    }
+    final Map<String, Message> messagesByText = new LinkedHashMap<>();
 
     /** Other envelopes, such as zone updates, are accepted without a delivery. */
     private boolean holdsUndeliveredMessage(long address) {
       Long id = messageIdsByAddress.get(address);
       return id != null
           && !deliveredMessageIds.contains(id)
-          && messages.stream().anyMatch(message -> id.equals(message.id));
+          && messagesByText.values().stream().anyMatch(message -> id.equals(message.id));
     }
   }
 
-  private final SimulationContext context;
   private final Device device;
   private final History history;
   private final Set<Long> erasedAddresses = new HashSet<>();
@@ -58,8 +55,7 @@ final class CacheChecker implements Device.Observer {
   /** Set while the node handles cache copies among which none can be its own message. */
   private boolean handlingForgedCopies;
 
-  CacheChecker(SimulationContext context, Device device, History history) {
-    this.context = context;
+  CacheChecker(Device device, History history) {
     this.device = device;
     this.history = history;
   }
@@ -92,8 +88,10 @@ final class CacheChecker implements Device.Observer {
     handlingForgedCopies = !sent && history.flooding && buffer[offset] == RecordKind.COPIES;
     if (sent) {
       history.sentRecords.add(Arrays.copyOfRange(buffer, offset, offset + length));
-      context.countIf(buffer[offset] == RecordKind.COPIES, Statistic.RECORDS_OF_CACHE_COPIES);
-      context.countIf(buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOADED_BLOCKS);
+      device.context.countIf(
+          buffer[offset] == RecordKind.COPIES, Statistic.RECORDS_OF_CACHE_COPIES);
+      device.context.countIf(
+          buffer[offset] == RecordKind.UPLOAD, Statistic.RECORDS_OF_UPLOADED_BLOCKS);
     }
   }
 
@@ -109,15 +107,13 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void onCountChanged(long address, int count) {
-    if (handlingForgedCopies) {
-      throw new Violation("cache", "%s changes a count for a cache copy", device);
-    }
+    failIf(handlingForgedCopies, "cache", "%s changes a count for a cache copy", device);
   }
 
   @Override
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     if (reason == RemovalReason.VACCINATED) {
-      context.count(Statistic.VACCINATED_COPIES);
+      device.context.count(Statistic.VACCINATED_COPIES);
       if (history.undeliverableAddresses.contains(address)
           || history.holdsUndeliveredMessage(address)) {
         throw new Violation("vaccine", "%s deletes undelivered envelope %s", device, address);
@@ -127,7 +123,7 @@ final class CacheChecker implements Device.Observer {
 
   @Override
   public void handlePrivateTravel(Set<Long> carriedAddresses) {
-    context.count(Statistic.PRIVATE_JOURNEYS);
+    device.context.count(Statistic.PRIVATE_JOURNEYS);
     erasedAddresses.addAll(carriedAddresses);
   }
 

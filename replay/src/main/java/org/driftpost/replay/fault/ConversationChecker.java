@@ -1,6 +1,7 @@
 package org.driftpost.replay.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,9 +44,7 @@ record ConversationChecker(
               && (post.group != null || post.target.equals(phone.owner)))) {
         throw new Violation("conversation", "%s shows %s under %s", phone, post, message.from());
       }
-      if (!inbox.add(post)) {
-        throw new Violation("P3", "%s lists %s twice", phone, post);
-      }
+      failIf(!inbox.add(post), "P3", "%s lists %s twice", phone, post);
       Post previous =
           post.resent ? null : latestPosts.put(List.of(post.author, message.contactId()), post);
       if (previous != null && previous.index > post.index) {
@@ -65,9 +64,7 @@ record ConversationChecker(
       if (!post.readers.add(phone) && !(post.resent && post.restoredReaders.remove(phone))) {
         throw new Violation("P3", "%s shows %s a second time", phone, post);
       }
-      if (post.cancelled) {
-        throw new Violation("cancellation", "%s shows %s, which was cancelled", phone, post);
-      }
+      failIf(post.cancelled, "cancellation", "%s shows %s, which was cancelled", phone, post);
       if (post.forbiddenReaders.contains(phone)) {
         throw new Violation("removal", "%s reads %s, who knew of its removal", phone, post);
       }
@@ -122,9 +119,7 @@ record ConversationChecker(
       if (phone.distrusted.contains(other) && !contacts.isEmpty()) {
         throw new Violation("block", "%s has %s as a contact again", phone, other);
       }
-      if (reported) {
-        throw new Violation("block", "%s reports a new device of %s, who has none", phone, other);
-      }
+      failIf(reported, "block", "%s reports a new device of %s, who has none", phone, other);
     }
   }
 

@@ -77,8 +77,7 @@ final class ConversationRun {
 
   void run() {
     for (int i = 0; i < 2; i++) {
-      Device carrier = addDevice("carrier" + i, hasGateways ? i : 0);
-      carriers.add(hasGateways ? carrier.createGateway() : carrier.createNode());
+      carriers.add(addDevice("carrier" + i, hasGateways ? i : 0).createCarrier(hasGateways));
     }
     phones.add(createPhone(OWNERS.get(0), ""));
     for (String owner : OWNERS.subList(1, context.random.nextInt(3, OWNERS.size() + 1))) {
@@ -272,10 +271,10 @@ final class ConversationRun {
       }
       for (int pass = 0; pass < 2; pass++) {
         for (Phone phone : phones) {
-          meet(phone.device, carriers.get(phone.device.homeSite), LinkGroup.Conditions.PERFECT);
+          meet(phone.device, carriers.get(phone.device.homeSite), LinkGroup.PERFECT);
         }
         if (pass == 0) {
-          meet(carriers.get(0), carriers.get(1), LinkGroup.Conditions.PERFECT);
+          meet(carriers.get(0), carriers.get(1), LinkGroup.PERFECT);
         }
       }
       advanceTime(ONE_WAY_MILLIS);
@@ -285,20 +284,18 @@ final class ConversationRun {
   /** Runs an encounter, if the run's topology lets these two meet. */
   private void meet(Device first, Device second, LinkGroup.Conditions conditions) {
     LinkProperties link =
-        conditions.equals(LinkGroup.Conditions.PERFECT)
+        conditions.equals(LinkGroup.PERFECT)
             ? LinkGroup.FAST_LINK
             : context.drawElement(LinkGroup.LINKS);
-    if (hasGateways && carriers.containsAll(List.of(first, second))) {
-      context.count(Statistic.GATEWAY_LINKS);
-      link = LinkGroup.GATEWAY_LINK;
-    } else if (first.homeSite != second.homeSite
-        || !(phonesMeet || carriers.contains(first) || carriers.contains(second))) {
-      return;
+    boolean gateways = hasGateways && carriers.containsAll(List.of(first, second));
+    boolean mayMeet = phonesMeet || carriers.contains(first) || carriers.contains(second);
+    if (context.countIf(gateways, Statistic.GATEWAY_LINKS)
+        || (mayMeet && first.homeSite == second.homeSite)) {
+      first.moveTo(first.homeSite);
+      second.moveTo(second.homeSite);
+      LinkGroup.runEncounter(first, second, conditions, gateways ? LinkGroup.GATEWAY_LINK : link);
+      checker.checkChangedPhones();
     }
-    first.moveTo(first.homeSite);
-    second.moveTo(second.homeSite);
-    new LinkGroup(context, conditions).addLink(first, second, link).run(() -> {});
-    checker.checkChangedPhones();
   }
 
   private void advanceTime(long millis) {

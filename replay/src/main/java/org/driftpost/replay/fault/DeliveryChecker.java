@@ -1,6 +1,7 @@
 package org.driftpost.replay.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +14,6 @@ import org.driftpost.core.time.NodeClock;
 
 /** P3: a message is delivered and handed out at most once, intact, and before its expiry. */
 final class DeliveryChecker implements Device.Observer {
-  private final SimulationContext context;
   private final Device device;
   private final Map<String, Message> messagesByText;
 
@@ -26,15 +26,14 @@ final class DeliveryChecker implements Device.Observer {
   private final Map<Long, Long> committedDeliveries = new HashMap<>();
   private boolean inboxChanged;
 
-  DeliveryChecker(SimulationContext context, Device device, Map<String, Message> messagesByText) {
-    this.context = context;
+  DeliveryChecker(Device device, Map<String, Message> messagesByText) {
     this.device = device;
     this.messagesByText = messagesByText;
   }
 
   @Override
   public void onMessageDelivered(long messageId) {
-    context.log("%s delivers %s", device, messageId);
+
     long wallMillis = device.clock.getWallMillis();
     // A damaged clock record leaves the node only its build date to compare with.
     long earliestMillis =
@@ -59,7 +58,7 @@ final class DeliveryChecker implements Device.Observer {
       if (message == null || !message.mayBeRepeated()) {
         throw new Violation("P3", "%s delivers message %s twice", device, messageId);
       }
-      context.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
+      device.context.count(Statistic.EXEMPT_REPEAT_AFTER_DATA_LOSS_AND_A_CLOCK_SET_BACK);
     }
     if (message != null) {
       message.held |= message.createdSeconds > wallMillis / 1000 + Message.MAX_LEAD_SECONDS;
@@ -106,25 +105,27 @@ final class DeliveryChecker implements Device.Observer {
           && message.delivered
           && !message.handedOut
           && !message.recipientLostData
-          && context.nowMillis / 1000 < message.getExpirySeconds()
+          && device.context.nowMillis / 1000 < message.getExpirySeconds()
           && !listed.contains(message)) {
         throw new Violation("P3", "%s was delivered, but is gone from the inbox", message);
       }
     }
   }
 
-  /** Call it after each call on the node, since a receipt may follow a delivery at once. */
   void checkInboxIfChanged(Node node) {
     if (inboxChanged) {
       checkInbox(node);
     }
   }
 
-  void checkHandedOut(ReceivedMessage received) {
+  void receiveMessages(int maxCount) {
+    device.getMessenger().receive(maxCount).forEach(this::checkHandedOut);
+    device.lowerRestoreSeconds();
+  }
+
+  private void checkHandedOut(ReceivedMessage received) {
     Message message = findMessage(received);
-    if (message.handedOut && !message.mayBeRepeated()) {
-      throw new Violation("P3", "%s is handed out twice", message);
-    }
+    failIf(message.handedOut && !message.mayBeRepeated(), "P3", "%s is handed out twice", message);
     if (device.clock.getWallMillis() / 1000 >= message.getDeadlineSeconds()) {
       throw new Violation("P3", "%s is handed out after its expiry", message);
     }
@@ -154,7 +155,7 @@ final class DeliveryChecker implements Device.Observer {
       }
       if (deliveredSeconds != null && !message.delivered) {
         message.delivered = true;
-        context.count(Statistic.DELIVERIES);
+        device.context.count(Statistic.DELIVERIES);
       }
     }
     inboxChanged = false;

@@ -53,6 +53,7 @@ final class Device {
   private static final double POWER_LOSS_PROBABILITY = 0.75;
   private static final double CACHE_LOSS_PROBABILITY = 0.05;
 
+  final SimulationContext context;
   final String name;
   final Role role;
   final FaultyClock clock;
@@ -63,6 +64,9 @@ final class Device {
 
   /** The contacts that a restored disk knew only as invited. */
   final Set<String> unansweredInRestoredDisk = new HashSet<>();
+
+  /** The site of the latest fix. */
+  int site;
 
   FaultyStorage storage;
 
@@ -87,12 +91,11 @@ final class Device {
   /** Counts the restarts. An encounter belongs to one generation. */
   int generation;
 
-  private final SimulationContext context;
   private final Topology topology;
-  private final long capacityBytes;
+
   private @Nullable Node node;
   private final boolean travelsPrivately;
-  private int site;
+
   private boolean restorePending;
 
   Device(
@@ -106,7 +109,7 @@ final class Device {
     this.topology = topology;
     this.name = name;
     this.role = role;
-    this.capacityBytes = capacityBytes;
+
     this.site = site;
     homeSite = site;
     code = role == Role.PHONE ? topology.findCode(site) : null;
@@ -117,7 +120,7 @@ final class Device {
 
   Device createNode() {
     generation++;
-    node = Node.create(createPlatform(), role, capacityBytes, topology.network);
+    node = Node.create(createPlatform(), role, storage.capacityBytes, topology.network);
     enrollIfNeeded();
     node.setPosition(Topology.getPosition(site));
     node.setMoving(moving);
@@ -125,10 +128,10 @@ final class Device {
     return this;
   }
 
-  /** Sets the device up as docs/gateways.md does: a courier with a stated position. */
-  Device createGateway() {
-    code = topology.issueGatewayCode(site);
-    createNode().getNode().setStationary(true);
+  /** Sets a gateway up as docs/gateways.md does: a courier with a stated position. */
+  Device createCarrier(boolean gateway) {
+    code = gateway ? topology.issueGatewayCode(site) : code;
+    createNode().getNode().setStationary(gateway);
     return this;
   }
 
@@ -140,10 +143,6 @@ final class Device {
     }
   }
 
-  int getSite() {
-    return site;
-  }
-
   /** Returns the node, for calls that are made while no fault is scheduled. */
   Node getNode() {
     return Objects.requireNonNull(node);
@@ -151,6 +150,10 @@ final class Device {
 
   Messenger getMessenger() {
     return getNode().getMessenger();
+  }
+
+  <T extends Observer> T getObserver(Class<T> type) {
+    return type.cast(observers.stream().filter(type::isInstance).findAny().orElseThrow());
   }
 
   Optional<Contact> findContact(Device other) {
@@ -251,7 +254,7 @@ final class Device {
     restorePending = true;
     reportDataLoss(DataLoss.RESTORE);
     recover();
-    for (Contact contact : getNode().getMessenger().listContacts()) {
+    for (Contact contact : getMessenger().listContacts()) {
       if (contact.state() == Contact.State.INVITED) {
         unansweredInRestoredDisk.add(contact.name());
       }
@@ -275,7 +278,7 @@ final class Device {
 
   /** Replaces the disk by an empty one, on which the node must not start by itself. */
   void replaceDisk() {
-    storage = new FaultyStorage(context, capacityBytes, storage.canRunOutOfSpace());
+    storage = storage.createEmpty();
     try {
       Node.open(createPlatform());
       throw new Violation("store", "%s opened an empty disk", name);
@@ -289,7 +292,8 @@ final class Device {
 
   /** Returns a second device that runs on an image of this one's disk, and is not told so. */
   Device startClone() {
-    Device clone = new Device(context, topology, name + "-clone", role, capacityBytes, site);
+    Device clone =
+        new Device(context, topology, name + "-clone", role, storage.capacityBytes, site);
     clone.storage = storage.copy();
     clone.damaged = damaged;
     return clone;
@@ -374,16 +378,13 @@ final class Device {
 
   private Platform createPlatform() {
     Class<?>[] types = {NodeListener.class};
-    Object listener =
-        Proxy.newProxyInstance(
-            types[0].getClassLoader(),
-            types,
-            (proxy, event, arguments) -> forwardEvent(event, arguments));
+    Object listener = Proxy.newProxyInstance(types[0].getClassLoader(), types, this::forwardEvent);
     return new Platform(storage, clock, context.createRandomSource(), (NodeListener) listener);
   }
 
   /** Calls each observer, or only the first if {@code event} returns a value. */
-  private @Nullable Object forwardEvent(Method event, Object[] arguments) throws Throwable {
+  private @Nullable Object forwardEvent(Object proxy, Method event, Object[] arguments)
+      throws Throwable {
     try {
       if (event.getReturnType() != void.class) {
         return event.invoke(observers.isEmpty() ? NodeListener.NONE : observers.get(0), arguments);

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * crash they must show all of the interrupted commit, or none of it.
  */
 final class DiskCountChecker implements Device.Observer {
-  private final SimulationContext context;
   private final Device device;
   private final HandoffChecker handoffs;
   private final List<Step> stagedSteps = new ArrayList<>();
@@ -42,8 +41,7 @@ final class DiskCountChecker implements Device.Observer {
   private boolean diskReplaced;
   private @Nullable Violation recoveryViolation;
 
-  DiskCountChecker(SimulationContext context, Device device, HandoffChecker handoffs) {
-    this.context = context;
+  DiskCountChecker(Device device, HandoffChecker handoffs) {
     this.device = device;
     this.handoffs = handoffs;
   }
@@ -62,7 +60,7 @@ final class DiskCountChecker implements Device.Observer {
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     boolean counted = Objects.equals(unexplainedAddress, address);
     if (reason == RemovalReason.EVICTED) {
-      context.count(counted ? Statistic.EVICTIONS_OF_COUNTED_COPIES : Statistic.EVICTIONS);
+      device.context.count(counted ? Statistic.EVICTIONS_OF_COUNTED_COPIES : Statistic.EVICTIONS);
     }
     if (counted
         && (reason == RemovalReason.HANDED_OVER || reason == RemovalReason.ADJUSTED_TO_ZERO)) {
@@ -101,8 +99,8 @@ final class DiskCountChecker implements Device.Observer {
     Map<Long, Integer> expected = getCountsWithStagedSteps();
     boolean readsDisk = diskReplaced || !unpredictableAddresses.isEmpty();
     Map<Long, Integer> actual = readsDisk ? readCountsFromDisk() : expected;
-    if (!diskReplaced && !device.damaged && !areEqual(expected, actual)) {
-      throw createMismatch(expected, actual);
+    if (!diskReplaced && !device.damaged) {
+      checkCounts(expected, actual);
     }
     acceptCounts(actual, !diskReplaced);
   }
@@ -113,8 +111,8 @@ final class DiskCountChecker implements Device.Observer {
       acceptUnexplainedChange();
       Map<Long, Integer> actual = readCountsFromDisk();
       boolean rolledBack = diskReplaced || device.damaged || durableCounts.equals(actual);
-      if (!rolledBack && !areEqual(getCountsWithStagedSteps(), actual)) {
-        throw createMismatch(durableCounts, actual);
+      if (!rolledBack) {
+        checkCounts(getCountsWithStagedSteps(), actual);
       }
       acceptCounts(actual, !rolledBack);
     } catch (Violation violation) {
@@ -180,13 +178,11 @@ final class DiskCountChecker implements Device.Observer {
   }
 
   /** Compares the counts of the addresses that only handoffs have changed. */
-  private boolean areEqual(Map<Long, Integer> expected, Map<Long, Integer> actual) {
-    return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+  private void checkCounts(Map<Long, Integer> expected, Map<Long, Integer> actual) {
+    if (!Stream.concat(expected.keySet().stream(), actual.keySet().stream())
         .filter(address -> !Objects.equals(expected.get(address), actual.get(address)))
-        .allMatch(unpredictableAddresses::contains);
-  }
-
-  private Violation createMismatch(Map<Long, Integer> expected, Map<Long, Integer> actual) {
-    return new Violation("P2", "%s has counts %s on disk, expected %s", device, actual, expected);
+        .allMatch(unpredictableAddresses::contains)) {
+      throw new Violation("P2", "%s has counts %s on disk, expected %s", device, actual, expected);
+    }
   }
 }

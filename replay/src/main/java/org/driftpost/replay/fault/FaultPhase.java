@@ -2,6 +2,7 @@ package org.driftpost.replay.fault;
 
 import static org.driftpost.replay.fault.SimulationContext.DAY_MILLIS;
 import static org.driftpost.replay.fault.SimulationContext.HOUR_MILLIS;
+import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,7 +47,11 @@ final class FaultPhase {
 
   void run() {
     if (hasByzantinePeers && context.drawChance(0.4)) {
-      fillStore(context.drawElement(population.devices));
+      // Floods one device until it declines or evicts.
+      Device target = context.drawElement(population.devices);
+      for (int i = 0; i < FLOOD_ENCOUNTER_COUNT; i++) {
+        meetByzantinePeer(target, true);
+      }
     }
     for (int step = 0; step < STEP_COUNT; step++) {
       Device device = context.drawElement(population.devices);
@@ -72,7 +77,7 @@ final class FaultPhase {
       if (context.drawChance(0.5)) {
         device.storage.removeSpaceLimit();
       }
-      population.checkChangedInboxes();
+      context.runFrameChecks();
     }
   }
 
@@ -99,13 +104,11 @@ final class FaultPhase {
   private void travel(Device phone) {
     Device host = context.drawOther(population.devices, phone);
     Position destination = Topology.getPosition(context.drawElement(population.phones).homeSite);
-    int zone = population.network.getZoneMap().findZone(destination);
+    int zone = population.topology.network.getZoneMap().findZone(destination);
     context.log("%s visits %s on a trip to zone %s", phone, host, zone);
     phone.moveTo(host.homeSite);
-    phone.callNode(
-        node ->
-            node.setTrip(
-                zone, (context.nowMillis + context.random.nextLong(6 * HOUR_MILLIS)) / 1000));
+    long untilMillis = context.nowMillis + context.random.nextLong(6 * HOUR_MILLIS);
+    phone.callNode(node -> node.setTrip(zone, untilMillis / 1000));
     meetDevices(phone);
   }
 
@@ -131,9 +134,9 @@ final class FaultPhase {
 
   /** A move ends the links that a device has, so a group of links mostly stays at one site. */
   private void positionDevices(Device current, Device next) {
-    if (current.getSite() == next.getSite() && context.drawChance(0.3)) {
+    if (current.site == next.site && context.drawChance(0.3)) {
       context.count(Statistic.LINKS_WITHOUT_A_NEW_FIX);
-    } else if (current.getSite() != next.getSite() && context.drawChance(0.15)) {
+    } else if (current.site != next.site && context.drawChance(0.15)) {
       context.count(Statistic.TUNNELLED_LINKS);
     } else {
       current.colocateWith(next);
@@ -141,7 +144,6 @@ final class FaultPhase {
   }
 
   private void interruptLinks() {
-    population.checkChangedInboxes();
     int draw = context.random.nextInt(1000);
     if (draw < 5) {
       context.count(Statistic.PAUSES);
@@ -159,26 +161,18 @@ final class FaultPhase {
     }
   }
 
-  /** Floods the device until it declines or evicts. */
-  private void fillStore(Device device) {
-    for (int i = 0; i < FLOOD_ENCOUNTER_COUNT; i++) {
-      meetByzantinePeer(device, true);
-    }
-  }
-
   private void meetByzantinePeer(Device device, boolean floods) {
     context.recordEvent(Statistic.BYZANTINE_PEERS, "%s meets a Byzantine peer", device);
     if (floods || context.drawChance(0.7)) {
-      device.moveTo(device.getSite());
+      device.moveTo(device.site);
     }
     LinkProperties link = floods ? LinkGroup.FAST_LINK : context.drawElement(LinkGroup.LINKS);
     LinkGroup links =
-        new LinkGroup(
-            context, floods ? LinkGroup.Conditions.PERFECT : LinkGroup.Conditions.draw(context));
-    links.addLink(new ByzantinePeer(context, population, device, floods).device, device, link);
+        new LinkGroup(context, floods ? LinkGroup.PERFECT : LinkGroup.Conditions.draw(context));
+    links.addLink(new ByzantinePeer(population, device, floods).device, device, link);
     population.handoffChecker.peerUnchecked = true;
     population.history.flooding = floods;
-    links.run(population::checkChangedInboxes);
+    links.run(() -> {});
     population.handoffChecker.peerUnchecked = false;
     population.history.flooding = false;
   }
@@ -248,24 +242,18 @@ final class FaultPhase {
 
   private void reconnectContact(Device device, Device contact) {
     List<String> invitations = new ArrayList<>();
-    contact.moveTo(contact.homeSite);
-    contact.callNode(
-        node -> {
-          Messenger messenger = node.getMessenger();
-          boolean known = contact.findContact(device).isPresent();
-          if (!known && !contact.damaged) {
-            throw new Violation("store", "%s lost its contact %s", contact, device);
-          }
-          invitations.add(
-              known
-                  ? messenger.replaceContact(device.name)
-                  : messenger.createInvitation(device.name));
-        });
-    if (invitations.isEmpty()) {
-      // The contact found its damaged region, and has reloaded.
-      reconnectContact(device, contact);
-    } else {
-      device.getMessenger().acceptInvitation(contact.name, invitations.get(0));
+    // A call fails if the contact finds its damaged region, and reloads.
+    while (invitations.isEmpty()) {
+      contact.moveTo(contact.homeSite);
+      contact.callNode(node -> invitations.add(createInvitation(contact, device)));
     }
+    device.getMessenger().acceptInvitation(contact.name, invitations.get(0));
+  }
+
+  private static String createInvitation(Device contact, Device device) {
+    boolean known = contact.findContact(device).isPresent();
+    failIf(!known && !contact.damaged, "store", "%s lost its contact %s", contact, device);
+    Messenger messenger = contact.getMessenger();
+    return known ? messenger.replaceContact(device.name) : messenger.createInvitation(device.name);
   }
 }

@@ -50,10 +50,6 @@ final class FaultyClock implements Clock {
     return setBackMillis >= trueMillis;
   }
 
-  long getTrueMillis() {
-    return context.nowMillis;
-  }
-
   boolean isNearlyCorrect() {
     return Math.abs(getWallMillis() - context.nowMillis) <= SMALL_ERROR_MILLIS;
   }

@@ -13,7 +13,7 @@ final class FaultyFile {
   private static final int MAX_DAMAGE_BYTES = 512;
 
   // The arrays are never modified, so copies of a file share them.
-  private byte[] cached = new byte[0];
+  byte[] cached = new byte[0];
   private byte[] durable = cached;
 
   /** The length of the prefix that the page cache considers written. */
@@ -24,15 +24,7 @@ final class FaultyFile {
   private int lostEnd;
 
   /** Damage before this offset is followed by a durable commit, so it differs from a torn tail. */
-  private int settledBytes;
-
-  byte[] getBytes() {
-    return cached;
-  }
-
-  int getSettledBytes() {
-    return settledBytes;
-  }
+  int settledBytes;
 
   boolean containsText(String text) {
     return new String(cached, ISO_8859_1).contains(text)

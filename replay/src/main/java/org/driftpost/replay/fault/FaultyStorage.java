@@ -22,8 +22,9 @@ final class FaultyStorage implements Storage {
     IO_ERROR
   }
 
+  final long capacityBytes;
   private final SimulationContext context;
-  private final long capacityBytes;
+
   private final boolean canRunOutOfSpace;
   private TreeMap<String, FaultyFile> files = new TreeMap<>();
   private TreeMap<String, FaultyFile> durableFiles = new TreeMap<>();
@@ -40,9 +41,13 @@ final class FaultyStorage implements Storage {
     this.canRunOutOfSpace = canRunOutOfSpace;
   }
 
+  FaultyStorage createEmpty() {
+    return new FaultyStorage(context, capacityBytes, canRunOutOfSpace);
+  }
+
   /** Returns an image of the files as they read now, with no fault scheduled. */
   FaultyStorage copy() {
-    FaultyStorage copy = new FaultyStorage(context, capacityBytes, canRunOutOfSpace);
+    FaultyStorage copy = createEmpty();
     files.forEach((name, file) -> copy.files.put(name, file.copy()));
     copy.durableFiles.putAll(copy.files);
     return copy;
@@ -87,14 +92,14 @@ final class FaultyStorage implements Storage {
   /** Overwrites part of a log file, short of its last commit. Returns false if it has none. */
   boolean damageRegion() {
     FaultyFile file = Objects.requireNonNull(files.get(context.drawElement(listFiles(false))));
-    return file.damagePrefix(file.getSettledBytes(), context);
+    return file.damagePrefix(file.settledBytes, context);
   }
 
   /** Overwrites part of a cache file. Returns false if there is none. */
   boolean damageCacheFile() {
     List<String> names = listFiles(true);
     FaultyFile file = names.isEmpty() ? null : files.get(context.drawElement(names));
-    return file != null && file.damagePrefix(file.getBytes().length, context);
+    return file != null && file.damagePrefix(file.cached.length, context);
   }
 
   /** Deletes about half of the cache files, as a cleaner does while no process runs. */
@@ -121,7 +126,7 @@ final class FaultyStorage implements Storage {
   }
 
   private long getTotalBytes() {
-    return files.values().stream().mapToLong(file -> file.getBytes().length).sum();
+    return files.values().stream().mapToLong(file -> file.cached.length).sum();
   }
 
   @Override
@@ -131,7 +136,7 @@ final class FaultyStorage implements Storage {
 
   @Override
   public long getSize(String name) throws IOException {
-    return getFile(name).getBytes().length;
+    return getFile(name).cached.length;
   }
 
   @Override
@@ -152,7 +157,7 @@ final class FaultyStorage implements Storage {
   @Override
   public void read(String name, long position, byte[] target, int offset, int length)
       throws IOException {
-    byte[] bytes = getFile(name).getBytes();
+    byte[] bytes = getFile(name).cached;
     if (position + length > bytes.length) {
       throw new EOFException(name + " ends at " + bytes.length + ", before " + (position + length));
     }
@@ -178,9 +183,7 @@ final class FaultyStorage implements Storage {
   @Override
   public void delete(String name) throws IOException {
     raiseFault(pollFault(), Statistic.FAILED_WRITES);
-    if (files.remove(name) == null) {
-      throw new FileNotFoundException(name);
-    }
+    files.remove(name, getFile(name));
     context.count(Statistic.FILES_DELETED);
   }
 

@@ -23,12 +23,8 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
     int closedCount = countForwarded(closed);
     if (context.countIf(closedCount >= MIN_COMPARED_COUNT, Statistic.KILLS_COMPARED_WITH_A_CLOSE)
         && 2 * killedCount < closedCount) {
-      throw new Violation(
-          "forwarding",
-          "%s forwards %s envelopes after a kill, %s after a close",
-          carrier,
-          killedCount,
-          closedCount);
+      String format = "%s forwards %s envelopes after a kill, %s after a close";
+      throw new Violation("forwarding", format, carrier, killedCount, closedCount);
     }
   }
 
@@ -37,13 +33,9 @@ record ForwardingChecker(SimulationContext context, Topology topology, boolean i
     carrier.moveTo(carrier.homeSite);
     int site = isGateway ? 1 - carrier.homeSite : carrier.homeSite;
     Device peer = new Device(context, topology, "empty", Role.PHONE, 400_000, site);
-
-    new LinkGroup(context, LinkGroup.Conditions.PERFECT)
-        .addLink(
-            carrier,
-            isGateway ? peer.createGateway() : peer.createNode(),
-            isGateway ? LinkGroup.GATEWAY_LINK : LinkGroup.FAST_LINK)
-        .run(() -> {});
+    peer.createCarrier(isGateway);
+    LinkGroup.runEncounter(
+        carrier, peer, LinkGroup.PERFECT, isGateway ? LinkGroup.GATEWAY_LINK : LinkGroup.FAST_LINK);
     return peer.getNode().getStatus().envelopeCount();
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.replay.fault;
 
+import static org.driftpost.replay.fault.Violation.failIf;
+
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -22,7 +24,6 @@ final class HandoffChecker {
     int totalChange;
   }
 
-  private final SimulationContext context;
   private final List<DiskCountChecker> disks = new ArrayList<>();
   private final Map<Long, Handoff> handoffs = new HashMap<>();
 
@@ -32,12 +33,8 @@ final class HandoffChecker {
   /** Set while the other side of the handoffs is not a checked device. */
   boolean peerUnchecked;
 
-  HandoffChecker(SimulationContext context) {
-    this.context = context;
-  }
-
   DiskCountChecker addDevice(Device device) {
-    DiskCountChecker disk = new DiskCountChecker(context, device, this);
+    DiskCountChecker disk = new DiskCountChecker(device, this);
     disks.add(disk);
     return disk;
   }
@@ -51,9 +48,7 @@ final class HandoffChecker {
       return;
     }
     Handoff handoff = handoffs.computeIfAbsent(step.handoffId, unused -> new Handoff());
-    if (!handoff.steps.add(step.kind)) {
-      throw new Violation("P2", "%s is applied twice", step);
-    }
+    failIf(!handoff.steps.add(step.kind), "P2", "%s is applied twice", step);
     HandoffStep previous =
         step.kind == HandoffStep.SUBTRACT ? HandoffStep.PROVISIONAL_ADD : HandoffStep.SUBTRACT;
     if (step.kind != HandoffStep.PROVISIONAL_ADD && !handoff.steps.contains(previous)) {
@@ -72,7 +67,7 @@ final class HandoffChecker {
     }
   }
 
-  void countHandoffs() {
+  void countHandoffs(SimulationContext context) {
     for (Handoff handoff : handoffs.values()) {
       context.count(Statistic.HANDOFFS);
       context.countIf(

@@ -1,7 +1,9 @@
 package org.driftpost.replay.fault;
 
+import static org.driftpost.replay.fault.Violation.failIf;
+
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,9 +40,10 @@ final class KeyRun {
   /** The current holder of each site's village code. */
   private final List<KeyHolder> holders = new ArrayList<>();
 
-  /** Each phone, with the holder whose code it has. Phones live at two adjoining sites. */
-  private final Map<Device, KeyHolder> phones = new LinkedHashMap<>();
+  /** They live at two adjoining sites. The first is the office. */
+  private final List<Device> phones = new ArrayList<>();
 
+  private final Map<Device, KeyHolder> holdersByPhone = new HashMap<>();
   private final Device office;
   private NetworkFile network;
   private long lastSwitchMillis;
@@ -54,37 +57,36 @@ final class KeyRun {
       holders.add(createHolder(network.getZoneMap().findSite(Topology.getPosition(site)), site));
     }
     for (int i = 0; i < 5; i++) {
-      phones.put(createDevice("phone" + i, i % 2).createNode(), holders.get(i % 2));
+      phones.add(createDevice("phone" + i, i % 2).createNode());
+      holdersByPhone.put(phones.get(i), holders.get(i % 2));
     }
-    office = phones.keySet().iterator().next();
+    office = phones.get(0);
   }
 
   void run() {
     long maxWaitMillis = context.drawElement(List.of(1, 24, 240)) * SimulationContext.HOUR_MILLIS;
     double rotationShare = context.random.nextDouble(0.4);
     for (int step = 0; step < STEP_COUNT; step++) {
-      Device phone = context.drawElement(List.copyOf(phones.keySet()));
+      Device phone = context.drawElement(phones);
       phone.scheduleDiskFault(true);
       if (context.drawChance(rotationShare)) {
         rotateKeys();
       } else if (context.drawChance(0.4)) {
         context.nowMillis += context.random.nextLong(maxWaitMillis);
-        phones.keySet().forEach(device -> device.callNode(Node::runDueTasks));
+        phones.forEach(device -> device.callNode(Node::runDueTasks));
       } else if (context.drawChance(0.1)) {
         enrollColleague(phone);
       } else {
-        meetUnderFaults(phone, context.drawOther(List.copyOf(phones.keySet()), phone));
+        meetUnderFaults(phone, context.drawOther(phones, phone));
       }
       phone.endDiskFault();
     }
     context.nowMillis =
         Math.max(context.nowMillis, lastSwitchMillis + 2 * SimulationContext.DAY_MILLIS);
     Device source = office;
-    for (Device phone : phones.keySet()) {
-      if (phone != office) {
-        checkCatchUp(phone, source);
-        source = isRevoked(phone) ? source : phone;
-      }
+    for (Device phone : phones.subList(1, phones.size())) {
+      checkCatchUp(phone, source);
+      source = isRevoked(phone) ? source : phone;
     }
     checkCarriers();
   }
@@ -98,16 +100,14 @@ final class KeyRun {
   }
 
   private boolean isRevoked(Device phone) {
-    return !holders.contains(phones.get(phone));
+    return !holders.contains(holdersByPhone.get(phone));
   }
 
   /** Revokes a village's code. Some of its phones get the new one, and the others are stolen. */
   private void rotateKeys() {
     context.count(Statistic.KEY_ROTATIONS);
-    int site =
-        context.drawChance(0.15)
-            ? context.random.nextInt(2)
-            : context.random.nextInt(2, SITE_COUNT);
+    boolean hasPhones = context.drawChance(0.15);
+    int site = hasPhones ? context.random.nextInt(2) : context.random.nextInt(2, SITE_COUNT);
     KeyHolder revoked =
         holders.set(site, createHolder(context.random.nextInt(Integer.MAX_VALUE), site));
     long switchMillis =
@@ -127,22 +127,20 @@ final class KeyRun {
     maxFileBytes =
         maxFileBytes == 0 ? 2 * network.getEncodedLength() : maxFileBytes + BYTES_PER_REVOCATION;
     int generationCount = network.getKeySchedule().getGenerations().size();
-    if (network.getEncodedLength() > maxFileBytes || generationCount > 2) {
-      throw new Violation(
-          "keys",
-          "the network file has %s generations in %s bytes; expected at most %s",
-          generationCount,
-          network.getEncodedLength(),
-          maxFileBytes);
+    int fileBytes = network.getEncodedLength();
+    failIf(generationCount > 2, "keys", "the network file has %s generations", generationCount);
+    if (fileBytes > maxFileBytes) {
+      throw new Violation("keys", "the file has %s bytes, over %s", fileBytes, maxFileBytes);
     }
     office.retryCall(node -> node.updateNetwork(network));
-    for (Device phone : List.copyOf(phones.keySet())) {
-      if (revoked.equals(phones.get(phone)) && (phone == office || context.random.nextBoolean())) {
+    for (Device phone : phones) {
+      if (revoked.equals(holdersByPhone.get(phone))
+          && (phone == office || context.random.nextBoolean())) {
         context.log("%s gets the new code", phone);
         EnrollmentCode code =
             new KeyAuthority(topology.signingKey, network).issueCode(holders.get(site));
         phone.retryCall(node -> node.enroll(code));
-        phones.put(phone, holders.get(site));
+        holdersByPhone.put(phone, holders.get(site));
       }
     }
   }
@@ -162,27 +160,27 @@ final class KeyRun {
       meetUnderFaults(claimant, issuer);
       issuer.crash();
     }
-    claimants.forEach(claimant -> LinkGroup.meetReliably(context, claimant, issuer, () -> {}));
+    claimants.forEach(claimant -> LinkGroup.meetReliably(claimant, issuer));
     claimants.removeIf(claimant -> getState(claimant) != State.ENROLLED);
     if (claimants.size() != 1) {
       throw new Violation(
           "enrollment", "a one-time code of %s enrolls %s phones", issuer, claimants.size());
     }
-    phones.put(claimants.get(0), phones.get(issuer));
+    phones.addAll(claimants);
+    holdersByPhone.put(claimants.get(0), holdersByPhone.get(issuer));
   }
 
   private void meetUnderFaults(Device first, Device second) {
     first.colocateWith(second);
-    new LinkGroup(context, LinkGroup.Conditions.draw(context))
-        .addLink(first, second, context.drawElement(LinkGroup.LINKS))
-        .run(() -> {});
+    LinkGroup.runEncounter(
+        first, second, LinkGroup.Conditions.draw(context), context.drawElement(LinkGroup.LINKS));
   }
 
   private void checkCatchUp(Device phone, Device source) {
     int serialNumber = network.getSerialNumber();
     int missedCount = serialNumber - phone.getNode().getStatus().networkSerialNumber();
     for (int i = 0; i < DEADLINE_ENCOUNTERS; i++) {
-      LinkGroup.meetReliably(context, phone, source, () -> {});
+      LinkGroup.meetReliably(phone, source);
     }
     State state = getState(phone);
     boolean current = phone.getNode().getStatus().networkSerialNumber() == serialNumber;
@@ -195,26 +193,19 @@ final class KeyRun {
     context.countIf(missedCount > 1 && !revoked, Statistic.MISSED_ROTATIONS_CAUGHT_UP);
   }
 
-  /**
-   * The office writes to a phone that it never meets. Exactly the enrolled phones must carry it.
-   */
+  /** The office writes to an absent phone. Exactly the enrolled phones must carry the message. */
   private void checkCarriers() {
     byte[] secret = context.createRandomSource().nextBytes(32);
     office.moveTo(0);
-    office
-        .getNode()
-        .getMessenger()
-        .importChannel("absent", secret, true, office.getNode().getStatus().currentZone());
-    for (Device phone : phones.keySet()) {
-      if (phone != office) {
-        Messenger messenger = office.getMessenger();
-        long id = messenger.send("absent", new byte[1], Envelope.MAX_TTL_SECONDS, null);
-        LinkGroup.meetReliably(context, office, phone, () -> {});
-        SentMessage.State state = Objects.requireNonNull(messenger.findSentMessage(id)).state();
-        if ((state == SentMessage.State.QUEUED) != isRevoked(phone)) {
-          throw new Violation(
-              "keys", "%s is %s, and leaves a message %s", phone, getState(phone), state);
-        }
+    Messenger messenger = office.getMessenger();
+    messenger.importChannel("absent", secret, true, office.getNode().getStatus().currentZone());
+    for (Device phone : phones.subList(1, phones.size())) {
+      long id = messenger.send("absent", new byte[1], Envelope.MAX_TTL_SECONDS, null);
+      LinkGroup.meetReliably(office, phone);
+      SentMessage.State state = Objects.requireNonNull(messenger.findSentMessage(id)).state();
+      if ((state == SentMessage.State.QUEUED) != isRevoked(phone)) {
+        throw new Violation(
+            "keys", "%s is %s, and leaves a message %s", phone, getState(phone), state);
       }
     }
   }

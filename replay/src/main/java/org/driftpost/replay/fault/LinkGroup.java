@@ -6,10 +6,9 @@ import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 
 /** Links that are open at the same time. Their frames interleave in a random order. */
-final class LinkGroup {
+record LinkGroup(SimulationContext context, Conditions conditions, List<Direction> directions) {
   /** The probability per frame of each fault, and the frame count after which all links vanish. */
   record Conditions(double loss, double repetition, double reordering, int maxFrameCount) {
-    static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
 
     static Conditions draw(SimulationContext context) {
       boolean noisy = context.drawChance(0.4);
@@ -22,8 +21,9 @@ final class LinkGroup {
   }
 
   /** The frames on their way from one end to the other. */
-  private record Direction(LinkEnd source, LinkEnd target, List<byte[]> frames) {}
+  record Direction(LinkEnd source, LinkEnd target, List<byte[]> frames) {}
 
+  static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
   static final LinkProperties FAST_LINK = new LinkProperties(LinkKind.WIFI, 1400, 100_000);
   static final LinkProperties GATEWAY_LINK = new LinkProperties(LinkKind.GATEWAY, 4096, 100_000);
   static final List<LinkProperties> LINKS =
@@ -32,20 +32,18 @@ final class LinkGroup {
   private static final int MAX_TIMEOUT_COUNT = 12;
   private static final int MAX_FRAMES_IN_FLIGHT = 8;
 
-  private final SimulationContext context;
-  private final Conditions conditions;
-  private final List<Direction> directions = new ArrayList<>();
-
   LinkGroup(SimulationContext context, Conditions conditions) {
-    this.context = context;
-    this.conditions = conditions;
+    this(context, conditions, new ArrayList<>());
   }
 
-  /** Runs one encounter at one site, on a fast link without faults. */
-  static void meetReliably(
-      SimulationContext context, Device first, Device second, Runnable interruption) {
+  static void runEncounter(Device first, Device second, Conditions faults, LinkProperties link) {
+    new LinkGroup(first.context, faults).addLink(first, second, link).run(() -> {});
+  }
+
+  /** Runs one encounter at one site, without faults. */
+  static void meetReliably(Device first, Device second) {
     first.colocateWith(second);
-    new LinkGroup(context, Conditions.PERFECT).addLink(first, second, FAST_LINK).run(interruption);
+    runEncounter(first, second, PERFECT, FAST_LINK);
   }
 
   LinkGroup addLink(Device initiator, Device responder, LinkProperties properties) {
@@ -66,6 +64,7 @@ final class LinkGroup {
       if (transferFrame()) {
         frameCount++;
         context.nowMillis += 5;
+        context.runFrameChecks();
         interruption.run();
       } else if (timeoutCount++ == MAX_TIMEOUT_COUNT || !waitForTimeout()) {
         break;

@@ -1,5 +1,7 @@
 package org.driftpost.replay.fault;
 
+import static org.driftpost.replay.fault.Violation.failIf;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,14 +52,14 @@ record LivenessPhase(SimulationContext context, Population population) {
     long endSeconds = context.nowMillis / 1000 + MIN_REMAINING_SECONDS;
     required.removeIf(message -> !isRequired(message, endSeconds));
     List<Message> probes = sendProbes();
-    Predicate<Message> isExempt =
-        message ->
-            context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
-    probes.removeIf(isExempt);
-    required.removeIf(isExempt);
+    for (List<Message> messages : List.of(probes, required)) {
+      messages.removeIf(
+          message ->
+              context.countIf(isChannelLost(message), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK));
+    }
     meetUntil(probes, message -> message.delivered, "is undelivered");
     meetUntil(required, this::isDeliveredOrReported, "is undelivered and unreported");
-    if (population.network.getInt(Setting.RECEIPTS) == 1) {
+    if (population.topology.network.getInt(Setting.RECEIPTS) == 1) {
       meetUntil(probes, LivenessPhase::hasReceipt, "has no receipt");
     }
     for (Device device : population.devices) {
@@ -71,9 +73,7 @@ record LivenessPhase(SimulationContext context, Population population) {
     List<Message> pending = new ArrayList<>(messages);
     pending.removeIf(isDone);
     for (int roundTrip = 0; !pending.isEmpty(); roundTrip++) {
-      if (roundTrip == DEADLINE_ROUND_TRIPS) {
-        throw new Violation("liveness", "%s %s", pending.get(0), failure);
-      }
+      failIf(roundTrip == DEADLINE_ROUND_TRIPS, "liveness", "%s %s", pending.get(0), failure);
       meetInPairs();
       confirmRestores();
       context.nowMillis += ROUND_INTERVAL_MILLIS;
@@ -189,8 +189,8 @@ record LivenessPhase(SimulationContext context, Population population) {
     devices.forEach(device -> device.moveTo(device.homeSite));
     for (Device first : devices) {
       for (Device second : devices.subList(0, devices.indexOf(first))) {
-        LinkGroup.meetReliably(context, first, second, population::checkChangedInboxes);
-        population.checkChangedInboxes();
+        LinkGroup.meetReliably(first, second);
+        context.runFrameChecks();
       }
     }
   }

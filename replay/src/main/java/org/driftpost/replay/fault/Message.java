@@ -55,7 +55,7 @@ final class Message {
     senderClockNearlyCorrect = sender.clock.isNearlyCorrect();
     senderLostData = sender.damaged;
     recipientLostData = recipient.damaged;
-    sentMillis = sender.clock.getTrueMillis();
+    sentMillis = sender.context.nowMillis;
     predatesRestore = createdSeconds - MAX_LEAD_SECONDS <= recipient.restoreSeconds;
   }
 

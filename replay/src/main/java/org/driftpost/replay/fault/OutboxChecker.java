@@ -9,7 +9,7 @@ import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.SentMessage;
 
 /** P1: after any restart, the outbox holds each acknowledged message until delivery or expiry. */
-record OutboxChecker(SimulationContext context, Device device, Map<String, Message> messagesByText)
+record OutboxChecker(Device device, Map<String, Message> messagesByText)
     implements Device.Observer {
 
   @Override
@@ -51,6 +51,6 @@ record OutboxChecker(SimulationContext context, Device device, Map<String, Messa
         && !message.delivered
         && !message.held
         && !message.senderLostData
-        && context.nowMillis / 1000 < message.getExpirySeconds();
+        && device.context.nowMillis / 1000 < message.getExpirySeconds();
   }
 }

@@ -139,13 +139,13 @@ final class Owners {
 
   /** Stops expecting the channels that a lost invitation or introduction was to create. */
   void voidPendingPeers() {
-    for (Phone phone : phones) {
-      for (Phone peer : List.copyOf(phone.peers)) {
-        if (context.countIf(
-            phone.findConnected(peer) == null, Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK)) {
-          phone.removePeer(peer);
-        }
-      }
+    phones.forEach(phone -> voidPeers(phone, peer -> phone.findConnected(peer) == null));
+  }
+
+  private void voidPeers(Phone phone, Predicate<Phone> isLost) {
+    for (Phone peer : phone.peers.stream().filter(isLost).toList()) {
+      context.count(Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK);
+      phone.removePeer(peer);
     }
   }
 
@@ -337,12 +337,7 @@ final class Owners {
     phone.distrusted.addAll(backup.distrusted());
     phone.blockedOwners.clear();
     phone.blockedOwners.addAll(backup.blockedOwners());
-    for (Phone peer : List.copyOf(phone.peers)) {
-      if (context.countIf(
-          !backup.peers().contains(peer), Statistic.EXEMPT_CHANNEL_LOST_WITH_A_DISK)) {
-        phone.removePeer(peer);
-      }
-    }
+    voidPeers(phone, peer -> !backup.peers().contains(peer));
     voidPendingPeers();
     groups.forEach(group -> group.entries.values().forEach(entry -> entry.witnesses.remove(phone)));
     for (Post post : postsByText.values()) {

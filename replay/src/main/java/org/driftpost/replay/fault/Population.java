@@ -3,14 +3,11 @@ package org.driftpost.replay.fault;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.network.NetworkFile;
 
 /** The devices of one run with their checkers, and the actions of their owners. */
 final class Population {
@@ -18,24 +15,21 @@ final class Population {
 
   final int siteCount;
   final Topology topology;
-  final NetworkFile network;
+
   final List<Device> devices = new ArrayList<>();
   final List<Device> phones = new ArrayList<>();
-  final HandoffChecker handoffChecker;
+  final HandoffChecker handoffChecker = new HandoffChecker();
 
-  final Map<String, Message> messagesByText = new LinkedHashMap<>();
-  final CacheChecker.History history = new CacheChecker.History(messagesByText.values());
+  final CacheChecker.History history = new CacheChecker.History();
+  final Map<String, Message> messagesByText = history.messagesByText;
 
   private final SimulationContext context;
-  private final Map<Device, DeliveryChecker> deliveryCheckers = new LinkedHashMap<>();
-  private final Map<Device, AnnouncementChecker> announcementCheckers = new LinkedHashMap<>();
 
   Population(SimulationContext context) {
     this.context = context;
     siteCount = context.drawElement(List.of(1, 1, 2, 2, 3, 6));
     topology = Topology.draw(context, siteCount);
-    network = topology.network;
-    handoffChecker = new HandoffChecker(context);
+
     for (int i = context.random.nextInt(2, 4); i > 0; i--) {
       phones.add(addDevice("phone" + phones.size(), Role.PHONE));
     }
@@ -53,20 +47,18 @@ final class Population {
     long capacityBytes = context.drawElement(CAPACITIES_BYTES);
     Device device =
         new Device(context, topology, name, role, capacityBytes, context.random.nextInt(siteCount));
-    DeliveryChecker deliveryChecker = new DeliveryChecker(context, device, messagesByText);
-    AnnouncementChecker announcementChecker = new AnnouncementChecker(context, name);
-    deliveryCheckers.put(device, deliveryChecker);
-    announcementCheckers.put(device, announcementChecker);
+    DeliveryChecker deliveryChecker = new DeliveryChecker(device, messagesByText);
+
+    context.frameChecks.add(() -> device.callNode(deliveryChecker::checkInboxIfChanged));
 
     device.observers.add(deliveryChecker);
-    device.observers.add(new OutboxChecker(context, device, messagesByText));
+    device.observers.add(new OutboxChecker(device, messagesByText));
     device.observers.add(handoffChecker.addDevice(device));
-    device.observers.add(announcementChecker);
-    device.observers.add(new CacheChecker(context, device, history));
+    device.observers.add(new AnnouncementChecker(device));
+    device.observers.add(new CacheChecker(device, history));
 
     device.moving = context.random.nextBoolean();
-    device.createNode();
-    devices.add(device);
+    devices.add(device.createNode());
     return device;
   }
 
@@ -87,7 +79,7 @@ final class Population {
   /** Returns a running clone of {@code device}, whose announcements count as the original's. */
   Device startClone(Device device) {
     Device clone = device.startClone();
-    clone.observers.add(Objects.requireNonNull(announcementCheckers.get(device)));
+    clone.observers.add(device.getObserver(AnnouncementChecker.class));
     clone.recover();
     return clone;
   }
@@ -98,31 +90,20 @@ final class Population {
     Message message =
         new Message(sender, recipient, prefix + "x".repeat(paddingLength), ttlSeconds);
     messagesByText.put(message.text, message);
-    sender.callNode(
-        node -> {
-          try {
-            byte[] text = message.text.getBytes(UTF_8);
-            Messenger messenger = node.getMessenger();
-            Runnable send =
-                () -> message.id = messenger.send(recipient.name, text, ttlSeconds, null);
-            if (messagesByText.size() % 3 == 0) {
-              messenger.runBatch(send);
-            } else {
-              send.run();
-            }
-            message.acknowledged = true;
-            context.recordEvent(
-                Statistic.ACKNOWLEDGED_SENDS,
-                "%s has ID %s and TTL %s",
-                message,
-                message.id,
-                ttlSeconds);
-          } catch (RefusedException e) {
-            message.refusal = String.valueOf(e.getMessage());
-            context.recordEvent(
-                Statistic.REFUSED_SENDS, "%s is refused: %s", message, e.getMessage());
-          }
-        });
+    byte[] text = message.text.getBytes(UTF_8);
+    Runnable send =
+        () -> message.id = sender.getMessenger().send(recipient.name, text, ttlSeconds, null);
+    boolean batched = messagesByText.size() % 3 == 0;
+    try {
+      message.acknowledged =
+          sender.callNode(
+              batched ? node -> node.getMessenger().runBatch(send) : node -> send.run());
+      context.countIf(message.acknowledged, Statistic.ACKNOWLEDGED_SENDS);
+      context.log("%s has ID %s and TTL %s", message, message.id, ttlSeconds);
+    } catch (RefusedException e) {
+      message.refusal = String.valueOf(e.getMessage());
+      context.recordEvent(Statistic.REFUSED_SENDS, "%s is refused: %s", message, message.refusal);
+    }
     return message;
   }
 
@@ -131,23 +112,13 @@ final class Population {
   }
 
   void receiveMessages(Device phone, int maxCount) {
-    DeliveryChecker checker = Objects.requireNonNull(deliveryCheckers.get(phone));
-    boolean completed =
-        phone.callNode(
-            node -> {
-              try {
-                node.getMessenger().receive(maxCount).forEach(checker::checkHandedOut);
-                phone.lowerRestoreSeconds();
-              } catch (RefusedException e) {
-                context.log("%s refuses to receive: %s", phone, e.getMessage());
-              }
-            });
-    if (!completed) {
-      checker.handleInterruptedReceive();
+    DeliveryChecker checker = phone.getObserver(DeliveryChecker.class);
+    try {
+      if (!phone.callNode(node -> checker.receiveMessages(maxCount))) {
+        checker.handleInterruptedReceive();
+      }
+    } catch (RefusedException e) {
+      context.log("%s refuses to receive: %s", phone, e.getMessage());
     }
-  }
-
-  void checkChangedInboxes() {
-    deliveryCheckers.forEach((device, checker) -> device.callNode(checker::checkInboxIfChanged));
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.replay.fault;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -18,6 +19,9 @@ final class SimulationContext {
   final SplittableRandom random;
   final long[] statistics = new long[Statistic.values().length];
   long nowMillis = START_MILLIS;
+
+  /** What must be checked after each frame, since a receipt may follow a delivery at once. */
+  final List<Runnable> frameChecks = new ArrayList<>();
 
   private final @Nullable Consumer<String> log;
 
@@ -45,6 +49,10 @@ final class SimulationContext {
 
   RandomSource createRandomSource() {
     return random.split()::nextLong;
+  }
+
+  void runFrameChecks() {
+    frameChecks.forEach(Runnable::run);
   }
 
   void count(Statistic statistic) {

@@ -28,9 +28,6 @@ public final class Simulator {
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
 
-  private final Map<Statistic, Long> statistics = new ConcurrentSkipListMap<>();
-  private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-
   private Simulator() {}
 
   /** Runs the seeds of {@code kinds} in an inclusive range; {@code log} gets their events. */
@@ -42,18 +39,18 @@ public final class Simulator {
       @Nullable Consumer<String> log)
       throws InterruptedException {
     NativeCrypto.install();
-    Simulator simulator = new Simulator();
+    Result result = new Result(new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     Runnable worker =
         () ->
             LongStream.generate(nextSeed::getAndIncrement)
                 .takeWhile(seed -> seed <= lastSeed)
                 .filter(seed -> kinds.contains(getKind(seed)))
-                .forEach(seed -> simulator.runSeed(seed, log));
+                .forEach(seed -> runSeed(seed, log, result));
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);
     threads.invokeAll(Collections.nCopies(threadCount, Executors.callable(worker)));
     threads.shutdown();
-    return new Result(simulator.statistics, simulator.failures);
+    return result;
   }
 
   /** Returns the cause of a failure, and the command that reproduces it. */
@@ -62,7 +59,7 @@ public final class Simulator {
     return "seed " + seed + ": " + cause + "\n  ./driftpost simulate --trace --seeds " + seed;
   }
 
-  private void runSeed(long seed, @Nullable Consumer<String> log) {
+  private static void runSeed(long seed, @Nullable Consumer<String> log, Result result) {
     SimulationContext context = new SimulationContext(seed, log);
     try {
       switch (getKind(seed)) {
@@ -71,11 +68,11 @@ public final class Simulator {
         case KEYS -> new KeyRun(context).run();
       }
     } catch (RuntimeException | Error e) {
-      failures.put(seed, e);
+      result.failures.put(seed, e);
     }
     context.count(Statistic.RUNS);
     for (Statistic statistic : Statistic.values()) {
-      statistics.merge(statistic, context.statistics[statistic.ordinal()], Long::sum);
+      result.statistics.merge(statistic, context.statistics[statistic.ordinal()], Long::sum);
     }
   }
 
@@ -87,6 +84,6 @@ public final class Simulator {
     Population population = new Population(context);
     new FaultPhase(context, population).run();
     new LivenessPhase(context, population).run();
-    population.handoffChecker.countHandoffs();
+    population.handoffChecker.countHandoffs(context);
   }
 }

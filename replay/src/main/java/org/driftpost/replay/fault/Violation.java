@@ -11,4 +11,10 @@ final class Violation extends Error {
   Violation(String check, String format, @Nullable Object... arguments) {
     super(check + ": " + format.formatted(arguments));
   }
+
+  static void failIf(boolean broken, String check, String format, @Nullable Object... arguments) {
+    if (broken) {
+      throw new Violation(check, format, arguments);
+    }
+  }
 }
