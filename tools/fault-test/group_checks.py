@@ -3,7 +3,7 @@
 import collections
 import math
 
-from message_checks import KEY_LENGTH, RESOLUTION_SECONDS, load_messages
+from message_checks import KEY_LENGTH, RESOLUTION_SECONDS, check_order, load_messages
 
 
 class GroupChecker:
@@ -23,6 +23,7 @@ class GroupChecker:
     def check_group(self):
         for history in self._histories.values():
             self._check_deliveries(history)
+            check_order(history, self._messages, self._report)
         for key, message in self._messages.items():
             self._check_exclusions(message, self._delivery_times[key])
             if message.get_acknowledgment():
@@ -118,10 +119,20 @@ class GroupChecker:
         for name in self._permanent_names - {message.sender, *delivery_times}:
             if states.get(name) == "refused" and self._histories[name].restores:
                 figures["group_copies_reported_as_refused"] += 1
+            elif self._reports_removal(sender):
+                figures["group_copies_from_removed_members"] += 1
             elif name not in states and not self._had_listed_member(message, name):
                 figures["group_copies_to_unknown_members"] += 1
             else:
                 self._add_violation("undelivered", f"{message} is {states.get(name)} for {name}")
+
+    def _reports_removal(self, history):
+        """Members that know of a removal show nothing more from that node, which must be told."""
+        return history.name == self._group["removed"] and any(
+            contact["group"]["membership"] == "removed"
+            for contact in history.list_successful_calls("/v1/contacts")[-1].response
+            if contact["name"] == self._group["name"]
+        )
 
     def _had_listed_member(self, message, name):
         """A member writes to those whose entries have reached it, and sees who they are."""

@@ -14,6 +14,7 @@ class Change:
 
     address: str
     count: int
+    is_message: bool
     step: str | None = None
     handoff_id: str | None = None
     label_count: int | None = None
@@ -30,7 +31,7 @@ def parse_audit_log(text):
     lines = text.split("\n")[:-1]
     if lines and lines[0] != "version 2":
         raise ValueError(f"expected an audit log of version 2, but it starts with {lines[0]!r}")
-    staged, loaded, counted_address = [], None, None
+    staged, loaded, counted_address, sealed_address = [], None, None, None
     for kind, *fields in map(str.split, lines[1:]):
         if kind == "loaded":
             # A new network file reloads the copies without reopening the store.
@@ -40,8 +41,11 @@ def parse_audit_log(text):
         if loaded is not None:
             yield "load", loaded
             loaded = None
-        if kind == "count":
-            staged.append(Change(fields[0], int(fields[1])))
+        if kind == "sealed":
+            sealed_address = fields[0]
+        elif kind == "count":
+            staged.append(Change(fields[0], int(fields[1]), fields[0] == sealed_address))
+            sealed_address = None
         elif kind == "step":
             change = staged[-1]
             change.step, change.handoff_id, change.given_count = *fields[:2], int(fields[2])
@@ -133,10 +137,15 @@ class NodeCounts:
         self._is_restored = False
         self._awaits_restored_load = False
         self._stale_addresses = set()
+        self._withdrawn_address = None
+        # The addresses that this node had used before its latest restore.
+        self._lost_addresses = set()
 
     def handle_restore(self):
         self._checker.exempt_addresses.update(self.counts)
         self._checker.exempt_addresses.update(change.address for change in self._interrupted)
+        authors = self._checker.authors
+        self._lost_addresses = {address for address in authors if authors[address] == self._name}
         self._is_restored = self._awaits_restored_load = True
 
     def replay_log(self, text):
@@ -175,6 +184,7 @@ class NodeCounts:
         self.counts = loaded
 
     def _apply_changes(self, changes):
+        self._withdrawn_address = None
         for change in changes:
             previous = self.counts.get(change.address, 0)
             if change.removal:
@@ -198,7 +208,14 @@ class NodeCounts:
         self._checker.max_assigned_count = max(self._checker.max_assigned_count, change.count)
         is_new = change.address not in self._checker.authors
         self._checker.authors[change.address] = self._name
-        return is_new and previous == 0
+        return previous == 0 and (is_new or self._may_reuse_address(change))
+
+    def _may_reuse_address(self, change):
+        """A handshake's repeat keeps its address, and a restore forgets the resets of its day."""
+        is_repeat = change.address == self._withdrawn_address
+        figure = "handshakes_repeated" if is_repeat else "addresses_reused_after_restore"
+        self._report.figures[figure] += 1
+        return not change.is_message and (is_repeat or change.address in self._lost_addresses)
 
     def _check_removal(self, change, previous):
         self._stale_addresses.discard(change.address)
@@ -206,6 +223,7 @@ class NodeCounts:
         if change.removal == "RESTORED" and not self._is_restored:
             self._add_violation("restore", f"dropped {change.address} without a restore")
         if change.removal == "WITHDRAWN":
+            self._withdrawn_address = change.address
             self._checker.withdrawals.add((change.address, self._name))
         removed_count = previous - change.count
         if removed_count > 0 and change.removal in REMOVALS_OUTSIDE_HANDOFFS:

@@ -86,9 +86,12 @@ class LoadClient:
             time.sleep(max(0, due_seconds - self._get_elapsed_seconds()))
             content = (plan_directory / get_rotation_file(number)).read_bytes()
             body = {"file": base64.b64encode(content).decode()}
-            while self._daemon.call_api("PUT", "/v1/network", body)[0] not in (200, 409):
-                time.sleep(0.3)
+            while True:
                 self._daemon.ready.wait()
+                status, response = self._daemon.call_api("PUT", "/v1/network", body)
+                if status == 200 or (status == 409 and response["code"] != "store_full"):
+                    break
+                time.sleep(0.3)
 
     def update_links(self, forwarder):
         applied = {}

@@ -68,6 +68,19 @@ def load_messages(histories):
     return messages
 
 
+def check_order(history, messages, report):
+    """A message must not precede one that was acknowledged before it was written."""
+    for listing in history.list_successful_calls("/v1/inbox"):
+        latest_starts = {}
+        for entry in listing.response:
+            if message := messages.get(entry["text"][:KEY_LENGTH]):
+                latest_start = latest_starts.get(message.sender, -math.inf)
+                acknowledgment = message.get_acknowledgment()
+                if acknowledgment and acknowledgment.end < latest_start:
+                    report.add_violation("order", f"{message} follows a later message")
+                latest_starts[message.sender] = max(latest_start, message.attempts[0].start)
+
+
 class MessageChecker:
     def __init__(self, histories, report):
         self._histories = histories
@@ -80,7 +93,7 @@ class MessageChecker:
             self._check_urgent_limit(history)
             self._check_inboxes(history)
             self._check_handouts(history)
-            self._check_order(history)
+            check_order(history, self._messages, self._report)
             self._check_cursors(history)
         for history in self._histories.values():
             self._check_outboxes(history)
@@ -175,18 +188,6 @@ class MessageChecker:
                 if call.start > expiry + history.clock_error_seconds:
                     self._report.add_violation("late", f"{message} was handed out at {call.start}")
 
-    def _check_order(self, history):
-        """A message must not precede one that was acknowledged before it was written."""
-        for listing in history.list_successful_calls("/v1/inbox"):
-            latest_starts = {}
-            for entry in listing.response:
-                if message := self._messages.get(entry["text"][:KEY_LENGTH]):
-                    latest_start = latest_starts.get(message.sender, -math.inf)
-                    acknowledgment = message.get_acknowledgment()
-                    if acknowledgment and acknowledgment.end < latest_start:
-                        self._report.add_violation("order", f"{message} follows a later message")
-                    latest_starts[message.sender] = max(latest_start, message.attempts[0].start)
-
     def _check_cursors(self, history):
         """A client that keeps the highest sequence_number must miss no later delivery."""
         cursor, seen_ids = 0, set()
@@ -253,7 +254,8 @@ class MessageChecker:
             self._report.add_violation("false_refusal", f"{message} was refused without a cause")
         if message.delivery_time < math.inf:
             figures["messages_delivered"] += 1
-            if message.delivery_time + RESOLUTION_SECONDS < schedule["calm_time"]:
+            calm_time = schedule["calm_time"] - RESOLUTION_SECONDS
+            if schedule["separation_time"] < message.delivery_time < calm_time:
                 figures["messages_delivered_by_carriers"] += 1
                 is_remote = schedule["home_zone"] != recipient.get_set_up()["home_zone"]
                 figures["messages_carried_between_zones"] += is_remote

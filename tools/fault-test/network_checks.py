@@ -15,7 +15,8 @@ def check_network(histories, report):
         if installed_numbers:
             _check_rotations(history, calls, max(installed_numbers), report)
         byte_counts = [call.response["links"].get("gateway_bytes_today", 0) for call in calls]
-        report.figures["gateway_bytes"] += max(byte_counts)
+        # Each kill is charged up to 1% of the cap.
+        report.figures["gateway_bytes_charged"] += max(byte_counts)
         if max(byte_counts) > GATEWAY_DAILY_MEGABYTES * 1_000_000:
             report.add_violation("gateway_cap", f"{history.name} counts {max(byte_counts)} bytes")
 

@@ -136,6 +136,7 @@ class NodeRunner:
             contacts=list(map(get_node_name, self._plan.list_contacts(self._index))),
             clock_offset_seconds=self._clock_offset_seconds, groups=self._groups,
             home_zone=self._plan.get_home_zone(self._index),
+            separation_time=self._options.start_time + self._plan.get_connect_seconds(),
         )  # fmt: skip
         self._sleep_until(0)
 

@@ -17,6 +17,8 @@ PEER_SLOT_SECONDS = 4
 PARTITION_SLOT_SECONDS = 7
 PARTITION_PROBABILITY = 0.3
 TRAVEL_SLOT_SECONDS = 20
+# Of the fault phase. A team needs connected members, so its creator meets them at first.
+CONNECT_SHARE = 0.15
 LOAD_SLOT_SECONDS = 10
 LOAD_FACTORS = (0.2, 0.4, 0.7, 0.7, 3)
 ZONE_SPACING_DEGREES = 0.2
@@ -82,6 +84,9 @@ class Plan:
         generator = random.Random(f"{self.seed} load {index} {slot}")
         return self.sends_per_second * generator.choice(LOAD_FACTORS)
 
+    def get_connect_seconds(self):
+        return CONNECT_SHARE * self.fault_seconds if self.group_count else 0
+
     def get_rotation_seconds(self, number):
         return self.fault_seconds * number / (self.rotation_count + 1)
 
@@ -96,10 +101,10 @@ class Plan:
         return index % self.zone_count
 
     def get_zone(self, index, elapsed_seconds):
-        """Enrolled phones link only within a zone, so all gather in one for the calm phase."""
+        """Enrolled phones link only within a zone, so all gather in one to meet contacts."""
         if self.is_relay(index):
             return self.get_home_zone(index)
-        if elapsed_seconds >= self.fault_seconds:
+        if not self.get_connect_seconds() <= elapsed_seconds < self.fault_seconds:
             return 0
         slot = int(elapsed_seconds / TRAVEL_SLOT_SECONDS)
         generator = random.Random(f"{self.seed} travel {index} {slot}")
@@ -116,7 +121,7 @@ class Plan:
         return sorted({phones[(position + d) % len(phones)] for d in (-3, -1, 1, 3)} - {index})
 
     def list_peers(self, index, elapsed_seconds):
-        """Returns the nodes to dial. Contacts meet only in the calm phase, so carriers matter."""
+        """Returns the nodes to dial. Contacts meet only at the start and the end of a run."""
         contacts = self.list_contacts(index)
         if elapsed_seconds >= self.fault_seconds:
             names = {name for group in self.list_groups(index) for name in group["members"]}
@@ -125,6 +130,9 @@ class Plan:
                 for other in range(index + 1, self.node_count)
                 if other in contacts or get_node_name(other) in names
             ]
+        creators = [group["creator"] for group in self.list_groups(index)]
+        if elapsed_seconds < self.get_connect_seconds() and get_node_name(index) in creators:
+            return contacts
         others = [other for other in range(self.node_count) if other not in (index, *contacts)]
         slot = int(elapsed_seconds / PEER_SLOT_SECONDS + index / self.node_count)
         generator = random.Random(f"{self.seed} peers {index} {slot}")

@@ -17,6 +17,7 @@ CUSTODY_LOG = (
     "open\ncount e 1\ncommit\ncount e 0\nstep SUBTRACT h 1\n"
     "count e 0\nremoved HANDED_OVER e 0\ncommit\n"
 )
+WITHDRAWAL_LOG = "open\ncount e 4\ncommit\ncount e 0\nremoved WITHDRAWN e 0\n"
 ZERO_ADJUSTMENT_LOG = (
     "open\ncount e 1\nstep PROVISIONAL_ADD h 1\ncommit\n"
     "count e 0\nstep FINAL_ADD h 1\ncount e 0\nremoved ADJUSTED_TO_ZERO e 0\ncommit\n"
@@ -40,6 +41,7 @@ class FakeNode:
         self.add_event(
             0, "set_up", capacity_bytes=99, node_count=2, calm_time=9, end_time=END_TIME,
             contacts=[contact_name], clock_offset_seconds=0, groups=[], home_zone=0,
+            separation_time=0,
         )  # fmt: skip
 
     def set_clock_offset(self, seconds):
@@ -49,8 +51,9 @@ class FakeNode:
         self.events.append({"sequence": len(self.events), "time": time, "kind": kind, **fields})
         return len(self.events) - 1
 
-    def add_call(self, time, resource, response, request=None, status=200):
-        sequence = self.add_event(time, "request", method="", path=f"/v1/{resource}", body=request)
+    def add_call(self, time, resource, response, request=None, status=200, method=""):
+        path = f"/v1/{resource}"
+        sequence = self.add_event(time, "request", method=method, path=path, body=request)
         self.add_event(time + 0.1, "response", request=sequence, status=status, body=response)
 
     def add_audit_logs(self, *texts):
@@ -367,6 +370,88 @@ class MessageTest(CheckerTestCase):
         self.assert_violations()
 
 
+class GroupTest(CheckerTestCase):
+    def setUp(self):
+        """Alice writes to her team at time 10, and Bob gets the message at time 20."""
+        super().setUp()
+        self.group = {"name": "team-0", "creator": "alice", "members": ["bob"]}
+        self.group.update(leaver=None, removed=None)
+        for node, other in ((self.alice, "bob"), (self.bob, "alice")):
+            node.events[0]["groups"] = [self.group]
+            node.final_listings["groups?name=team-0"] = [{"name": other}]
+        request = {"to": "team-0", "text": TEXT, "ttl_seconds": 5000, "idempotency_key": TEXT[:16]}
+        self.alice.add_call(10, "messages", {"id": "1"}, request)
+        entry = {"id": "1", "text": TEXT, "expires": format_time(5010)}
+        self.alice.final_listings["outbox"] = [{**entry, "to": "team-0"}]
+        self.recipient = {"name": "bob", "state": "delivered"}
+        self.alice.final_listings["messages/recipients?id=1"] = [self.recipient]
+        self.received = {**entry, "from": "team-0", "author": "alice", "sequence_number": 5}
+        self.received["delivered"] = format_time(20)
+        self.bob.final_listings["inbox"] = [self.received]
+
+    def test_delivery_passes(self):
+        self.assert_violations()
+
+    def test_team_message_in_private_conversation_fails(self):
+        self.received["from"] = "alice"
+        self.assert_violations("altered", "false_receipt", "undelivered")
+
+    def test_wrong_author_fails(self):
+        self.received["author"] = "carol"
+        self.assert_violations("misdirected")
+
+    def test_second_handout_fails(self):
+        for time in (30, 40):
+            self.bob.add_call(time, "receive", [self.received])
+        self.assert_violations("duplicate")
+
+    def test_refusal_without_restore_fails(self):
+        self.bob.final_listings["inbox"] = []
+        self.recipient["state"] = "refused"
+        self.assert_violations("undelivered")
+
+    def test_missing_outbox_entry_fails(self):
+        self.alice.final_listings["outbox"] = []
+        self.assert_violations("outbox_loss")
+
+    def test_delivery_to_removed_member_fails(self):
+        self.group["removed"] = "bob"
+        self.alice.add_call(5, "groups", {}, {"name": "team-0"}, method="PUT")
+        self.alice.final_listings["groups?name=team-0"] = []
+        self.assert_violations("group_leak")
+
+    def test_delivery_after_leave_fails(self):
+        self.bob.add_call(15, "groups/leave", {}, {"name": "team-0"}, method="POST")
+        self.assert_violations("group_leak")
+
+    def test_different_rosters_fail(self):
+        self.bob.final_listings["groups?name=team-0"].append({"name": "carol"})
+        self.assert_violations("roster")
+
+
+class NetworkTest(CheckerTestCase):
+    def setUp(self):
+        super().setUp()
+        self.alice.add_call(5, "network", {"network_serial_number": 2})
+        for node in (self.alice, self.bob):
+            node.status.update(network_serial_number=2, enrollment={"state": "enrolled"})
+
+    def test_rotation_that_reaches_every_phone_passes(self):
+        self.assert_violations()
+
+    def test_old_network_file_at_end_fails(self):
+        self.bob.status["network_serial_number"] = 1
+        self.assert_violations("rotation")
+
+    def test_lost_enrollment_fails(self):
+        self.bob.status["enrollment"] = {"state": "revoked"}
+        self.assert_violations("rotation")
+
+    def test_gateway_above_cap_fails(self):
+        self.bob.status["links"] = {"gateway_bytes_today": 10**10}
+        self.assert_violations("gateway_cap")
+
+
 class HandoffTest(CheckerTestCase):
     def test_complete_handoff_passes(self):
         self.alice.add_audit_logs(GIVER_LOG, "open\nloaded e 8\nclose\n")
@@ -461,6 +546,14 @@ class HandoffTest(CheckerTestCase):
     def test_restore_response_without_restore_fails(self):
         self.alice.add_audit_logs("open\ncount e 16\ncount e 0\nremoved RESTORED e 0\ncommit\n")
         self.assert_violations("restore")
+
+    def test_repeat_of_withdrawn_handshake_passes(self):
+        self.alice.add_audit_logs(WITHDRAWAL_LOG + "count e 4\ncommit\n")
+        self.assert_violations()
+
+    def test_message_at_used_address_fails(self):
+        self.alice.add_audit_logs(WITHDRAWAL_LOG + "sealed e 1\ncount e 4\ncommit\n")
+        self.assert_violations("count")
 
 
 class ContactTest(CheckerTestCase):
