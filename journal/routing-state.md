@@ -41,3 +41,7 @@ small even well inside a zone.
 BLE counted as Wi-Fi, which had 6 minutes a day. The flash limit charges four times a copy's length. On `highlands` 0.02 with Android hardware a phone
 appended 3.9 times what it cached, before the saves became smaller. Charging the real writes would let the compaction of private copies decide what a worker
 link is refused.
+
+Every new stay reset the limits, so a phone whose fix lapsed every half hour had none: in `UsageLimitsTest` it stored 26,066 copies, where its flash limit
+allowed 2,812. Worker links must not see an earlier stay, but resident links may. So a second set of levels, for resident links, lasts until the zone changes,
+and that phone stores 3,200. Only the stay's levels are saved, so a restart forgets the earlier stays.

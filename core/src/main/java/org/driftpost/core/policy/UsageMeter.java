@@ -7,8 +7,9 @@ import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.platform.Clock;
 
 /**
- * Measures airtime and flash writes against the owner's daily limits, as leaky buckets. A new stay
- * empties them, or a peer could mark the phone by filling one.
+ * Measures airtime and flash writes against the owner's daily limits, as leaky buckets. A peer
+ * could mark the phone by filling one, so a worker link sees only those of this stay. A resident
+ * link sees those of the whole time in this zone, or each lapse of the fix would lift the limits.
  */
 public final class UsageMeter {
   public static final int LEVEL_BYTES = 3 * Float.BYTES;
@@ -24,15 +25,26 @@ public final class UsageMeter {
   /** Throttling starts at this share of a day's limit, and rises by a step at each quarter more. */
   private static final double THROTTLE_START = 0.5;
 
+  /** Shares of the daily limits. */
+  private static final class Levels {
+    double radio;
+    double wifi;
+    double flash;
+
+    void add(double radioChange, double wifiChange, double flashChange) {
+      radio = Math.max(0, radio + radioChange);
+      wifi = Math.max(0, wifi + wifiChange);
+      flash = Math.max(0, flash + flashChange);
+    }
+  }
+
   private final Clock clock;
   private final boolean limitedByDefault;
   private UsageLimits limits = UsageLimits.DEFAULT;
   private boolean limited;
 
-  // Each is a share of the daily limit.
-  private double radioLevel;
-  private double wifiLevel;
-  private double flashLevel;
+  private Levels stayLevels = new Levels();
+  private Levels zoneLevels = new Levels();
   private long drainedMillis;
 
   /** A relay or a courier is not {@code limitedByDefault}: carrying is its purpose. */
@@ -51,29 +63,31 @@ public final class UsageMeter {
   public void recordFrame(LinkProperties link, int length) {
     double seconds = (double) length / link.bytesPerSecond();
     if (link.kind() == LinkKind.WIFI) {
-      wifiLevel += seconds / limits.wifiSeconds();
+      addToLevels(0, seconds / limits.wifiSeconds(), 0);
     } else if (!link.isGateway()) {
-      radioLevel += seconds / limits.radioSeconds();
+      addToLevels(seconds / limits.radioSeconds(), 0, 0);
     }
   }
 
   /** Counts a cached item, and returns false, with nothing counted, at the flash limit. */
   boolean tryRecordWrite(int length) {
-    if (isFlashExhausted()) {
+    if (limited && stayLevels.flash >= 1) {
       return false;
     }
-    flashLevel += (double) length * WRITE_AMPLIFICATION / limits.flashBytes();
+    addToLevels(0, 0, (double) length * WRITE_AMPLIFICATION / limits.flashBytes());
     return true;
   }
 
+  /** Returns whether residents should offer no more cache copies. */
   boolean isFlashExhausted() {
-    return limited && flashLevel >= 1;
+    return limited && zoneLevels.flash >= 1;
   }
 
   /** Returns how often to halve the use of {@code link}. */
-  int getThrottle(LinkProperties link) {
+  int getThrottle(LinkProperties link, LinkClass peerClass) {
     drainLevels();
-    double excess = (link.kind() == LinkKind.WIFI ? wifiLevel : radioLevel) - THROTTLE_START;
+    Levels levels = peerClass == LinkClass.RESIDENT ? zoneLevels : stayLevels;
+    double excess = (link.kind() == LinkKind.WIFI ? levels.wifi : levels.radio) - THROTTLE_START;
     return !limited || link.isGateway() || excess < 0
         ? 0
         : (int) Math.min(Claim.MAX_THROTTLE, 1 + 4 * excess);
@@ -81,27 +95,29 @@ public final class UsageMeter {
 
   public void encodeLevels(ByteBuffer output) {
     drainLevels();
-    output.putFloat((float) radioLevel).putFloat((float) wifiLevel).putFloat((float) flashLevel);
+    output.putFloat((float) stayLevels.radio).putFloat((float) stayLevels.wifi);
+    output.putFloat((float) stayLevels.flash);
   }
 
   public void restoreLevels(ByteBuffer input, long ageMillis) {
-    radioLevel = input.getFloat();
-    wifiLevel = input.getFloat();
-    flashLevel = input.getFloat();
+    addToLevels(input.getFloat(), input.getFloat(), input.getFloat());
     drainedMillis -= ageMillis;
   }
 
   private void drainLevels() {
     double elapsedDays = (clock.getMonotonicMillis() - drainedMillis) / DAY_MILLIS;
     drainedMillis = clock.getMonotonicMillis();
-    radioLevel = Math.max(0, radioLevel - elapsedDays);
-    wifiLevel = Math.max(0, wifiLevel - elapsedDays);
-    flashLevel = Math.max(0, flashLevel - elapsedDays);
+    addToLevels(-elapsedDays, -elapsedDays, -elapsedDays);
   }
 
-  void reset() {
-    radioLevel = 0;
-    wifiLevel = 0;
-    flashLevel = 0;
+  private void addToLevels(double radioChange, double wifiChange, double flashChange) {
+    stayLevels.add(radioChange, wifiChange, flashChange);
+    zoneLevels.add(radioChange, wifiChange, flashChange);
+  }
+
+  /** Empties the levels of the stay, and with {@code includingZone} those of the zone. */
+  void reset(boolean includingZone) {
+    stayLevels = new Levels();
+    zoneLevels = includingZone ? new Levels() : zoneLevels;
   }
 }

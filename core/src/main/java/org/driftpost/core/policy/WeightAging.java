@@ -1,12 +1,9 @@
 package org.driftpost.core.policy;
 
-import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
-
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
-import org.driftpost.core.routing.MovementTracker;
 
 /** Changes weights for what time and the node's own movement say about an envelope's rarity. */
 final class WeightAging {
@@ -22,18 +19,10 @@ final class WeightAging {
 
   private static final float FULL_RENEWAL = 5;
 
-  private final CopyStore copies;
-  private final MovementTracker movement;
-  private int renewedZone;
-
-  WeightAging(CopyStore copies, MovementTracker movement) {
-    this.copies = copies;
-    this.movement = movement;
-    renewedZone = movement.getCurrentZone();
-  }
+  private WeightAging() {}
 
   /** Applies {@link #SWEEP_HOURS} of time. */
-  void sweep(Valuation here) {
+  static void sweep(CopyStore copies, Valuation here) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     for (int slot = 0; slot < index.getSize(); slot++) {
       if (index.hasFlag(slot, CopyIndex.AUTHORED)
@@ -50,16 +39,12 @@ final class WeightAging {
     }
   }
 
-  /** Renews the private copies for the move into the current zone. */
-  void renewInNewZone(Valuation here) {
-    if (renewedZone != here.zone && renewedZone != NO_ZONE && here.zone != NO_ZONE) {
-      float[] costsBefore = movement.getRoutes().getCosts(renewedZone);
-      CopyIndex index = copies.getCopies(Label.PRIVATE);
-      for (int slot = 0; slot < index.getSize(); slot++) {
-        renewCopy(index, slot, costsBefore[index.getZone(slot)], here);
-      }
+  /** Renews the private copies for a move from where the route costs were {@code costsBefore}. */
+  static void renewPrivate(CopyStore copies, float[] costsBefore, Valuation here) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    for (int slot = 0; slot < index.getSize(); slot++) {
+      renewCopy(index, slot, costsBefore[index.getZone(slot)], here);
     }
-    renewedZone = here.zone;
   }
 
   /**

@@ -36,9 +36,9 @@ final class ZonedPolicy implements RoutingPolicy {
   private final CopyRules rules;
   private final PeerHistory history;
   private final CacheBudget cacheBudget;
-  private final WeightAging aging;
   private final boolean blindRelay;
   private boolean privateTravel;
+  private int stayZone;
   private int sweepNumber;
   private long gatewayEndMillis = Long.MIN_VALUE;
 
@@ -65,7 +65,7 @@ final class ZonedPolicy implements RoutingPolicy {
     CopyRules.NewCopy control = new CopyRules.NewCopy(1, /* adjusted= */ true, CONTROL_WEIGHT);
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
-    aging = new WeightAging(copies, movement);
+    stayZone = movement.getCurrentZone();
     blindRelay = Policies.isBlindRelay(network, role);
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
@@ -98,7 +98,7 @@ final class ZonedPolicy implements RoutingPolicy {
     if (link.isGateway()) {
       gatewayEndMillis = nowMillis + GATEWAY_MILLIS;
     }
-    int throttle = usage.getThrottle(link);
+    int throttle = usage.getThrottle(link, LinkClass.RESIDENT);
     float admissionValue = usage.isFlashExhausted() ? 1 : cacheBudget.getAdmissionValue();
     if (getZone() == NO_ZONE) {
       return new Claim(!linkClasses, Heading.NONE, admissionValue, throttle, 0);
@@ -130,8 +130,8 @@ final class ZonedPolicy implements RoutingPolicy {
         link.isGateway() && peerZone != NO_ZONE && peerZone != valuation.zone
             ? movement.getRoutes().getCosts(peerZone)
             : null;
-    LinkBudget budget =
-        new LinkBudget(network, link, Math.max(usage.getThrottle(link), peer.throttle()));
+    int throttle = Math.max(usage.getThrottle(link, peerClass), peer.throttle());
+    LinkBudget budget = new LinkBudget(network, link, throttle);
     long seed = platform.random().nextLong();
     return new WeightedForwarding(
         copies, disclosure, valuation, budget, own, peer, remoteCosts, linkClasses, seed);
@@ -165,7 +165,7 @@ final class ZonedPolicy implements RoutingPolicy {
     int currentSweep = copies.getNowHour() / WeightAging.SWEEP_HOURS;
     // A clock that jumps ahead must not cost more than a day of sweeps.
     for (int i = Math.min(currentSweep - sweepNumber, 24 / WeightAging.SWEEP_HOURS); i > 0; i--) {
-      aging.sweep(createValuation());
+      WeightAging.sweep(copies, createValuation());
       cacheBudget.handleSweep();
     }
     sweepNumber = currentSweep;
@@ -175,9 +175,13 @@ final class ZonedPolicy implements RoutingPolicy {
   public void handleStayEnded() {
     // Otherwise a peer could fill the store, and later recognize the phone by its refusals.
     eviction.demotePrivateDownTo(getCountedLimitBytes());
-    aging.renewInNewZone(createValuation());
+    int zone = movement.getCurrentZone();
+    if (zone != stayZone && zone != NO_ZONE && stayZone != NO_ZONE) {
+      WeightAging.renewPrivate(copies, movement.getRoutes().getCosts(stayZone), createValuation());
+    }
     cacheBudget.handleStayEnded();
-    usage.reset();
+    usage.reset(zone != stayZone || privateTravel);
+    stayZone = zone;
   }
 
   private long getCountedLimitBytes() {

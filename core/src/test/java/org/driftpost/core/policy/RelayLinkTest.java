@@ -119,6 +119,22 @@ class RelayLinkTest {
   }
 
   @Test
+  void secondVisitUploadsOtherCopiesThoughThePagesEndBeforeTheFirstUpload() {
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(500, 2, 0), 4).visit(phone);
+    TestDevice relay = network.addDevice(Role.RELAY, 0, 32_000_000, log);
+    new TestLink(phone, relay, TestLink.RADIO).runFor(60, false).close();
+    List<byte[]> firstEnvelopes = log.listUploadedEnvelopes(network.createCipher(0));
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(140_000, 2, 0));
+    log.clear();
+
+    new TestLink(phone, relay, TestLink.RADIO).runFor(60, false).close();
+
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0)))
+        .hasSameSizeAs(firstEnvelopes)
+        .doesNotContainAnyElementsOf(firstEnvelopes);
+  }
+
+  @Test
   void vaccineReachesTheNextPhoneThroughTheLog() {
     TestDevice relay = network.addRelay(0);
     TestDevice neighbor = network.addPhone(0);

@@ -3,6 +3,7 @@ package org.driftpost.core.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.function.Consumer;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
@@ -70,18 +71,38 @@ class UsageLimitsTest {
   void killsDoNotResetTheLimits() {
     UsageLimits limits = new UsageLimits(10, 10, 1_000_000);
 
-    Usage expected = measureDailyUsage(TestLink.WIFI, limits, false);
-    Usage actual = measureDailyUsage(TestLink.WIFI, limits, true);
+    Usage expected = measureDailyUsage(TestLink.WIFI, limits);
+    Usage actual =
+        measureDailyUsage(
+            TestLink.WIFI,
+            limits,
+            phone -> {
+              phone.node.runDueTasks();
+              phone.restartAfterProcessKill();
+            });
 
     assertThat(actual.storedCount()).isCloseTo(expected.storedCount(), withinPercentage(10));
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 400000000", "360, 1000000"})
+  void staysThatLapseBetweenFixesInOneZoneDoNotResetTheLimits(int wifiSeconds, long flashBytes) {
+    UsageLimits limits = new UsageLimits(10, wifiSeconds, flashBytes);
+
+    Usage expected = measureDailyUsage(TestLink.WIFI, limits);
+    Usage actual = measureDailyUsage(TestLink.WIFI, limits, phone -> phone.setFix(0));
+
+    // A claim applies the limits, so the round that reaches one may still bring its 400 copies.
+    assertThat(actual.storedCount()).isLessThanOrEqualTo(expected.storedCount() + 400);
+    assertThat(actual.airtimeSeconds()).isLessThan(1.1 * expected.airtimeSeconds());
+  }
+
   private static Usage measureDailyUsage(LinkProperties link, UsageLimits limits) {
-    return measureDailyUsage(link, limits, false);
+    return measureDailyUsage(link, limits, phone -> {});
   }
 
   private static Usage measureDailyUsage(
-      LinkProperties link, UsageLimits limits, boolean withKills) {
+      LinkProperties link, UsageLimits limits, Consumer<TestDevice> afterEncounter) {
     TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
     TestDevice phone = network.addPhone(0);
     phone.node.setUsageLimits(limits);
@@ -94,10 +115,7 @@ class UsageLimitsTest {
           .visit(peer);
       new TestLink(phone, peer, link).runFor(30, true).close();
       network.clock.advanceSeconds(24 * 3600 / ENCOUNTERS_PER_DAY);
-      if (withKills) {
-        phone.node.runDueTasks();
-        phone.restartAfterProcessKill();
-      }
+      afterEncounter.accept(phone);
     }
     Counters counters = phone.node.getCounters();
     double frameBytes =
