@@ -36,9 +36,7 @@ import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.MessageComposer;
 import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketBuilder;
-import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.protocol.Receiver;
-import org.driftpost.core.channel.protocol.Resender;
 import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.protocol.Transmitter;
@@ -51,10 +49,8 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
-import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectSlots;
-import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
@@ -130,44 +126,29 @@ public final class Endpoint {
         new ZoneUpdater(clock, zones, timeouts, channels, transmitter, receipts);
 
     addresses = new AddressTable(clock, random, policy, zones, channels);
-    receiver =
-        new Receiver(
-            store, clock, carrier, channels, addresses, outbox, receipts, zoneUpdater, keyUpdater);
+
     MessageHandler messages =
-        new MessageHandler(clock, listener, identity, channels, inbox, receipts, transmitter);
-    // A receipt has only options, which the receiver applies for every kind.
-    receiver.setHandler(Packet.Kind.RECEIPT, (chain, packet) -> PacketHandler.Outcome.APPLIED);
+        new MessageHandler(
+            store, clock, listener, identity, channels, inbox, receipts, transmitter);
+
     ResetHandler resets =
         new ResetHandler(clock, channels, outbox, handshaker, transmitter, receipts);
     HandshakeHandler handshakes =
         new HandshakeHandler(
             clock, random, identity, channels, outbox, handshaker, transmitter, receipts, resets);
-    receiver.setHandler(Packet.Kind.HANDSHAKE, handshakes);
-    direct =
-        new DirectDelivery(
-            store,
-            clock,
-            carrier,
-            zones,
-            channels,
-            outbox,
-            addresses,
-            receiver,
-            handshakes,
-            packets);
-    Resender resender = new Resender(store, clock, counters, policy, zones, timeouts, transmitter);
+
     scheduler =
         new Scheduler(
             store,
             clock,
+            counters,
             policy,
             zones,
             timeouts,
             channels,
             transmitter,
             handshaker,
-            zoneUpdater,
-            resender);
+            zoneUpdater);
     maintenance =
         new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
     composer = new MessageComposer(store, clock, identity, outbox, transmitter);
@@ -216,10 +197,32 @@ public final class Endpoint {
             listOwner,
             subscriber,
             notices);
-    receiver.setHandler(Packet.Kind.MESSAGE, router);
-    receiver.setHandler(Packet.Kind.NOTICE, router);
-    receiver.setChainHandler(ReceiveChain.Kind.LIST, subscriber);
-    receiver.setChainHandler(ReceiveChain.Kind.PAIR, pairs);
+    Receiver.Handlers handlers =
+        new Receiver.Handlers(router, handshakes, new ListHandler(channels, messages), pairs);
+    receiver =
+        new Receiver(
+            store,
+            clock,
+            carrier,
+            channels,
+            addresses,
+            outbox,
+            receipts,
+            zoneUpdater,
+            keyUpdater,
+            handlers);
+    direct =
+        new DirectDelivery(
+            store,
+            clock,
+            carrier,
+            zones,
+            channels,
+            outbox,
+            addresses,
+            receiver,
+            handshakes,
+            packets);
     GroupSender sender =
         new GroupSender(
             store,
@@ -230,7 +233,7 @@ public final class Endpoint {
             inbox,
             outbox,
             transmitter,
-            resender,
+            timeouts,
             lists,
             notices);
     TeamContacts teamContacts =

@@ -269,7 +269,7 @@ public record GroupManager(
   }
 
   private long submit(OutboxEntry entry, byte[] text, @Nullable String idempotencyKey) {
-    entry.setIdempotencyHash(idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey));
+    entry.setIdempotencyKey(idempotencyKey);
     sender.submit(entry, text);
     try {
       sender.advance(entry);

@@ -6,8 +6,8 @@ import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.mailbox.Timeouts;
 import org.driftpost.core.channel.protocol.MessageComposer;
-import org.driftpost.core.channel.protocol.Resender;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
@@ -37,7 +37,7 @@ public record GroupSender(
     Inbox inbox,
     Outbox outbox,
     Transmitter transmitter,
-    Resender resender,
+    Timeouts timeouts,
     ListSender lists,
     GroupNotices notices) {
 
@@ -151,7 +151,7 @@ public record GroupSender(
       } else if (contact != null
           && !progress.copies.containsKey(contact.id)
           && (!progress.isCovered(index)
-              || resender.getOverdueSeconds(entry, contact) <= clock.getNowSeconds())) {
+              || timeouts.getOverdueSeconds(entry, contact) <= clock.getNowSeconds())) {
         sendCopy(entry, index, contact);
       }
     }

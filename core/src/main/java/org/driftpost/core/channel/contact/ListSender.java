@@ -127,9 +127,7 @@ public record ListSender(
             list.signatureKey,
             computeSignedDigest(encodeContent(list, packet), list.keyId, epoch, index));
     for (int zone : listZones(list, covered).toArray()) {
-      outbox.addListEnvelope(
-          entry,
-          transmitter.sendListPacket(entry.messageId, packet, chain.keys, epoch, zone, index));
+      transmitter.sendListPacket(entry, packet, chain.keys, epoch, zone, index);
     }
   }
 

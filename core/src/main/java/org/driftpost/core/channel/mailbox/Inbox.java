@@ -3,7 +3,6 @@ package org.driftpost.core.channel.mailbox;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,6 +13,7 @@ import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.state.MessageIndex;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.store.RecordStore;
@@ -71,10 +71,6 @@ public final class Inbox {
   /** Returns the entry of an already delivered message, or null. */
   public @Nullable InboxEntry find(Channel channel, long messageId) {
     return delivered.get(messageId ^ channel.id);
-  }
-
-  public boolean hasText(InboxEntry entry, byte[] text) {
-    return Arrays.equals(entry.readText(store), text);
   }
 
   /** Returns whether {@code author}'s message at this position of a team is or was stored. */

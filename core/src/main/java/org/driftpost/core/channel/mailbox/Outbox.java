@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.mailbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
@@ -17,6 +15,7 @@ import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.Identity;
+import org.driftpost.core.channel.state.MessageIndex;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.Transmission;
@@ -88,11 +87,9 @@ public final class Outbox {
   }
 
   public @Nullable OutboxEntry findByKey(@Nullable String idempotencyKey) {
-    return idempotencyKey == null ? null : byIdempotencyHash.get(hashKey(idempotencyKey));
-  }
-
-  public static long hashKey(String idempotencyKey) {
-    return Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
+    return idempotencyKey == null
+        ? null
+        : byIdempotencyHash.get(OutboxEntry.hashKey(idempotencyKey));
   }
 
   /** Returns whether no entry has the acknowledgment of {@code messageId}. */
@@ -163,10 +160,6 @@ public final class Outbox {
     }
     addresses.add(address);
     pendingByAddress.put(address.computeValue(), entry);
-  }
-
-  public void addListEnvelope(OutboxEntry entry, long address) {
-    addEnvelope(entry, new Transmission.Address(Transmission.LIST_SPACE, address));
   }
 
   public void forgetEnvelopes(OutboxEntry entry) {

@@ -1,6 +1,8 @@
 package org.driftpost.core.channel.mailbox;
 
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
@@ -43,14 +45,22 @@ public record Timeouts(
     return getTimeoutSeconds(channel, REPLY_TIMEOUT_FACTOR);
   }
 
-  /** Returns how long a message's receipt may take. */
-  public long getReceiptTimeoutSeconds(Channel channel) {
-    return getTimeoutSeconds(channel, RECEIPT_TIMEOUT_FACTOR);
-  }
-
   private long getTimeoutSeconds(Channel channel, double roundTripCount) {
     double receiptDelaySeconds = Receipts.DELAY_FACTOR * policy.privacyDelaySeconds();
     double roundTripSeconds = 2 * getDelaySeconds(channel) + receiptDelaySeconds;
     return (long) (roundTripSeconds * roundTripCount) + Durations.HOUR_SECONDS;
+  }
+
+  /** Returns when to re-send for a missing receipt: never, if the copy would arrive too late. */
+  public long getOverdueSeconds(OutboxEntry entry, Channel recipient) {
+    Transmission transmission = entry.getTransmission();
+    if (!policy.sendsReceipts() || transmission.timeoutCount >= policy.maxResendCount()) {
+      return Epochs.NEVER;
+    }
+    long dueSeconds =
+        transmission.sealedSeconds
+            + (getTimeoutSeconds(recipient, RECEIPT_TIMEOUT_FACTOR) << transmission.timeoutCount);
+    long arrivalSeconds = Math.max(dueSeconds, clock.getNowSeconds()) + getDelaySeconds(recipient);
+    return arrivalSeconds < entry.expirySeconds ? dueSeconds : Epochs.NEVER;
   }
 }

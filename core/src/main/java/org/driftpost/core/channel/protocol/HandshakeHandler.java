@@ -157,8 +157,9 @@ public record HandshakeHandler(
   }
 
   private boolean completeHandshake(Session session, PendingHandshake handshake, Packet packet) {
-    NoiseHandshake noise = HandshakeKeys.createInitiator(session, handshake.initiatorSecrets);
-    byte[] initiation = HandshakeKeys.getPayload(handshake);
+    byte[] secrets = handshake.initiatorSecrets;
+    NoiseHandshake noise = HandshakeKeys.createInitiator(session, secrets);
+    byte[] initiation = Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
     noise.writeMessage(initiation);
     if (noise.readMessage(packet.body) == null) {
       return false;

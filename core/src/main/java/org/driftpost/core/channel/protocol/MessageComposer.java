@@ -50,7 +50,7 @@ public record MessageComposer(
     }
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setUrgent(urgent);
-    entry.setIdempotencyHash(idempotencyKey == null ? 0 : Outbox.hashKey(idempotencyKey));
+    entry.setIdempotencyKey(idempotencyKey);
     channel.sendOrder.assignNext(entry);
     return transmitter.submit(entry, text, ttlSeconds);
   }
@@ -80,7 +80,7 @@ public record MessageComposer(
     byte[] text = original.readText(store);
     outbox.requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
-    entry.setIdempotencyHash(Outbox.hashKey(getResendKey(original)));
+    entry.setIdempotencyKey(getResendKey(original));
     entry.setUrgent(original.urgent);
     if (channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
       channel.sendOrder.assignNext(entry);
@@ -89,10 +89,7 @@ public record MessageComposer(
     }
     long messageId =
         transmitter.submit(entry, text, (int) (original.expirySeconds - original.createdSeconds));
-    // Making space may have removed the original.
-    if (original.recordId >= 0) {
-      outbox.finish(original, OutboxEntry.RESENT);
-    }
+    outbox.finish(original, OutboxEntry.RESENT);
     return messageId;
   }
 

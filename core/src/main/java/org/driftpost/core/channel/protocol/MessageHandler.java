@@ -1,11 +1,13 @@
 package org.driftpost.core.channel.protocol;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.protocol.PacketHandler.Outcome;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers a message at most once, and otherwise tells its sender why not. */
 public record MessageHandler(
+    ChannelStore store,
     NodeClock clock,
     NodeListener listener,
     Identity identity,
@@ -56,12 +59,13 @@ public record MessageHandler(
 
   private @Nullable InboxEntry storeMessage(
       Channel channel, @Nullable Channel group, Packet packet) {
-    ReceiveOrder order = (group == null ? channel : group).receiveOrder;
+    Channel conversation = group == null ? channel : group;
+    ReceiveOrder order = conversation.receiveOrder;
     long orderKey =
         packet.sequence == 0
             ? packet.createdSeconds
             : order.getOrderKey(packet.stream, packet.sequence);
-    if (group != null && group.isTeam()) {
+    if (conversation.isTeam()) {
       orderKey =
           TeamOrder.computeKey(
               packet.createdSeconds,
@@ -69,9 +73,9 @@ public record MessageHandler(
               Objects.requireNonNull(channel.session.peerStaticKey));
     }
     boolean isRepeat =
-        (group != null && group.isTeam())
-            ? inbox.hasTeamMessage(channel, group, orderKey)
-            : repeatsShownMessage(group == null ? channel : group, packet, orderKey);
+        conversation.isTeam()
+            ? inbox.hasTeamMessage(channel, conversation, orderKey)
+            : repeatsShownMessage(conversation, packet, orderKey);
     boolean visible = packet.kind == Packet.Kind.MESSAGE && !isRepeat;
     InboxEntry entry = inbox.add(channel, group, packet, orderKey, visible);
     if (entry != null) {
@@ -94,7 +98,7 @@ public record MessageHandler(
             entry -> entry.orderKey == orderKey && entry.getConversation().equals(channel));
     return originals.isEmpty()
         ? packet.isRepeat && orderKey >= order.firstCompleteKey
-        : originals.stream().anyMatch(entry -> inbox.hasText(entry, packet.body));
+        : originals.stream().anyMatch(entry -> Arrays.equals(entry.readText(store), packet.body));
   }
 
   private boolean isInTime(Packet packet) {

@@ -2,9 +2,6 @@ package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.mailbox.Outbox;
@@ -26,49 +23,22 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
-public final class Receiver {
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Carrier carrier;
-  private final Channels channels;
-  private final AddressTable addresses;
-  private final Outbox outbox;
-  private final Receipts receipts;
-  private final ZoneUpdater zoneUpdater;
-  private final KeyUpdater keyUpdater;
-  private final Map<Packet.Kind, PacketHandler> handlers = new EnumMap<>(Packet.Kind.class);
-  private final Map<ReceiveChain.Kind, PacketHandler> chainHandlers =
-      new EnumMap<>(ReceiveChain.Kind.class);
-
-  public Receiver(
-      ChannelStore store,
-      NodeClock clock,
-      Carrier carrier,
-      Channels channels,
-      AddressTable addresses,
-      Outbox outbox,
-      Receipts receipts,
-      ZoneUpdater zoneUpdater,
-      KeyUpdater keyUpdater) {
-    this.store = store;
-    this.clock = clock;
-    this.carrier = carrier;
-    this.channels = channels;
-    this.addresses = addresses;
-    this.outbox = outbox;
-    this.receipts = receipts;
-    this.zoneUpdater = zoneUpdater;
-    this.keyUpdater = keyUpdater;
-  }
-
-  /** Passes every packet on a chain of {@code kind} to {@code handler}, and applies no option. */
-  public void setChainHandler(ReceiveChain.Kind kind, PacketHandler handler) {
-    chainHandlers.put(kind, handler);
-  }
-
-  public void setHandler(Packet.Kind kind, PacketHandler handler) {
-    handlers.put(kind, handler);
-  }
+public record Receiver(
+    ChannelStore store,
+    NodeClock clock,
+    Carrier carrier,
+    Channels channels,
+    AddressTable addresses,
+    Outbox outbox,
+    Receipts receipts,
+    ZoneUpdater zoneUpdater,
+    KeyUpdater keyUpdater,
+    Handlers handlers) {
+  /**
+   * {@code lists} and {@code pairs} get every packet on their chains, whose options are ignored.
+   */
+  public record Handlers(
+      PacketHandler messages, PacketHandler handshakes, PacketHandler lists, PacketHandler pairs) {}
 
   /** Returns whether the envelope was authentic, new and handled. */
   public boolean acceptEnvelope(byte[] buffer, int offset) {
@@ -127,9 +97,11 @@ public final class Receiver {
     if (!channel.isOpen() || !store.reserveSpace(0)) {
       return PacketHandler.Outcome.DEFERRED;
     }
-    PacketHandler chainHandler = chainHandlers.get(chain.kind);
-    if (chainHandler != null) {
-      return chainHandler.handlePacket(chain, packet);
+    if (chain.kind == ReceiveChain.Kind.LIST) {
+      return handlers.lists().handlePacket(chain, packet);
+    }
+    if (chain.kind == ReceiveChain.Kind.PAIR) {
+      return handlers.pairs().handlePacket(chain, packet);
     }
     if (packet.sealedSeconds > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
         || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {
@@ -141,7 +113,11 @@ public final class Receiver {
               channel.session, false, packet.stream, packet.sequence, packet.createdSeconds);
     }
     PacketHandler.Outcome outcome =
-        Objects.requireNonNull(handlers.get(packet.kind)).handlePacket(chain, packet);
+        switch (packet.kind) {
+          case RECEIPT -> PacketHandler.Outcome.APPLIED;
+          case MESSAGE, NOTICE -> handlers.messages().handlePacket(chain, packet);
+          case HANDSHAKE -> handlers.handshakes().handlePacket(chain, packet);
+        };
     if (chain.kind.carriesMessages() && outcome != PacketHandler.Outcome.DEFERRED) {
       applyOptions(chain, packet);
     } else if (outcome == PacketHandler.Outcome.APPLIED) {

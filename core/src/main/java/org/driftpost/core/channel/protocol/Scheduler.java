@@ -10,15 +10,28 @@ import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.time.NodeClock;
 
 /** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
-public final class Scheduler {
+public record Scheduler(
+    ChannelStore store,
+    NodeClock clock,
+    Counters counters,
+    AddressingPolicy policy,
+    ZoneResolver zones,
+    Timeouts timeouts,
+    Channels channels,
+    Transmitter transmitter,
+    Handshaker handshaker,
+    ZoneUpdater zoneUpdater) {
   /** The longest time between two scans of the channels. */
   private static final int SCAN_PERIOD_SECONDS = Durations.HOUR_SECONDS;
 
@@ -34,48 +47,12 @@ public final class Scheduler {
   private static final int MAX_HANDSHAKE_DOUBLINGS = 8;
   private static final int MAX_HANDSHAKE_INTERVAL_SECONDS = 2 * Epochs.EPOCH_SECONDS;
 
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final AddressingPolicy policy;
-  private final ZoneResolver zones;
-  private final Timeouts timeouts;
-  private final Channels channels;
-  private final Transmitter transmitter;
-  private final Handshaker handshaker;
-  private final ZoneUpdater zoneUpdater;
-  private final Resender resender;
-  private int scannedZones = Zones.UNKNOWN;
-
-  public Scheduler(
-      ChannelStore store,
-      NodeClock clock,
-      AddressingPolicy policy,
-      ZoneResolver zones,
-      Timeouts timeouts,
-      Channels channels,
-      Transmitter transmitter,
-      Handshaker handshaker,
-      ZoneUpdater zoneUpdater,
-      Resender resender) {
-    this.store = store;
-    this.clock = clock;
-    this.policy = policy;
-    this.zones = zones;
-    this.timeouts = timeouts;
-    this.channels = channels;
-    this.transmitter = transmitter;
-    this.handshaker = handshaker;
-    this.zoneUpdater = zoneUpdater;
-    this.resender = resender;
-  }
-
   public void runDueTasks() {
     int ownZones = zones.getOwnZones();
-    if (!isDue(channels.nextDueSeconds) && ownZones == scannedZones) {
+    if (!channels.isScanDue(clock.getNowSeconds(), ownZones)) {
       return;
     }
-    scannedZones = ownZones;
-    channels.retainActive(this::hasWork);
+    channels.startScan(ownZones, this::hasWork);
     long nextDueSeconds = clock.getNowSeconds() + SCAN_PERIOD_SECONDS;
     for (Channel channel : channels.getAll()) {
       nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel, ownZones));
@@ -115,7 +92,7 @@ public final class Scheduler {
       // A zone update or a receipt that rides on a re-send saves an envelope.
       boolean changed = repeatHandshakes(channel.session);
       changed |= zoneUpdater.startUpdate(channel, ownZones);
-      boolean resent = isDue(channel.resendDueSeconds) && resender.resendMessages(channel);
+      boolean resent = isDue(channel.resendDueSeconds) && resendMessages(channel);
       changed |= isDue(channel.zones.updateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
       changed |= sendReceipts(channel);
       if (changed) {
@@ -163,6 +140,47 @@ public final class Scheduler {
       }
     }
     return changed;
+  }
+
+  /** Sets the channel's next scan, and returns whether it sealed anything. */
+  private boolean resendMessages(Channel channel) {
+    long nowSeconds = clock.getNowSeconds();
+    long confirmedSeconds = clock.getConfirmedWallSeconds();
+    channel.pendingMessages.removeIf(entry -> !entry.isPending(confirmedSeconds));
+    boolean resent = false;
+    // Timeouts follow the channel's measured delay, so they are evaluated at least daily.
+    long nextDueSeconds = nowSeconds + Epochs.EPOCH_SECONDS;
+    for (OutboxEntry entry : channel.pendingMessages) {
+      if (!entry.isPending(clock.getWallSeconds()) || entry.isWithheld()) {
+        continue;
+      }
+      Transmission transmission = entry.getTransmission();
+      boolean hasOtherKeys = !channel.session.sendsOn(transmission.sessionId);
+      boolean moved =
+          !hasOtherKeys
+              && zones.tracksContacts()
+              && !Zones.coversAll(transmission.zones, channel.zones.peer);
+      boolean overdue =
+          !hasOtherKeys && !moved && timeouts.getOverdueSeconds(entry, channel) <= nowSeconds;
+      if (hasOtherKeys || moved || overdue) {
+        boolean sealedBefore = !transmission.addresses.isEmpty();
+        transmission.addTimeouts(overdue ? 1 : 0);
+        if (!transmitter.sendMessage(
+            entry, entry.readText(store), moved ? transmission.zones : Zones.UNKNOWN)) {
+          transmission.addTimeouts(overdue ? -1 : 0);
+          nextDueSeconds = nowSeconds;
+          break;
+        }
+        counters.add(Counter.MESSAGES_RESENT, sealedBefore ? 1 : 0);
+        resent = true;
+      }
+      nextDueSeconds = Math.min(nextDueSeconds, timeouts.getOverdueSeconds(entry, channel));
+    }
+    channel.scheduleResendScan(
+        channel.pendingMessages.isEmpty()
+            ? Epochs.NEVER
+            : Math.max(nowSeconds + RETRY_SECONDS, nextDueSeconds));
+    return resent;
   }
 
   private boolean sendReceipts(Channel channel) {

@@ -134,16 +134,16 @@ public record Transmitter(
         channel, handshake.chain, zones.getDestinations(channel), handshake.message, handshake);
   }
 
-  /** Sends a list's signed packet to one zone, and returns its address. */
-  public long sendListPacket(
-      long messageId, Packet packet, KeyChain keys, int epoch, int zone, int index) {
+  /** Sends a list's signed packet to one zone. The caller saves the entry. */
+  public void sendListPacket(
+      OutboxEntry entry, Packet packet, KeyChain keys, int epoch, int zone, int index) {
     byte[] epochKey = keys.deriveEpochKey(epoch);
     int space = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
     long address = computeSecret(epochKey, space, index);
-    listener.onEnvelopeCreated(messageId, address, zone);
-    int sizeClass = selectSizeClass(packet.getEncodedBytes());
+    listener.onEnvelopeCreated(entry.messageId, address, zone);
+    int sizeClass = selectSizeClass(packet);
     carrier.addOwnEnvelope(encrypt(packet, sizeClass, epochKey, address, zone), Priority.ORDINARY);
-    return address;
+    outbox.addEnvelope(entry, new Transmission.Address(Transmission.LIST_SPACE, address));
   }
 
   /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
@@ -167,26 +167,25 @@ public record Transmitter(
     // A node can lose the counts of a recovery or a pair chain.
     boolean drawsIndex = isRecovery || (pending != null && !chain.keys.isRatcheted());
     for (int zone : destinations) {
+      Packet packet = packets.createHandshake(channel, body);
+      int space = getSpace(chain, zone);
       if (!drawsIndex) {
-        Sealed sealed = seal(channel, chain, packets.createHandshake(channel, body), zone, false);
-        carrier.removeOwnEnvelope(Envelope.getAddress(sealed.envelope(), 0));
-        carrier.addOwnEnvelope(sealed.envelope(), Priority.ORDINARY);
+        sendHandshakeAt(chain, packet, zone, space, chain.takeIndex(space, packet));
         continue;
       }
-      int space =
-          isAnswer ? getSpace(chain, zone) : chain.selectRecoverySpace(getSpace(chain, zone));
+      space = isAnswer ? space : chain.selectRecoverySpace(space);
       int index =
           isAnswer && chain.isExhausted(space)
               ? SendChain.drawAnswerIndex(random)
               : chain.drawRecoveryIndex(space, random);
-      long address = sendHandshakeAt(channel, chain, body, zone, space, index);
+      long address = sendHandshakeAt(chain, packet, zone, space, index);
       if (pending != null) {
         unsentResets.addEnvelope(address, channel.session, pending);
       }
       if (pending != null && isAnswer && pending.sendCount > 0) {
         // The envelopes of a lost disk may occupy all of today's addresses.
         int nextSpace = AddressSpace.addEpochs(space, 1);
-        sendHandshakeAt(channel, chain, body, zone, nextSpace, SendChain.drawAnswerIndex(random));
+        sendHandshakeAt(chain, packet, zone, nextSpace, SendChain.drawAnswerIndex(random));
       }
     }
     return true;
@@ -224,24 +223,18 @@ public record Transmitter(
   private Sealed seal(
       Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
     int space = getSpace(chain, zone);
-    int index = chain.getCount(space);
-    chain.setCount(space, index + 1);
-    int previousSpace = AddressSpace.addEpochs(space, -1);
-    packet.previousEpochCount = Math.min(chain.getCount(previousSpace), Packet.UNKNOWN_COUNT);
-    int sizeClass =
-        withOptions ? addOptions(channel, packet) : selectSizeClass(packet.getEncodedBytes());
+    int index = chain.takeIndex(space, packet);
+    int sizeClass = withOptions ? addOptions(channel, packet) : selectSizeClass(packet);
     return sealAt(chain, packet, zone, sizeClass, space, index);
   }
 
   /** Sends a handshake to one address, in place of an earlier reset there, and returns it. */
-  private long sendHandshakeAt(
-      Channel channel, SendChain chain, byte[] body, int zone, int space, int index) {
-    Packet packet = packets.createHandshake(channel, body);
-    int sizeClass = selectSizeClass(packet.getEncodedBytes());
-    byte[] envelope = sealAt(chain, packet, zone, sizeClass, space, index).envelope();
-    carrier.removeOwnEnvelope(Envelope.getAddress(envelope, 0));
-    carrier.addOwnEnvelope(envelope, Priority.ORDINARY);
-    return Envelope.getAddress(envelope, 0);
+  private long sendHandshakeAt(SendChain chain, Packet packet, int zone, int space, int index) {
+    Sealed sealed = sealAt(chain, packet, zone, selectSizeClass(packet), space, index);
+    long address = sealed.address().computeValue();
+    carrier.removeOwnEnvelope(address);
+    carrier.addOwnEnvelope(sealed.envelope(), Priority.ORDINARY);
+    return address;
   }
 
   private Sealed sealAt(
@@ -256,20 +249,21 @@ public record Transmitter(
   /** Fills {@code packet} with options up to the size class that it returns. */
   private int addOptions(Channel channel, Packet packet) {
     boolean withReceipts = policy.sendsReceipts();
-    int sizeClass = selectSizeClass(packets.getPreferredBytes(channel, packet, withReceipts));
+    int preferredBytes = packets.getPreferredBytes(channel, packet, withReceipts);
+    int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + preferredBytes);
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
         && packet.kind == Packet.Kind.MESSAGE
         && !packets.keyUpdater().isShareDue(channel.session)) {
       // The step to the largest class costs more than a receipt of its own.
-      sizeClass = Math.max(sizeClass - 1, selectSizeClass(packet.getEncodedBytes()));
+      sizeClass = Math.max(sizeClass - 1, selectSizeClass(packet));
     }
     int maxBytes = Envelope.getSizeClassBytes(sizeClass) - ENVELOPE_OVERHEAD_BYTES;
     packets.fillPacket(channel, packet, maxBytes, withReceipts);
     return sizeClass;
   }
 
-  private static int selectSizeClass(int packetBytes) {
-    return Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packetBytes);
+  private static int selectSizeClass(Packet packet) {
+    return Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes());
   }
 
   private static long computeSecret(byte[] epochKey, int space, int index) {
@@ -277,18 +271,15 @@ public record Transmitter(
   }
 
   private byte[] encrypt(Packet packet, int sizeClass, byte[] epochKey, long address, int zone) {
-    byte[] envelope = Envelope.create(sizeClass, address, drawHeaderExpiry(packet), zone);
+    // The slack hides the sealing time. The envelope rounds its expiry up to an hour.
+    int slackSeconds = random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
+    byte[] envelope =
+        Envelope.create(sizeClass, address, packet.getEndSeconds() + slackSeconds, zone);
     ByteBuffer plaintext = ByteBuffer.allocate(envelope.length - ENVELOPE_OVERHEAD_BYTES);
     packet.encode(plaintext, Envelope.getExpirySeconds(envelope, 0));
     byte[] header = Arrays.copyOf(envelope, Envelope.HEADER_BYTES);
     byte[] ciphertext = Siv.seal(KeyChain.deriveEnvelopeKey(epochKey), header, plaintext.array());
     System.arraycopy(ciphertext, 0, envelope, Envelope.HEADER_BYTES, ciphertext.length);
     return envelope;
-  }
-
-  /** Returns an expiry that hides the sealing time. The envelope rounds it up to an hour. */
-  private long drawHeaderExpiry(Packet packet) {
-    return packet.getEndSeconds()
-        + random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
   }
 }

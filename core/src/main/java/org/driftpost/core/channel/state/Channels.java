@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
@@ -46,7 +47,11 @@ public final class Channels {
 
   private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
   public int keyVersion;
-  public long nextDueSeconds;
+
+  /** When the scheduler next scans the channels, and this node's zones at its last scan. */
+  private long nextDueSeconds;
+
+  private int scannedZones = Zones.UNKNOWN;
 
   /** Starts at random, so that a revision from before a restart is recognized as unknown. */
   public long revision;
@@ -161,8 +166,8 @@ public final class Channels {
       return live::equals;
     }
     Set<Channel> matches = new HashSet<>(removed);
-    matches.removeIf(
-        channel -> !ContactNames.getKey(channel.name).equals(ContactNames.getKey(name)));
+    String key = ContactNames.getKey(name);
+    matches.removeIf(channel -> !ContactNames.getKey(channel.name).equals(key));
     return matches::contains;
   }
 
@@ -335,7 +340,12 @@ public final class Channels {
     nextDueSeconds = seconds;
   }
 
-  public void retainActive(Predicate<Channel> hasWork) {
+  public boolean isScanDue(long nowSeconds, int ownZones) {
+    return nextDueSeconds <= nowSeconds || ownZones != scannedZones;
+  }
+
+  public void startScan(int ownZones, Predicate<Channel> hasWork) {
+    scannedZones = ownZones;
     active.forEach(channel -> channel.active = hasWork.test(channel));
     active.removeIf(channel -> !channel.active);
   }

@@ -69,11 +69,6 @@ public final class HandshakeKeys {
         presharedKey);
   }
 
-  public static byte[] getPayload(PendingHandshake handshake) {
-    byte[] secrets = handshake.initiatorSecrets;
-    return Arrays.copyOfRange(secrets, 2 * Fields.KEY_BYTES, secrets.length);
-  }
-
   /** Returns a nonzero even number. */
   public static long getSessionId(byte[] message) {
     return (Fields.hash64(message) | 2) & ~1L;

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.state;
 
-import org.driftpost.core.store.RecordType;
-
 /** The in-memory part of an inbox or outbox record. Texts stay on disk. */
 public abstract class MessageEntry {
   /** Set unless release 0.1.0 stored the message, which numbered each list by itself. */
@@ -69,19 +67,5 @@ public abstract class MessageEntry {
   /** Call it before the entry has a record. */
   public final void addInitialFlags(int flags) {
     state |= flags;
-  }
-
-  public final void attachRecord(ChannelStore store, int id) {
-    recordId = id;
-    state = store.records.getState(id);
-  }
-
-  public final void saveRecord(ChannelStore store, RecordType type, byte[] body) {
-    recordId = store.put(recordId, type, body, state);
-  }
-
-  public final void removeRecord(ChannelStore store) {
-    store.records.remove(recordId);
-    recordId = -1;
   }
 }

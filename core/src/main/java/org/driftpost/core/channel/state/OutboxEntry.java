@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -226,8 +228,12 @@ public final class OutboxEntry extends MessageEntry {
     return Fields.getVariable(input);
   }
 
-  public void setIdempotencyHash(long idempotencyHash) {
-    this.idempotencyHash = idempotencyHash;
+  public void setIdempotencyKey(@Nullable String key) {
+    idempotencyHash = key == null ? 0 : hashKey(key);
+  }
+
+  public static long hashKey(String idempotencyKey) {
+    return Fields.hash64(idempotencyKey.getBytes(UTF_8)) | 1;
   }
 
   public void setTransmission(@Nullable Transmission transmission) {

@@ -7,6 +7,7 @@ import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.platform.RandomSource;
 
@@ -57,6 +58,17 @@ public final class SendChain {
     if (counts.size() > MAX_COUNTED_SPACES) {
       counts.remove(counts.keySet().iterator().next());
     }
+  }
+
+  /**
+   * Returns the next index of {@code space}, and states the previous epoch's count in the packet.
+   */
+  public int takeIndex(int space, Packet packet) {
+    int index = getCount(space);
+    setCount(space, index + 1);
+    int previousCount = getCount(AddressSpace.addEpochs(space, -1));
+    packet.previousEpochCount = Math.min(previousCount, Packet.UNKNOWN_COUNT);
+    return index;
   }
 
   /** Returns {@code space}, or the next epoch's if only that has an unused recovery index. */

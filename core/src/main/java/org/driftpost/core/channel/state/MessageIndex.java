@@ -1,4 +1,4 @@
-package org.driftpost.core.channel.mailbox;
+package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,9 +9,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.MessageQuery;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.state.MessageEntry;
 import org.driftpost.core.store.RecordType;
 
 /** The records of the inbox or the outbox: their size, and their entries by list number. */
@@ -24,22 +21,23 @@ public final class MessageIndex<E extends MessageEntry> {
   private final Identity identity;
   private final RecordType type;
   private int removedCount;
-  long usedBytes;
+  public long usedBytes;
 
-  MessageIndex(ChannelStore store, Identity identity, RecordType type) {
+  public MessageIndex(ChannelStore store, Identity identity, RecordType type) {
     this.store = store;
     this.identity = identity;
     this.type = type;
   }
 
   /** Returns the stored entries by list number, for the caller to add. */
-  List<E> loadEntries(Function<ByteBuffer, E> decoder) {
+  public List<E> loadEntries(Function<ByteBuffer, E> decoder) {
     List<E> loaded = new ArrayList<>();
     store.forEach(
         type,
         (input, recordId) -> {
           E entry = decoder.apply(input);
-          entry.attachRecord(store, recordId);
+          entry.recordId = recordId;
+          entry.state = store.records.getState(recordId);
           identity.raiseListNumber(entry.getListNumber());
           usedBytes += store.getRecordBytes(recordId);
           loaded.add(entry);
@@ -49,27 +47,28 @@ public final class MessageIndex<E extends MessageEntry> {
   }
 
   /** Stages the entry's record. A new one gets a list number. */
-  void saveRecord(E entry, byte[] body) {
+  public void saveRecord(E entry, byte[] body) {
     if (entry.recordId < 0) {
       entry.setListNumber(identity.takeListNumber());
     } else {
       usedBytes -= store.getRecordBytes(entry.recordId);
     }
-    entry.saveRecord(store, type, body);
+    entry.recordId = store.put(entry.recordId, type, body, entry.state);
     usedBytes += store.getRecordBytes(entry.recordId);
   }
 
   /** Adds {@code entry}, which has the highest list number so far. */
-  void addEntry(E entry) {
+  public void addEntry(E entry) {
     assert entries.isEmpty()
             || entries.get(entries.size() - 1).getListNumber() <= entry.getListNumber()
         : "list numbers must ascend";
     entries.add(entry);
   }
 
-  void removeRecord(E entry) {
+  public void removeRecord(E entry) {
     usedBytes -= store.getRecordBytes(entry.recordId);
-    entry.removeRecord(store);
+    store.records.remove(entry.recordId);
+    entry.recordId = -1;
     identity.handleEntryRemoval(entry.getListNumber());
     if (++removedCount > entries.size() / ENTRIES_PER_REMOVED_ENTRY) {
       entries.removeIf(other -> other.recordId < 0);
