@@ -29,6 +29,7 @@ import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.mailbox.Timeouts;
+import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.KeyUpdater;
@@ -66,8 +67,7 @@ public final class Endpoint {
 
   final Channels channels;
   final PacketBuilder packets;
-  private final RandomSource random;
-  private final AddressingPolicy policy;
+  private final ChannelContext context;
   private final Outbox outbox;
   final AddressTable addresses;
   final Receiver receiver;
@@ -76,7 +76,7 @@ public final class Endpoint {
   private final Scheduler scheduler;
   private final Maintenance maintenance;
   private final MessageComposer composer;
-  private final Groups groupChannels;
+
   private final GroupManager groups;
   private final Messenger messenger;
 
@@ -90,26 +90,21 @@ public final class Endpoint {
       NodeListener listener,
       Counters counters,
       Carrier carrier) {
-    this.random = random;
+
     ChannelStore store = new ChannelStore(records, carrier);
-    policy = AddressingPolicy.create(network);
+    AddressingPolicy policy = AddressingPolicy.create(network);
     ZoneResolver zones = new ZoneResolver(policy, network.getZoneMap(), carrier);
     Timeouts timeouts = new Timeouts(policy, clock, random, zones);
 
     channels = new Channels(store, random, listener);
     Identity identity = new Identity(store, random, create, channels);
-    groupChannels = new Groups(store, channels);
+    Groups groupChannels = new Groups(store, channels);
     Inbox inbox = new Inbox(store, clock, identity, channels);
     outbox = new Outbox(store, clock, carrier, identity, channels, groupChannels);
     Drafts drafts = new Drafts(store, identity, channels);
-
-    Handshaker handshaker = new Handshaker(clock, random, identity, channels);
-    KeyUpdater keyUpdater = new KeyUpdater(clock, random, identity, channels, handshaker);
     Receipts receipts = new Receipts(store, channels, timeouts);
-    packets = new PacketBuilder(clock, zones, receipts, keyUpdater);
-    unsentResets = new UnsentResets(clock, carrier, channels);
-    Transmitter transmitter =
-        new Transmitter(
+    context =
+        new ChannelContext(
             store,
             clock,
             random,
@@ -118,134 +113,55 @@ public final class Endpoint {
             carrier,
             policy,
             zones,
-            channels,
-            outbox,
-            packets,
-            unsentResets);
-    ZoneUpdater zoneUpdater =
-        new ZoneUpdater(clock, zones, timeouts, channels, transmitter, receipts);
-
-    addresses = new AddressTable(clock, random, policy, zones, channels);
-
-    MessageHandler messages =
-        new MessageHandler(
-            store, clock, listener, identity, channels, inbox, receipts, transmitter);
-
-    ResetHandler resets =
-        new ResetHandler(clock, channels, outbox, handshaker, transmitter, receipts);
-    HandshakeHandler handshakes =
-        new HandshakeHandler(
-            clock, random, identity, channels, outbox, handshaker, transmitter, receipts, resets);
-
-    scheduler =
-        new Scheduler(
-            store,
-            clock,
-            counters,
-            policy,
-            zones,
             timeouts,
-            channels,
-            transmitter,
-            handshaker,
-            zoneUpdater);
-    maintenance =
-        new Maintenance(store, clock, identity, channels, inbox, outbox, handshaker, scheduler);
-    composer = new MessageComposer(store, clock, identity, outbox, transmitter);
-    ContactDevices devices = new ContactDevices(receipts, channels, groupChannels, outbox);
-    PairHandshakes pairs =
-        new PairHandshakes(
-            store, clock, identity, zones, channels, handshaker, handshakes, devices);
-    ContactManager contacts =
-        new ContactManager(
-            store,
-            clock,
-            random,
-            zones,
             identity,
             channels,
+            groupChannels,
+            inbox,
             outbox,
             drafts,
-            handshaker,
-            resets,
-            scheduler,
-            composer,
-            network,
-            devices,
-            pairs);
-    Referrals referrals = new Referrals(identity, channels, groupChannels, outbox, devices, pairs);
-    GroupNotices notices = new GroupNotices(store, clock, channels, outbox, transmitter);
-    TeamRosters rosters = new TeamRosters(clock, random, identity, zones, channels);
-    TeamSync teams = new TeamSync(clock, random, identity, channels, referrals, rosters, notices);
-    ListOwner listOwner = new ListOwner(clock, random, channels, outbox, notices);
-    ListSubscriber subscriber =
-        new ListSubscriber(clock, identity, channels, referrals, notices, messages);
-    ListSender lists =
-        new ListSender(store, clock, zones, channels, outbox, transmitter, listOwner);
-    HeldPackets held = new HeldPackets(store, clock, identity, channels);
+            receipts);
+
+    Handshaker handshaker = new Handshaker(context);
+    KeyUpdater keyUpdater = new KeyUpdater(context, handshaker);
+    packets = new PacketBuilder(context, keyUpdater);
+    unsentResets = new UnsentResets(context);
+    Transmitter transmitter = new Transmitter(context, packets, unsentResets);
+    ZoneUpdater zoneUpdater = new ZoneUpdater(context, transmitter);
+
+    addresses = new AddressTable(clock, random, policy, zones, channels);
+    MessageHandler messages = new MessageHandler(context, transmitter);
+    ResetHandler resets = new ResetHandler(context, handshaker, transmitter);
+    HandshakeHandler handshakes = new HandshakeHandler(context, handshaker, transmitter, resets);
+
+    scheduler = new Scheduler(context, transmitter, handshaker, zoneUpdater);
+    maintenance = new Maintenance(context, handshaker, scheduler);
+    composer = new MessageComposer(context, transmitter);
+
+    ContactDevices devices = new ContactDevices(context);
+    PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
+    ContactManager contacts =
+        new ContactManager(
+            context, handshaker, resets, scheduler, composer, network, devices, pairs);
+    Referrals referrals = new Referrals(context, devices, pairs);
+    GroupNotices notices = new GroupNotices(context, transmitter);
+    TeamRosters rosters = new TeamRosters(context);
+    TeamSync teams = new TeamSync(context, referrals, rosters, notices);
+    ListOwner listOwner = new ListOwner(context, notices);
+    ListSubscriber subscriber = new ListSubscriber(context, referrals, notices, messages);
+    ListSender lists = new ListSender(context, transmitter, listOwner);
+    HeldPackets held = new HeldPackets(context);
     MessageRouter router =
         new MessageRouter(
-            store,
-            counters,
-            channels,
-            groupChannels,
-            inbox,
-            messages,
-            held,
-            referrals,
-            teams,
-            listOwner,
-            subscriber,
-            notices);
-    Receiver.Handlers handlers =
-        new Receiver.Handlers(router, handshakes, new ListHandler(channels, messages), pairs);
-    receiver =
-        new Receiver(
-            store,
-            clock,
-            carrier,
-            channels,
-            addresses,
-            outbox,
-            receipts,
-            zoneUpdater,
-            keyUpdater,
-            handlers);
-    direct =
-        new DirectDelivery(
-            store,
-            clock,
-            carrier,
-            zones,
-            channels,
-            outbox,
-            addresses,
-            receiver,
-            handshakes,
-            packets);
-    GroupSender sender =
-        new GroupSender(
-            store,
-            clock,
-            random,
-            identity,
-            channels,
-            inbox,
-            outbox,
-            transmitter,
-            timeouts,
-            lists,
-            notices);
-    TeamContacts teamContacts =
-        new TeamContacts(store, channels, referrals, devices, pairs, contacts);
+            context, messages, held, referrals, teams, listOwner, subscriber, notices);
+    Receiver.Handlers handlers = new Receiver.Handlers(router, handshakes, subscriber, pairs);
+    receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
+    direct = new DirectDelivery(context, addresses, receiver, handshakes, packets);
+    GroupSender sender = new GroupSender(context, transmitter, lists, notices);
+    TeamContacts teamContacts = new TeamContacts(context, referrals, devices, pairs, contacts);
     groups =
         new GroupManager(
-            store,
-            clock,
-            random,
-            channels,
-            groupChannels,
-            outbox,
+            context,
             composer,
             contacts,
             pairs,
@@ -257,22 +173,16 @@ public final class Endpoint {
             notices,
             sender,
             router);
-    ContactViews views = new ContactViews(clock, identity, channels);
+    ContactViews views = new ContactViews(context);
     messenger =
         new StoredMessenger(
-            store,
-            clock,
-            identity,
-            channels,
-            inbox,
-            outbox,
-            drafts,
+            context,
             maintenance,
             contacts,
             composer,
             groups,
             views,
-            new Conversations(store, clock, channels, inbox, outbox, drafts, views));
+            new Conversations(context, views));
   }
 
   public Messenger getMessenger() {
@@ -326,7 +236,7 @@ public final class Endpoint {
       channel.session.scheduleHandshakes(0);
     }
     channels.setNextDueSeconds(0);
-    groupChannels.requestScan();
+    context.groups().requestScan();
     runDueTasks();
   }
 
@@ -337,10 +247,10 @@ public final class Endpoint {
   public DirectExchange startDirectExchange(byte[] ownSalt, byte[] peerSalt, long bytesPerSecond) {
     unsentResets.handleEncounter();
     DirectSlots slots =
-        policy.padsDirectDelivery()
+        context.policy().padsDirectDelivery()
             ? DirectSlots.createPadded(bytesPerSecond)
             : DirectSlots.UNPADDED;
-    return new DirectExchange(direct, maintenance, random, slots, ownSalt, peerSalt);
+    return new DirectExchange(direct, maintenance, slots, ownSalt, peerSalt);
   }
 
   /**
@@ -353,7 +263,7 @@ public final class Endpoint {
       maintenance.runDailyTasks();
       groups.runDueTasks();
       for (OutboxEntry entry : outbox.takeDueCancellations()) {
-        composer.store().commitIfStagingIsFull();
+        context.store().commitIfStagingIsFull();
         composer.sendCancellation(entry);
         groups.handleWithdrawal(entry);
       }

@@ -3,12 +3,10 @@ package org.driftpost.core.channel.contact;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
-import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
@@ -16,7 +14,7 @@ import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
 
 /** Ends a contact's session, and blocks devices. Every method only stages. */
-public record ContactDevices(Receipts receipts, Channels channels, Groups groups, Outbox outbox) {
+public record ContactDevices(ChannelContext context) implements ChannelService {
 
   /** Cuts the contact's device off, and keeps the pending messages for the next one. */
   void forgetDevice(Channel channel) {
@@ -63,7 +61,7 @@ public record ContactDevices(Receipts receipts, Channels channels, Groups groups
           new DeviceRestriction(DeviceRestriction.Kind.BLOCKED, 0, staticKey, zone));
     }
     blocked.setLabel(blocked.name.isEmpty() ? name : blocked.name);
-    channels.save(blocked);
+    channels().save(blocked);
   }
 
   static boolean wasReplaced(Channel channel, byte[] staticKey) {
@@ -73,25 +71,25 @@ public record ContactDevices(Receipts receipts, Channels channels, Groups groups
 
   /** A device that is cut off must not go on writing to its lists. */
   void stopLists(Channel owner) {
-    for (Channel list : groups.getAll()) {
+    for (Channel list : groups().getAll()) {
       if (list.getGroup().ownerId == owner.id && !list.session.receiveChains.isEmpty()) {
         list.session.receiveChains.clear();
-        channels.save(list);
-        channels.markRekeyed(list);
+        channels().save(list);
+        channels().markRekeyed(list);
       }
     }
   }
 
   private void endSession(Channel channel) {
-    outbox.withdrawEnvelopes(channel);
-    receipts.dropPending(channel);
+    outbox().withdrawEnvelopes(channel);
+    receipts().dropPending(channel);
     for (OutboxEntry entry : channel.pendingMessages) {
       // An introduction is for one device, and a group sends again what the next one may have.
       if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0) {
-        outbox.finish(entry, OutboxEntry.CANCELLED);
+        outbox().finish(entry, OutboxEntry.CANCELLED);
       }
     }
-    channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
+    channel.pendingMessages.removeIf(entry -> !outbox().isPending(entry));
     channel.sendOrder.startDevice(channel.pendingMessages);
   }
 

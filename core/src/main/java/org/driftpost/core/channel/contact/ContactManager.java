@@ -3,21 +3,17 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
-import org.driftpost.core.channel.mailbox.Drafts;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.MessageComposer;
 import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
@@ -25,34 +21,26 @@ import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's changes to contacts. Every method only stages, and a refusal precedes every change.
  */
 public record ContactManager(
-    ChannelStore store,
-    NodeClock clock,
-    RandomSource random,
-    ZoneResolver zones,
-    Identity identity,
-    Channels channels,
-    Outbox outbox,
-    Drafts drafts,
+    ChannelContext context,
     Handshaker handshaker,
     ResetHandler resets,
     Scheduler scheduler,
     MessageComposer composer,
     NetworkFile network,
     ContactDevices devices,
-    PairHandshakes pairs) {
+    PairHandshakes pairs)
+    implements ChannelService {
   private static final int MIN_SECRET_BYTES = 16;
 
   String createInvitation(String name) {
     prepareHandshake();
-    return inviteDevice(channels.create(name));
+    return inviteDevice(channels().create(name));
   }
 
   /** An introduced contact's secret came from the introducer, and works only for that contact. */
@@ -73,8 +61,8 @@ public record ContactManager(
   void acceptInvitation(String name, Invitation invitation) {
     prepareHandshake();
     checkInvitation(invitation);
-    Channel channel = channels.create(name);
-    channel.zones.startWithZones(zones.getOwnZones());
+    Channel channel = channels().create(name);
+    channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, invitation);
     saveAndSend(channel);
   }
@@ -88,37 +76,37 @@ public record ContactManager(
     if (peerZone < 0 || peerZone >= Zones.NONE) {
       throw new RefusedException("peerZone " + peerZone + " is not a zone");
     }
-    store.requireSpace(0);
-    Channel channel = channels.create(name);
-    channel.zones.startWithZones(zones.getOwnZones());
+    store().requireSpace(0);
+    Channel channel = channels().create(name);
+    channel.zones.startWithZones(zones().getOwnZones());
     channel.zones.setPeerZones(Zones.pack(peerZone, -1));
     handshaker.importSecret(channel.session, secret, initiator, Epochs.getEpoch(agreedSeconds) - 1);
-    channels.save(channel);
+    channels().save(channel);
   }
 
   void rename(Channel channel, String newName) {
-    store.requireSpace(0);
-    channels.rename(channel, newName);
-    channels.save(channel);
-    channels.markChanged(channel);
+    store().requireSpace(0);
+    channels().rename(channel, newName);
+    channels().save(channel);
+    channels().markChanged(channel);
   }
 
   void remove(Channel channel, boolean blocks) {
     for (OutboxEntry entry : channel.pendingMessages) {
       if (entry.transmission != null) {
-        outbox.finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
+        outbox().finish(entry, entry.hasAnyFlag(OutboxEntry.LEFT) ? 0 : OutboxEntry.CANCELLED);
       }
     }
     channel.pendingMessages.clear();
-    drafts.saveDraft(channel, new byte[0]);
+    context.drafts().saveDraft(channel, new byte[0]);
     DeviceRestriction block =
         ContactDevices.createRestriction(channel, DeviceRestriction.Kind.BLOCKED, 0);
     boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
-    channels.remove(channel, blocks && hasDevice ? block : null);
+    channels().remove(channel, blocks && hasDevice ? block : null);
     devices.stopLists(channel);
-    for (Channel other : new ArrayList<>(channels.getAll())) {
+    for (Channel other : new ArrayList<>(channels().getAll())) {
       if (isIntroduced(other) && other.introducerId == channel.id && other.group == null) {
-        store.commitIfStagingIsFull();
+        store().commitIfStagingIsFull();
         remove(other, false);
       }
     }
@@ -132,16 +120,16 @@ public record ContactManager(
 
   void unblock(Channel channel) {
     DeviceRestriction block = channel.restriction;
-    if (block == null || !canUnblock(channel, new DeviceIndex(channels))) {
+    if (block == null || !canUnblock(channel, new DeviceIndex(channels()))) {
       throw createRefusal("nothing_pending", channel, "is not blocked");
     }
     prepareHandshake();
     channel.setRestriction(null);
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
-      channels.reinstate(channel, "contact");
+      channels().reinstate(channel, "contact");
       reconnect(channel, block);
     }
-    channels.markRekeyed(channel);
+    channels().markRekeyed(channel);
     saveAndSend(channel);
   }
 
@@ -164,8 +152,8 @@ public record ContactManager(
   }
 
   void reportReplacement(long replacedId, long recipientId) {
-    Channel replaced = channels.get(replacedId);
-    Channel recipient = channels.get(recipientId);
+    Channel replaced = channels().get(replacedId);
+    Channel recipient = channels().get(recipientId);
     if (replaced.replacedKeyHashes.length == 0 || replaced.equals(recipient)) {
       throw createRefusal(
           "nothing_pending",
@@ -184,7 +172,7 @@ public record ContactManager(
     if (first.equals(second)) {
       throw new RefusedException("contact '" + first.name + "' cannot be introduced to itself");
     }
-    byte[] secret = random.nextBytes(Fields.KEY_BYTES);
+    byte[] secret = random().nextBytes(Fields.KEY_BYTES);
     composer.sendNotices(
         new Channel[] {first, second},
         createIntroduction(Notice.Type.INTRODUCTION_TO_INITIATOR, second, secret),
@@ -199,8 +187,8 @@ public record ContactManager(
       acceptReferral(channel, channel.referral);
     } else if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
       channel.setRestriction(null);
-      channels.markRekeyed(channel);
-      channels.requestResendScan(channel);
+      channels().markRekeyed(channel);
+      channels().requestResendScan(channel);
     } else if (channel.restriction != null
         && channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
       pairs.connect(channel, channel.restriction.staticKey(), channel.restriction.zone());
@@ -229,15 +217,15 @@ public record ContactManager(
     if (channel.referral == null && !channel.session.recovery.awaitsDecision) {
       throw createNothingPending(channel);
     }
-    store.requireSpace(0);
+    store().requireSpace(0);
     if (channel.referral != null) {
       channel.setReferral(null);
     } else {
       channel.session.recovery.endDecision();
     }
-    channels.markRekeyed(channel);
-    channels.requestResendScan(channel);
-    channels.save(channel);
+    channels().markRekeyed(channel);
+    channels().requestResendScan(channel);
+    channels().save(channel);
   }
 
   /** Returns whether the contact exists only as a pending introduction. */
@@ -259,14 +247,14 @@ public record ContactManager(
       // A repeated introduction of one device does not replace that device.
       channel.session.setPeerStaticKey(null);
     }
-    Channel introducer = channels.find(Referrals.getIntroducerId(channel));
+    Channel introducer = channels().find(Referrals.getIntroducerId(channel));
     devices.forgetDevice(channel);
     if (introducer != null) {
       channel.setIntroducer(introducer.id, introducer.name);
     }
-    channel.zones.startWithZones(zones.getOwnZones());
+    channel.zones.startWithZones(zones().getOwnZones());
     // After a restore, the other side may still have a channel, and so ignore the introduction.
-    if (invitation.firstEpoch() == Invitation.PERMANENT || identity.restoreSeconds != 0) {
+    if (invitation.firstEpoch() == Invitation.PERMANENT || identity().restoreSeconds != 0) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);
@@ -290,23 +278,23 @@ public record ContactManager(
           new DeviceRestriction(
               DeviceRestriction.Kind.RECONNECT_DECLINED, restriction.sourceId(), new byte[0], 0));
     }
-    channels.markChanged(channel);
+    channels().markChanged(channel);
     saveAndSend(channel);
   }
 
   /** The device's earlier handshakes belong to the channel that this node has erased. */
   private void reconnect(Channel channel, DeviceRestriction device) {
-    channel.zones.ignorePacketsBefore(clock.getNowSeconds());
+    channel.zones.ignorePacketsBefore(clock().getNowSeconds());
     pairs.connect(channel, device.staticKey(), device.zone());
   }
 
   private String inviteDevice(Channel channel) {
-    channel.zones.startWithZones(zones.getOwnZones());
-    byte[] secret = random.nextBytes(Fields.KEY_BYTES);
+    channel.zones.startWithZones(zones().getOwnZones());
+    byte[] secret = random().nextBytes(Fields.KEY_BYTES);
     Invitation invitation = createOwnInvitation(channel, secret, handshaker.getFirstEpoch());
     handshaker.awaitInitiation(channel.session, invitation);
     channel.session.recovery.markOriginal();
-    channels.save(channel);
+    channels().save(channel);
     return invitation.toUri();
   }
 
@@ -323,7 +311,7 @@ public record ContactManager(
 
   private Invitation createOwnInvitation(Channel channel, byte[] secret, int firstEpoch) {
     int zone = Zones.getHome(channel.zones.announced);
-    return createInvitation(identity.getPublicKey(), secret, zone, firstEpoch);
+    return createInvitation(identity().getPublicKey(), secret, zone, firstEpoch);
   }
 
   private Invitation createInvitation(byte[] staticKey, byte[] secret, int zone, int firstEpoch) {
@@ -332,7 +320,7 @@ public record ContactManager(
   }
 
   private void checkInvitation(Invitation invitation) {
-    if (Arrays.equals(invitation.staticKey(), identity.getPublicKey())) {
+    if (Arrays.equals(invitation.staticKey(), identity().getPublicKey())) {
       throw new RefusedException(
           "invitation_own", "this node created the invitation; the contact must accept it");
     }
@@ -342,7 +330,7 @@ public record ContactManager(
           "invitation_other_network",
           "the invitation is for another network; both devices must join the same one");
     }
-    if (!zones.isInNetwork(invitation.zone())) {
+    if (!zones().isInNetwork(invitation.zone())) {
       throw new RefusedException(
           "invitation_other_network",
           "the invitation names zone "
@@ -353,7 +341,7 @@ public record ContactManager(
       throw Invitation.createRefusal("the invitation's key is invalid: it is a low-order point");
     }
     long hash = Fields.hash64(invitation.secret());
-    for (Channel channel : channels.getAll()) {
+    for (Channel channel : channels().getAll()) {
       if (channel.session.acceptedInvitationHash == hash) {
         throw new RefusedException(
             "invitation_used", "the invitation was already accepted as '" + channel.name + "'");
@@ -362,16 +350,16 @@ public record ContactManager(
   }
 
   void prepareHandshake() {
-    if (Zones.getHome(zones.getOwnZones()) == Zones.NONE) {
+    if (Zones.getHome(zones().getOwnZones()) == Zones.NONE) {
       throw new RefusedException(
           "zone_unknown",
           "the home zone is unknown, so a contact could not reply; set a position first");
     }
-    store.requireSpace(0);
+    store().requireSpace(0);
   }
 
   private void saveAndSend(Channel channel) {
-    channels.save(channel);
+    channels().save(channel);
     scheduler.runChannelNow(channel);
   }
 

@@ -8,21 +8,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
 import org.driftpost.core.channel.wire.Epochs;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Describes channels as the owner sees them. */
-public record ContactViews(NodeClock clock, Identity identity, Channels channels) {
+public record ContactViews(ChannelContext context) implements ChannelService {
   static final int UNANSWERED_SECONDS = 7 * Epochs.EPOCH_SECONDS;
 
   List<Contact> describeAll(Collection<Channel> selected) {
@@ -44,7 +43,7 @@ public record ContactViews(NodeClock clock, Identity identity, Channels channels
         channel.id,
         channel.name,
         getState(channel),
-        StaticKeys.formatSafetyNumber(channel.session, identity),
+        StaticKeys.formatSafetyNumber(channel.session, identity()),
         channel.introducerName.isEmpty()
             ? null
             : findName(channel.introducerId, channel.introducerName),
@@ -61,7 +60,7 @@ public record ContactViews(NodeClock clock, Identity identity, Channels channels
   private Contact.Group describeGroup(Group group) {
     List<Long> memberIds = new ArrayList<>();
     for (GroupMember member : group.members) {
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (group.isActive() && member.isCurrent() && contact != null && !contact.removed) {
         memberIds.add(contact.id);
       }
@@ -71,8 +70,8 @@ public record ContactViews(NodeClock clock, Identity identity, Channels channels
 
   /** Leaves out a block that the owner has overridden by inviting the device again. */
   List<Contact> listBlocked() {
-    DeviceIndex devices = new DeviceIndex(channels);
-    List<Channel> blocked = new ArrayList<>(channels.getRemoved());
+    DeviceIndex devices = new DeviceIndex(channels());
+    List<Channel> blocked = new ArrayList<>(channels().getRemoved());
     blocked.removeIf(channel -> !ContactManager.canUnblock(channel, devices));
     return describeAll(blocked);
   }
@@ -83,7 +82,7 @@ public record ContactViews(NodeClock clock, Identity identity, Channels channels
     LongHashSet introducerIds = LongHashSet.from(introducerId);
     for (int previousCount = -1; previousCount < introduced.size(); ) {
       previousCount = introduced.size();
-      for (Channel channel : channels.getAll()) {
+      for (Channel channel : channels().getAll()) {
         if (introducerIds.contains(channel.introducerId) && introducerIds.add(channel.id)) {
           introduced.add(channel);
         }
@@ -93,7 +92,7 @@ public record ContactViews(NodeClock clock, Identity identity, Channels channels
   }
 
   private String findName(long contactId, String fallbackName) {
-    Channel channel = channels.find(contactId);
+    Channel channel = channels().find(contactId);
     return channel == null || channel.name.isEmpty() ? fallbackName : channel.name;
   }
 
@@ -130,7 +129,7 @@ public record ContactViews(NodeClock clock, Identity identity, Channels channels
     if (session.recovery.awaitsDecision) {
       return Contact.Problem.RESTORE_UNCONFIRMED;
     }
-    return channel.isUnansweredSince(clock.getConfirmedSeconds() - UNANSWERED_SECONDS)
+    return channel.isUnansweredSince(clock().getConfirmedSeconds() - UNANSWERED_SECONDS)
         ? Contact.Problem.UNANSWERED
         : null;
   }

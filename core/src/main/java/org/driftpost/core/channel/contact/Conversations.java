@@ -8,24 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Conversation;
-import org.driftpost.core.channel.mailbox.Drafts;
-import org.driftpost.core.channel.mailbox.Inbox;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.MessageEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the inbox and the outbox by contact. Each call scans the in-memory entries, about a
  * millisecond for 100,000, which saves every node the memory of an index.
  */
-public final class Conversations {
+public final class Conversations implements ChannelService {
   /** Puts the messages of release 0.1.0, which only their times order, before all others. */
   private static final long UNNUMBERED_POSITION = -(1L << 40);
 
@@ -88,37 +84,25 @@ public final class Conversations {
     }
   }
 
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Channels channels;
-  private final Inbox inbox;
-  private final Outbox outbox;
-  private final Drafts drafts;
+  private final ChannelContext context;
   private final ContactViews contacts;
   private long listedWallSeconds;
 
-  public Conversations(
-      ChannelStore store,
-      NodeClock clock,
-      Channels channels,
-      Inbox inbox,
-      Outbox outbox,
-      Drafts drafts,
-      ContactViews contacts) {
-    this.store = store;
-    this.clock = clock;
-    this.channels = channels;
-    this.inbox = inbox;
-    this.outbox = outbox;
-    this.drafts = drafts;
+  public Conversations(ChannelContext context, ContactViews contacts) {
+    this.context = context;
     this.contacts = contacts;
+  }
+
+  @Override
+  public ChannelContext context() {
+    return context;
   }
 
   Conversation.Listing listConversations(long sinceRevision) {
     markExpiries();
-    boolean complete = !channels.canListChangesSince(sinceRevision);
-    List<Channel> selected = new ArrayList<>(channels.getAll());
-    selected.addAll(channels.getRemoved());
+    boolean complete = !channels().canListChangesSince(sinceRevision);
+    List<Channel> selected = new ArrayList<>(channels().getAll());
+    selected.addAll(channels().getRemoved());
     selected.removeIf(channel -> !complete && channel.revision <= sinceRevision);
     Map<Channel, Summary> summaries = summarize(selected);
     selected.sort(
@@ -137,10 +121,10 @@ public final class Conversations {
                 summary.unreadCount,
                 summary.refusedCount,
                 last == null ? null : readItem(Row.create(last)),
-                drafts.readDraft(channel)));
+                context.drafts().readDraft(channel)));
       }
     }
-    return new Conversation.Listing(channels.revision, complete, conversations);
+    return new Conversation.Listing(channels().revision, complete, conversations);
   }
 
   Conversation.Page listItems(
@@ -162,7 +146,9 @@ public final class Conversations {
 
   private List<Row> listRows(Channel channel) {
     List<InboxEntry> received =
-        inbox.entries.select(entry -> entry.getConversation().equals(channel) && entry.isListed());
+        inbox()
+            .entries
+            .select(entry -> entry.getConversation().equals(channel) && entry.isListed());
     received.sort(Comparator.comparingLong(entry -> entry.orderKey));
     List<Row> rows = new ArrayList<>();
     long position = Long.MAX_VALUE;
@@ -181,7 +167,7 @@ public final class Conversations {
       }
     }
     Collections.reverse(rows);
-    outbox
+    outbox()
         .entries
         .select(entry -> entry.getConversation().equals(channel) && isShown(entry))
         .forEach(entry -> rows.add(Row.create(entry)));
@@ -195,7 +181,7 @@ public final class Conversations {
     if (selected.isEmpty()) {
       return summaries;
     }
-    for (InboxEntry entry : inbox.entries.select(InboxEntry::isListed)) {
+    for (InboxEntry entry : inbox().entries.select(InboxEntry::isListed)) {
       Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
         summary.unreadCount += entry.hasAnyFlag(InboxEntry.UNREAD) ? 1 : 0;
@@ -205,7 +191,7 @@ public final class Conversations {
         }
       }
     }
-    for (OutboxEntry entry : outbox.entries.select(Conversations::isShown)) {
+    for (OutboxEntry entry : outbox().entries.select(Conversations::isShown)) {
       Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
         summary.refusedCount += entry.isRefused() ? 1 : 0;
@@ -222,24 +208,24 @@ public final class Conversations {
   /** An expiry changes a message's state without any event. */
   private void markExpiries() {
     long previousSeconds = listedWallSeconds;
-    listedWallSeconds = clock.getWallSeconds();
+    listedWallSeconds = clock().getWallSeconds();
     if (previousSeconds != 0 && previousSeconds != listedWallSeconds) {
-      outbox
+      outbox()
           .entries
           .select(
               entry ->
                   entry.expirySeconds > previousSeconds
                       && entry.expirySeconds <= listedWallSeconds
                       && !entry.hasAnyFlag(OutboxEntry.FINISHED))
-          .forEach(entry -> channels.markChanged(entry.getConversation()));
+          .forEach(entry -> channels().markChanged(entry.getConversation()));
     }
   }
 
   private Conversation.Item readItem(Row row) {
     return new Conversation.Item(
         row.formatCursor(),
-        row.entry() instanceof InboxEntry received ? received.readMessage(store) : null,
-        row.entry() instanceof OutboxEntry sent ? outbox.readMessage(sent) : null,
+        row.entry() instanceof InboxEntry received ? received.readMessage(store()) : null,
+        row.entry() instanceof OutboxEntry sent ? outbox().readMessage(sent) : null,
         row.missingCount());
   }
 

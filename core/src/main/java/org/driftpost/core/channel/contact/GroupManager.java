@@ -8,15 +8,13 @@ import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageComposer;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
@@ -28,20 +26,13 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The owner's commands on groups, and the scan that sends what is due. Every method only stages.
  */
 public record GroupManager(
-    ChannelStore store,
-    NodeClock clock,
-    RandomSource random,
-    Channels channels,
-    Groups groups,
-    Outbox outbox,
+    ChannelContext context,
     MessageComposer composer,
     ContactManager contacts,
     PairHandshakes pairs,
@@ -52,27 +43,28 @@ public record GroupManager(
     ListSubscriber subscriber,
     GroupNotices notices,
     GroupSender sender,
-    MessageRouter router) {
+    MessageRouter router)
+    implements ChannelService {
   /** Each pair of a team has a channel, and each message goes to every member by itself. */
   private static final int MAX_TEAM_MEMBERS = 64;
 
   private static final int MAX_LIST_MEMBERS = 4000;
 
   long create(String name, List<String> memberNames, boolean announceOnly) {
-    Channel channel = channels.create(name);
+    Channel channel = channels().create(name);
     Group group =
-        announceOnly ? new Group(true, 0, random.nextLong() | 1, 0) : rosters.createTeam();
+        announceOnly ? new Group(true, 0, random().nextLong() | 1, 0) : rosters.createTeam();
     Set<Channel> members = resolveMembers(group, memberNames);
     channel.setGroup(group);
     if (announceOnly) {
-      group.signatureKey = random.nextBytes(Ed25519.KEY_BYTES);
+      group.signatureKey = random().nextBytes(Ed25519.KEY_BYTES);
       listOwner.requireKey(channel);
     } else {
       contacts.prepareHandshake();
       rosters.startRoster(channel);
     }
-    channels.save(channel);
-    groups.add(channel);
+    channels().save(channel);
+    groups().add(channel);
     applyMembers(channel, members);
     return channel.id;
   }
@@ -102,7 +94,7 @@ public record GroupManager(
     KeyChain keys =
         KeyChain.createRatcheted(secret, "driftpost list", Epochs.getEpoch(agreedSeconds) - 1);
     byte[] privateKey = Kdf.derive(secret, "driftpost import list signature");
-    Channel channel = channels.create(name);
+    Channel channel = channels().create(name);
     channel.setGroup(list);
     if (owner == null) {
       list.signatureKey = privateKey;
@@ -115,21 +107,21 @@ public record GroupManager(
       list.addMember(owner.id);
       channel.session.addReceiveChain(ReceiveChain.Kind.LIST, 0, keys);
     }
-    store.requireSpace(list.getMaxEncodedBytes(0));
-    channels.save(channel);
-    groups.add(channel);
-    list.save(store, channel);
-    channels.markRekeyed(channel);
+    store().requireSpace(list.getMaxEncodedBytes(0));
+    channels().save(channel);
+    groups().add(channel);
+    list.save(store(), channel);
+    channels().markRekeyed(channel);
   }
 
   void accept(Channel channel) {
     if (channel.referral == null) {
       throw ContactManager.createNothingPending(channel);
     }
-    store.requireSpace(0);
+    store().requireSpace(0);
     channel.setReferral(null);
-    channels.save(channel);
-    channels.markRekeyed(channel);
+    channels().save(channel);
+    channels().markRekeyed(channel);
     runDueTasks();
   }
 
@@ -139,10 +131,10 @@ public record GroupManager(
       throw new RefusedException(
           "contact_blocked", "'" + channel.name + "' is not a team, or a list of another node");
     }
-    store.requireSpace(group.getMaxEncodedBytes(1));
+    store().requireSpace(group.getMaxEncodedBytes(1));
     endMembership(channel);
-    channels.save(channel);
-    group.save(store, channel);
+    channels().save(channel);
+    group.save(store(), channel);
     runDueTasks();
   }
 
@@ -158,7 +150,7 @@ public record GroupManager(
     }
     group.creatorName = "";
     contacts.remove(channel, false);
-    group.save(store, channel);
+    group.save(store(), channel);
   }
 
   long send(Channel channel, byte[] text, int ttlSeconds, @Nullable String idempotencyKey) {
@@ -171,18 +163,18 @@ public record GroupManager(
     if (repeated != null) {
       return repeated.messageId;
     }
-    byte[] text = original.readText(store);
+    byte[] text = original.readText(store());
     runDueTasks();
     long messageId =
         submit(sender.createResend(original), text, MessageComposer.getResendKey(original));
-    outbox.finish(original, OutboxEntry.RESENT);
+    outbox().finish(original, OutboxEntry.RESENT);
     return messageId;
   }
 
   /** Tells a list's members not to miss the number of a message that was withdrawn. */
   public void handleWithdrawal(OutboxEntry entry) {
     Group group = entry.channel.group;
-    if (group != null && group.announceOnly && clock.isTrusted()) {
+    if (group != null && group.announceOnly && clock().isTrusted()) {
       try {
         OutboxEntry notice = sender.createMessage(entry.channel, Envelope.MAX_TTL_SECONDS);
         notice.addInitialFlags(OutboxEntry.NOTICE);
@@ -200,16 +192,16 @@ public record GroupManager(
 
   /** Stages what follows from new entries, keys and contacts. Cheap if there are none. */
   public void runDueTasks() {
-    long nowSeconds = clock.getNowSeconds();
-    if (!groups.takeDueScan(channels.keyVersion, nowSeconds)) {
+    long nowSeconds = clock().getNowSeconds();
+    if (!groups().takeDueScan(channels().keyVersion, nowSeconds)) {
       return;
     }
     router.releaseHeld();
     notices.takeBacklog();
     boolean done = true;
     DeviceIndex devices = null;
-    for (Channel channel : groups.getAll()) {
-      devices = devices == null && channel.isTeam() ? new DeviceIndex(channels) : devices;
+    for (Channel channel : groups().getAll()) {
+      devices = devices == null && channel.isTeam() ? new DeviceIndex(channels()) : devices;
       try {
         scanGroup(channel, devices);
       } catch (RefusedException noSpaceOrHomeZone) {
@@ -218,15 +210,18 @@ public record GroupManager(
     }
     pairs.scanContacts();
     done &= !notices.takeBacklog();
-    groups.finishScan(
-        channels.keyVersion, nowSeconds, done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS);
+    groups()
+        .finishScan(
+            channels().keyVersion,
+            nowSeconds,
+            done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS);
   }
 
   private void scanGroup(Channel channel, @Nullable DeviceIndex devices) {
     Group group = channel.getGroup();
-    store.commitIfStagingIsFull();
-    group.updateCatchUp(clock.getNowSeconds(), channels);
-    channel.pendingMessages.removeIf(entry -> !outbox.isPending(entry));
+    store().commitIfStagingIsFull();
+    group.updateCatchUp(clock().getNowSeconds(), channels());
+    channel.pendingMessages.removeIf(entry -> !outbox().isPending(entry));
     GroupNotices.Encoder encoder;
     if (channel.isTeam()) {
       scanTeam(channel, Objects.requireNonNull(devices));
@@ -239,7 +234,7 @@ public record GroupManager(
       encoder = subscriber::encodeItem;
     }
     for (OutboxEntry entry : channel.pendingMessages) {
-      if (outbox.isPending(entry)) {
+      if (outbox().isPending(entry)) {
         sender.advance(entry);
       }
     }
@@ -263,7 +258,7 @@ public record GroupManager(
 
   /** No notice may leave that says more than the stored record. */
   private void sendNotices(Channel channel, GroupNotices.Encoder encoder) {
-    if (channel.getGroup().save(store, channel)) {
+    if (channel.getGroup().save(store(), channel)) {
       notices.sendDueItems(channel, encoder);
     }
   }
@@ -278,7 +273,7 @@ public record GroupManager(
       }
     } catch (RefusedException noSpace) {
       // The message is stored, and a later scan seals it.
-      groups.requestScan();
+      groups().requestScan();
     }
     return entry.messageId;
   }
@@ -289,8 +284,8 @@ public record GroupManager(
     } else {
       listOwner.setMembers(channel, members);
     }
-    channel.getGroup().save(store, channel);
-    channels.markRekeyed(channel);
+    channel.getGroup().save(store(), channel);
+    channels().markRekeyed(channel);
     runDueTasks();
   }
 
@@ -300,7 +295,7 @@ public record GroupManager(
     group.membership = Contact.Membership.LEFT;
     channel.setReferral(null);
     channel.session.receiveChains.clear();
-    channels.markRekeyed(channel);
+    channels().markRekeyed(channel);
     if (channel.isTeam()) {
       group.leavePending |= wasActive;
       rosters.updateMembership(group);
@@ -321,7 +316,7 @@ public record GroupManager(
   private Set<Channel> resolveMembers(Group group, List<String> names) {
     Set<Channel> members = new LinkedHashSet<>();
     for (String name : names) {
-      Channel member = channels.get(name);
+      Channel member = channels().get(name);
       MessageComposer.checkWritable(member);
       if (!group.announceOnly
           && !TeamRosters.canJoin(member)
@@ -337,7 +332,7 @@ public record GroupManager(
           "a group of this kind has 1 to " + limit + " members, not " + members.size());
     }
     Set<Channel> added = new HashSet<>(members);
-    group.members.forEach(member -> added.remove(channels.find(member.contactId)));
+    group.members.forEach(member -> added.remove(channels().find(member.contactId)));
     int indexLimit = group.announceOnly ? Group.MAX_LIST_INDEXES : Group.MAX_TEAM_INDEXES;
     int indexCount = group.members.size() + added.size();
     if (indexCount > indexLimit) {
@@ -347,7 +342,7 @@ public record GroupManager(
               + " present and former members; create a new one");
     }
     int dueItemCount = members.size() * (group.announceOnly ? 1 : indexCount);
-    store.requireSpace(group.getMaxEncodedBytes(added.size() + 1) + dueItemCount * Integer.BYTES);
+    store().requireSpace(group.getMaxEncodedBytes(added.size() + 1) + dueItemCount * Integer.BYTES);
     return members;
   }
 }

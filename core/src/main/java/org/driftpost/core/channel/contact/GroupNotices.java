@@ -4,11 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Messenger;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
@@ -19,14 +18,13 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the notices of groups, in at most a part of the outbox. A notice is its code, the group's
  * ID and a body; see docs/protocol/groups.md. Every method only stages.
  */
-public final class GroupNotices {
+public final class GroupNotices implements ChannelService {
   // The first byte, which is apart from the codes of Notice.Type. Without a key or an entry, the
   // code is also the notice's due item.
   static final int INVITATION = 16;
@@ -52,26 +50,20 @@ public final class GroupNotices {
     byte @Nullable [] encode(Channel group, GroupMember member, int item);
   }
 
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Channels channels;
-  private final Outbox outbox;
+  private final ChannelContext context;
   private final Transmitter transmitter;
   private long spareCount;
   private boolean counted;
   private boolean backlog;
 
-  public GroupNotices(
-      ChannelStore store,
-      NodeClock clock,
-      Channels channels,
-      Outbox outbox,
-      Transmitter transmitter) {
-    this.store = store;
-    this.clock = clock;
-    this.channels = channels;
-    this.outbox = outbox;
+  public GroupNotices(ChannelContext context, Transmitter transmitter) {
+    this.context = context;
     this.transmitter = transmitter;
+  }
+
+  @Override
+  public ChannelContext context() {
+    return context;
   }
 
   static boolean isGroupNotice(Packet packet) {
@@ -97,7 +89,7 @@ public final class GroupNotices {
 
   /** Returns the member's contact if the group's packets may go to its device now, or null. */
   @Nullable Channel findRecipient(Channel group, GroupMember member) {
-    Channel contact = channels.find(member.contactId);
+    Channel contact = channels().find(member.contactId);
     return contact != null
             && contact.session.rootKey != null
             && contact.isOpen()
@@ -116,7 +108,7 @@ public final class GroupNotices {
         continue;
       }
       for (int item : member.getDueItems()) {
-        store.commitIfStagingIsFull();
+        store().commitIfStagingIsFull();
         send(contact, group.id, item, () -> encoder.encode(channel, member, item));
       }
     }
@@ -135,10 +127,10 @@ public final class GroupNotices {
 
   /** Makes an item due anew: a receipt for an earlier notice may predate the member's data loss. */
   void repeat(Group group, GroupMember member, int item) {
-    Channel contact = channels.find(member.contactId);
+    Channel contact = channels().find(member.contactId);
     OutboxEntry pending = contact == null ? null : findPending(contact, group.id, item);
     if (pending != null) {
-      outbox.finish(pending, OutboxEntry.CANCELLED);
+      outbox().finish(pending, OutboxEntry.CANCELLED);
     }
     member.addDueItem(item);
   }
@@ -146,7 +138,7 @@ public final class GroupNotices {
   @Nullable OutboxEntry findPending(Channel contact, long groupId, int item) {
     Transmission.GroupLink link = new Transmission.GroupLink(groupId, false, item);
     for (OutboxEntry entry : contact.pendingMessages) {
-      if (entry.isPending(clock.getWallSeconds())
+      if (entry.isPending(clock().getWallSeconds())
           && link.equals(entry.getTransmission().groupLink)) {
         return entry;
       }
@@ -156,7 +148,7 @@ public final class GroupNotices {
 
   /** Makes space for one notice or copy of a list's message, and returns whether it may be sent. */
   boolean reserveEntry() {
-    boolean reserved = hasSpareEntry() && outbox.reserveSpace(1, Messenger.MAX_MESSAGE_BYTES);
+    boolean reserved = hasSpareEntry() && outbox().reserveSpace(1, Messenger.MAX_MESSAGE_BYTES);
     spareCount = reserved ? spareCount - 1 : 0;
     backlog |= !reserved;
     return reserved;
@@ -172,7 +164,7 @@ public final class GroupNotices {
 
   /** Returns whether the contact has not answered for a week of its membership. */
   private boolean isSilent(Group group, GroupMember member, Channel contact) {
-    long limitSeconds = clock.getConfirmedSeconds() - ContactViews.UNANSWERED_SECONDS;
+    long limitSeconds = clock().getConfirmedSeconds() - ContactViews.UNANSWERED_SECONDS;
     long changeSeconds = group.announceOnly ? Group.getVersionSeconds(member.term) : member.term;
     return changeSeconds <= limitSeconds && contact.isUnansweredSince(limitSeconds);
   }
@@ -181,15 +173,15 @@ public final class GroupNotices {
     if (!counted) {
       counted = true;
       spareCount =
-          (long) (outbox.getQuotaBytes() * OUTBOX_SHARE / MAX_ENTRY_BYTES)
-              - outbox.entries.select(this::isPaced).size();
+          (long) (outbox().getQuotaBytes() * OUTBOX_SHARE / MAX_ENTRY_BYTES)
+              - outbox().entries.select(this::isPaced).size();
     }
     backlog |= spareCount <= 0;
     return spareCount > 0;
   }
 
   private boolean isPaced(OutboxEntry entry) {
-    return entry.isPending(clock.getWallSeconds())
+    return entry.isPending(clock().getWallSeconds())
         && entry.getTransmission().groupLink != null
         && (entry.parent == null || !entry.parent.channel.isTeam());
   }

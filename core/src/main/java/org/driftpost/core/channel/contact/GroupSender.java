@@ -4,24 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.mailbox.Inbox;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Timeouts;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageComposer;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.GroupProgress;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.RosterEntry;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,23 +23,14 @@ import org.jspecify.annotations.Nullable;
  * where it is sent, acknowledged and refused like a direct message. Every method only stages.
  */
 public record GroupSender(
-    ChannelStore store,
-    NodeClock clock,
-    RandomSource random,
-    Identity identity,
-    Channels channels,
-    Inbox inbox,
-    Outbox outbox,
-    Transmitter transmitter,
-    Timeouts timeouts,
-    ListSender lists,
-    GroupNotices notices) {
+    ChannelContext context, Transmitter transmitter, ListSender lists, GroupNotices notices)
+    implements ChannelService {
 
   /** Returns a message for the group's present members, or refuses if it cannot be written to. */
   OutboxEntry createMessage(Channel channel, int ttlSeconds) {
     Group group = channel.getGroup();
     OutboxEntry entry = new OutboxEntry(channel);
-    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
+    entry.setLifetime(clock().getWallSeconds(), clock().getWallSeconds() + ttlSeconds);
     entry.setProgress(new GroupProgress());
     entry.getProgress().awaitsRoster = !group.isRosterComplete();
     for (int index = 0; index < group.members.size(); index++) {
@@ -62,10 +47,10 @@ public record GroupSender(
 
   /** Returns a message at the position of {@code original}, for its recipients that lack it. */
   OutboxEntry createResend(OutboxEntry original) {
-    Channel channel = channels.get(original.channel.id);
+    Channel channel = channels().get(original.channel.id);
     OutboxEntry entry =
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
-    if (original.getState(clock.getWallSeconds()) == SentMessage.State.CANCELLED
+    if (original.getState(clock().getWallSeconds()) == SentMessage.State.CANCELLED
         && !original.repeat) {
       // A restore can undo the cancellation, and the position then detects the duplicate.
       entry.getProgress().orderKey = original.getProgress().orderKey;
@@ -99,26 +84,26 @@ public record GroupSender(
     Channel channel = entry.channel;
     GroupProgress progress = entry.getProgress();
     int entryCount = 1 + (channel.isTeam() ? progress.listOutstanding().length : 0);
-    outbox.requireSpace(entryCount, entryCount * text.length + progress.getMaxEncodedBytes());
+    outbox().requireSpace(entryCount, entryCount * text.length + progress.getMaxEncodedBytes());
     if (channel.isTeam()) {
       progress.orderKey = progress.orderKey != 0 ? progress.orderKey : takeOrderKey(channel);
       do {
-        entry.setMessageId(random.nextLong());
-      } while (!outbox.isIdAvailable(entry.messageId));
+        entry.setMessageId(random().nextLong());
+      } while (!outbox().isIdAvailable(entry.messageId));
     } else {
-      store.requireSpace(lists.getStagedBytes(channel));
+      store().requireSpace(lists.getStagedBytes(channel));
       if (entry.sequence == 0) {
         channel.sendOrder.assignNext(entry);
       }
       for (entry.setMessageId(ListSender.computeMessageId(entry, text));
-          !outbox.isIdAvailable(entry.messageId);
+          !outbox().isIdAvailable(entry.messageId);
           entry.setMessageId(ListSender.computeMessageId(entry, text))) {
         entry.setLifetime(entry.createdSeconds - 1, entry.expirySeconds - 1);
       }
     }
-    outbox.save(entry, text);
-    channels.save(channel);
-    channels.markChanged(channel);
+    outbox().save(entry, text);
+    channels().save(channel);
+    channels().markChanged(channel);
   }
 
   /** Seals what a pending message lacks, and stops it for those who are no longer members. */
@@ -128,7 +113,7 @@ public record GroupSender(
     GroupProgress progress = entry.getProgress();
     if (group.isCatchingUp()) {
       // The copies from the backup may be for members that were removed since.
-      new ArrayList<>(progress.copies.values()).forEach(outbox::remove);
+      new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
       return;
     }
     if (group.announceOnly && entry.getTransmission().sessionId == 0) {
@@ -140,7 +125,7 @@ public record GroupSender(
       if (index < 0
           || !canSendTo(group, group.members.get(index))
           || !group.members.get(index).matches(copy.channel)) {
-        outbox.remove(copy);
+        outbox().remove(copy);
       }
     }
     for (int index : progress.listOutstanding()) {
@@ -151,18 +136,18 @@ public record GroupSender(
       } else if (contact != null
           && !progress.copies.containsKey(contact.id)
           && (!progress.isCovered(index)
-              || timeouts.getOverdueSeconds(entry, contact) <= clock.getNowSeconds())) {
+              || timeouts().getOverdueSeconds(entry, contact) <= clock().getNowSeconds())) {
         sendCopy(entry, index, contact);
       }
     }
     if (changed) {
-      outbox.saveProgress(entry);
+      outbox().saveProgress(entry);
     }
   }
 
   /** Returns the members' states of a message, or the one of a direct message. */
   List<SentMessage.Recipient> listRecipients(OutboxEntry entry) {
-    SentMessage.State state = entry.getState(clock.getWallSeconds());
+    SentMessage.State state = entry.getState(clock().getWallSeconds());
     Group group = entry.channel.group;
     List<SentMessage.Recipient> recipients = new ArrayList<>();
     if (entry.progress == null || group == null) {
@@ -172,7 +157,7 @@ public record GroupSender(
 
     for (int index : entry.progress.listRecipients()) {
       long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
-      Channel contact = channels.find(contactId);
+      Channel contact = channels().find(contactId);
       recipients.add(
           new SentMessage.Recipient(
               contactId,
@@ -183,9 +168,9 @@ public record GroupSender(
   }
 
   private void sendCopy(OutboxEntry entry, int index, Channel contact) {
-    byte[] text = entry.readText(store);
-    store.commitIfStagingIsFull();
-    if (entry.channel.isTeam() ? outbox.reserveSpace(1, text.length) : notices.reserveEntry()) {
+    byte[] text = entry.readText(store());
+    store().commitIfStagingIsFull();
+    if (entry.channel.isTeam() ? outbox().reserveSpace(1, text.length) : notices.reserveEntry()) {
       entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
       OutboxEntry copy = entry.createCopy(contact);
       // The copy must not claim to be new to a restored member that an earlier one has reached.
@@ -224,7 +209,7 @@ public record GroupSender(
   }
 
   private boolean isRecipient(GroupMember member) {
-    Channel contact = channels.find(member.contactId);
+    Channel contact = channels().find(member.contactId);
     return member.isCurrent()
         && member.contactId != GroupMember.SELF_ID
         && (contact == null || !contact.removed);
@@ -233,14 +218,14 @@ public record GroupSender(
   /** A member takes a writer's second message at one position for a resend, and hides it. */
   private long takeOrderKey(Channel team) {
     Group group = team.getGroup();
-    store.requireSpace(group.getMaxEncodedBytes(0));
-    long latestKey = Math.max(group.lastOrderKey, TeamOrder.getKeyAfter(identity.restoreSeconds));
-    for (InboxEntry entry : inbox.entries.select(candidate -> team.equals(candidate.group))) {
+    store().requireSpace(group.getMaxEncodedBytes(0));
+    long latestKey = Math.max(group.lastOrderKey, TeamOrder.getKeyAfter(identity().restoreSeconds));
+    for (InboxEntry entry : inbox().entries.select(candidate -> team.equals(candidate.group))) {
       latestKey = Math.max(latestKey, entry.orderKey);
     }
     group.lastOrderKey =
-        TeamOrder.selectKey(latestKey, clock.getWallSeconds(), identity.getPublicKey());
-    group.save(store, team);
+        TeamOrder.selectKey(latestKey, clock().getWallSeconds(), identity().getPublicKey());
+    group.save(store(), team);
     return group.lastOrderKey;
   }
 

@@ -4,21 +4,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Packets that have overtaken what makes them valid, such as their writer's roster entry. One is
  * neither shown nor acknowledged before that arrives, and is erased at its expiry.
  */
-public final class HeldPackets {
+public final class HeldPackets implements ChannelService {
   private static final int VERSION = 1;
 
   /** More than the entries of one team. */
@@ -28,18 +26,17 @@ public final class HeldPackets {
 
   private record Held(int recordId, long contactId, long deviceHash, Packet packet) {}
 
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Identity identity;
-  private final Channels channels;
+  private final ChannelContext context;
   private final List<Held> all = new ArrayList<>(0);
 
-  public HeldPackets(ChannelStore store, NodeClock clock, Identity identity, Channels channels) {
-    this.store = store;
-    this.clock = clock;
-    this.identity = identity;
-    this.channels = channels;
-    store.forEach(RecordType.HELD_PACKET, this::load);
+  public HeldPackets(ChannelContext context) {
+    this.context = context;
+    store().forEach(RecordType.HELD_PACKET, this::load);
+  }
+
+  @Override
+  public ChannelContext context() {
+    return context;
   }
 
   private void load(ByteBuffer input, int recordId) {
@@ -64,13 +61,13 @@ public final class HeldPackets {
     int length = 1 + 8 + 8 + 4 + packet.getEncodedBytes();
     if (all.size() >= MAX_COUNT
         || earlier.size() >= MAX_CONTACT_COUNT
-        || !store.reserveSpace(length)) {
+        || !store().reserveSpace(length)) {
       return false;
     }
     ByteBuffer output = ByteBuffer.allocate(length).put((byte) VERSION).putLong(contact.id);
     output.putLong(computeDeviceHash(contact)).putInt((int) packet.expirySeconds);
     packet.encode(output, packet.expirySeconds);
-    int recordId = store.put(-1, RecordType.HELD_PACKET, output.array(), 0);
+    int recordId = store().put(-1, RecordType.HELD_PACKET, output.array(), 0);
     all.add(new Held(recordId, contact.id, computeDeviceHash(contact), packet));
     return true;
   }
@@ -82,15 +79,15 @@ public final class HeldPackets {
   boolean release(BiPredicate<Channel, Packet> handler) {
     int heldCount = all.size();
     for (Held held : new ArrayList<>(all)) {
-      Channel contact = channels.find(held.contactId());
+      Channel contact = channels().find(held.contactId());
       if (contact == null
           || contact.removed
           || computeDeviceHash(contact) != held.deviceHash()
-          || held.packet().expirySeconds <= clock.getConfirmedSeconds()
+          || held.packet().expirySeconds <= clock().getConfirmedSeconds()
           || (contact.isOpen() && handler.test(contact, held.packet()))) {
-        store.records.remove(held.recordId());
+        store().records.remove(held.recordId());
         all.remove(held);
-        identity.requestErasure();
+        identity().requestErasure();
       }
     }
     return all.size() < heldCount;

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.state.OutboxEntry;
@@ -19,13 +19,10 @@ import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The members and the key of a list that this node created. The caller saves the group. */
-public record ListOwner(
-    NodeClock clock, RandomSource random, Channels channels, Outbox outbox, GroupNotices notices) {
+public record ListOwner(ChannelContext context, GroupNotices notices) implements ChannelService {
 
   /** Identifies the device of a contact; 0 if it must not be given a key now. */
   static int computeDeviceHash(@Nullable Channel contact) {
@@ -37,10 +34,10 @@ public record ListOwner(
   void setMembers(Channel channel, Set<Channel> contacts) {
     Group list = channel.getGroup();
     Set<Channel> added = new LinkedHashSet<>(contacts);
-    list.members.forEach(member -> added.remove(channels.find(member.contactId)));
+    list.members.forEach(member -> added.remove(channels().find(member.contactId)));
     added.forEach(contact -> list.addMember(contact.id).setActive(false));
     for (GroupMember member : list.members) {
-      boolean selected = contacts.contains(channels.find(member.contactId));
+      boolean selected = contacts.contains(channels().find(member.contactId));
       if (selected && !member.isActive()) {
         admit(list, member);
       } else if (!selected && member.isActive()) {
@@ -53,14 +50,14 @@ public record ListOwner(
   void updateMembers(Channel channel) {
     Group list = channel.getGroup();
     for (GroupMember member : list.members) {
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (contact == null || contact.removed) {
         member.setActive(false);
         member.removeDueItems(item -> true);
       }
       if (member.term == 0 && member.isActive()) {
         // Release 0.2.0 added it.
-        member.term = list.takeVersion(clock.getNowSeconds(), random);
+        member.term = list.takeVersion(clock().getNowSeconds(), random());
       }
       boolean cutOff =
           member.deviceHash != 0
@@ -72,9 +69,9 @@ public record ListOwner(
       if (contact != null && member.detectDataLoss(contact.session)) {
         uncover(channel, member);
         repeatNotices(list, member);
-        outbox.forgetCancellations(channel);
+        outbox().forgetCancellations(channel);
       }
-      if (list.takeQuestion(member, GroupNotices.INVITATION, clock.getNowSeconds())) {
+      if (list.takeQuestion(member, GroupNotices.INVITATION, clock().getNowSeconds())) {
         // A notice without a key is answered with a status.
         notices.repeat(list, member, GroupNotices.INVITATION);
       }
@@ -92,13 +89,13 @@ public record ListOwner(
   SendChain requireKey(Channel channel) {
     Group list = channel.getGroup();
     if (list.sendChain == null) {
-      int firstEpoch = Epochs.getEpoch(clock.getConfirmedSeconds()) - 1;
+      int firstEpoch = Epochs.getEpoch(clock().getConfirmedSeconds()) - 1;
       list.sendChain =
           new SendChain(
               KeyChain.createRatcheted(
-                  random.nextBytes(Fields.KEY_BYTES), "driftpost list", firstEpoch));
-      list.keyId = random.nextInt(Integer.MAX_VALUE);
-      list.keyVersion = list.takeVersion(clock.getNowSeconds(), random);
+                  random().nextBytes(Fields.KEY_BYTES), "driftpost list", firstEpoch));
+      list.keyId = random().nextInt(Integer.MAX_VALUE);
+      list.keyVersion = list.takeVersion(clock().getNowSeconds(), random());
       list.members.forEach(member -> member.firstEpoch = 0);
       distributeKey(channel);
     }
@@ -166,18 +163,18 @@ public record ListOwner(
       remove(reporter);
     }
     reporter.term = Math.max(reporter.term, term);
-    channels.markChanged(channel);
+    channels().markChanged(channel);
   }
 
   private void admit(Group list, GroupMember member) {
     member.setActive(true);
-    member.term = Math.max(member.term + 1, list.takeVersion(clock.getNowSeconds(), random));
+    member.term = Math.max(member.term + 1, list.takeVersion(clock().getNowSeconds(), random()));
     member.removeDueItems(item -> true);
     notices.repeat(list, member, GroupNotices.INVITATION);
     SendChain chain = list.sendChain;
     if (chain != null) {
       // Today's key would open today's earlier messages. Until tomorrow it gets copies instead.
-      int epoch = chain.getEpoch(clock.getNowSeconds());
+      int epoch = chain.getEpoch(clock().getNowSeconds());
       member.firstEpoch = chain.getCount(AddressSpace.pack(epoch, 0)) == 0 ? epoch : epoch + 1;
     }
   }
@@ -216,14 +213,14 @@ public record ListOwner(
     Group list = channel.getGroup();
     list.sendChain = null;
     for (OutboxEntry entry : channel.pendingMessages) {
-      if (outbox.isPending(entry)
+      if (outbox().isPending(entry)
           && !entry.hasAnyFlag(OutboxEntry.LEFT)
           && entry.getTransmission().addresses.size() > 0) {
-        outbox.forgetEnvelopes(entry);
+        outbox().forgetEnvelopes(entry);
       }
     }
     for (GroupMember member : list.members) {
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (contact != null && member.isDue(list.getKeyItem())) {
         member.removeDueItems(item -> item < 0);
         if (notices.findPending(contact, list.id, list.getKeyItem()) == null) {
@@ -238,9 +235,9 @@ public record ListOwner(
   private void uncover(Channel channel, GroupMember member) {
     int index = channel.getGroup().members.indexOf(member);
     for (OutboxEntry entry : channel.pendingMessages) {
-      if (outbox.isPending(entry) && entry.getProgress().isCovered(index)) {
+      if (outbox().isPending(entry) && entry.getProgress().isCovered(index)) {
         entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
-        outbox.saveProgress(entry);
+        outbox().saveProgress(entry);
       }
     }
   }
@@ -252,7 +249,7 @@ public record ListOwner(
             .filter(member -> !member.isActive() && member.term != 0)
             .mapToLong(member -> member.term)
             .toArray();
-    int start = random.nextInt(terms.length + 1);
+    int start = random().nextInt(terms.length + 1);
     long[] selected = new long[Math.min(maxCount, terms.length)];
     Arrays.setAll(selected, index -> terms[(start + index) % terms.length]);
     return selected;

@@ -6,17 +6,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupProgress;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -27,17 +25,10 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.time.NodeClock;
 
 /** Seals a list's message once for each zone with members. Every method only stages. */
-public record ListSender(
-    ChannelStore store,
-    NodeClock clock,
-    ZoneResolver zones,
-    Channels channels,
-    Outbox outbox,
-    Transmitter transmitter,
-    ListOwner owner) {
+public record ListSender(ChannelContext context, Transmitter transmitter, ListOwner owner)
+    implements ChannelService {
   /** In place of a session ID, which is 0 while an entry needs envelopes. */
   static final long SEALED = 1;
 
@@ -75,23 +66,23 @@ public record ListSender(
     Channel channel = entry.channel;
     Group list = channel.getGroup();
     GroupProgress progress = entry.getProgress();
-    store.commitIfStagingIsFull();
-    store.requireSpace(getStagedBytes(channel));
+    store().commitIfStagingIsFull();
+    store().requireSpace(getStagedBytes(channel));
 
-    outbox.forgetEnvelopes(entry);
+    outbox().forgetEnvelopes(entry);
     boolean hasLaterMember = false;
     for (int index = 0; index < list.members.size(); index++) {
       progress.uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
       hasLaterMember |= list.members.get(index).isActive() && !progress.isRecipient(index);
     }
-    byte[] text = entry.readText(store);
+    byte[] text = entry.readText(store());
     if (!hasLaterMember) {
       sendEnvelopes(entry, text, owner.requireKey(channel));
     }
-    entry.getTransmission().markSealed(SEALED, clock.getNowSeconds(), 0);
-    outbox.save(entry, text);
-    list.save(store, channel);
-    channels.markChanged(channel);
+    entry.getTransmission().markSealed(SEALED, clock().getNowSeconds(), 0);
+    outbox().save(entry, text);
+    list.save(store(), channel);
+    channels().markChanged(channel);
   }
 
   int getStagedBytes(Channel channel) {
@@ -105,8 +96,8 @@ public record ListSender(
 
   private void sendEnvelopes(OutboxEntry entry, byte[] text, SendChain chain) {
     Group list = entry.channel.getGroup();
-    chain.eraseBefore(Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds()));
-    int epoch = chain.getEpoch(clock.getNowSeconds());
+    chain.eraseBefore(Epochs.getOldestLiveEpoch(clock().getConfirmedSeconds()));
+    int epoch = chain.getEpoch(clock().getNowSeconds());
     int[] covered =
         Arrays.stream(entry.getProgress().listOutstanding())
             .filter(
@@ -136,10 +127,10 @@ public record ListSender(
     IntArrayList destinations = new IntArrayList();
     BitSet spaceZones = new BitSet();
     for (int index : indexes) {
-      Channel member = channels.find(list.members.get(index).contactId);
-      for (int zone : member == null ? Packet.NO_IDS : zones.getDestinations(member)) {
-        if (zone != Zones.NONE && !spaceZones.get(zones.getSpaceZone(zone))) {
-          spaceZones.set(zones.getSpaceZone(zone));
+      Channel member = channels().find(list.members.get(index).contactId);
+      for (int zone : member == null ? Packet.NO_IDS : zones().getDestinations(member)) {
+        if (zone != Zones.NONE && !spaceZones.get(zones().getSpaceZone(zone))) {
+          spaceZones.set(zones().getSpaceZone(zone));
           destinations.add(zone);
         }
       }

@@ -4,13 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
@@ -18,18 +18,12 @@ import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Ed25519;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** This node's membership of other nodes' lists, and their messages. The caller saves the group. */
 public record ListSubscriber(
-    NodeClock clock,
-    Identity identity,
-    Channels channels,
-    Referrals referrals,
-    GroupNotices notices,
-    MessageHandler messages)
-    implements PacketHandler {
+    ChannelContext context, Referrals referrals, GroupNotices notices, MessageHandler messages)
+    implements ChannelService, PacketHandler {
   /** What one status notice holds. */
   private static final int MAX_ENDED_TERMS = 26;
 
@@ -37,7 +31,7 @@ public record ListSubscriber(
   @Override
   public Outcome handlePacket(ReceiveChain chain, Packet packet) {
     Group list = chain.channel.group;
-    Channel owner = list == null ? null : channels.find(list.ownerId);
+    Channel owner = list == null ? null : channels().find(list.ownerId);
     if (list == null
         || owner == null
         || !owner.isOpen()
@@ -59,14 +53,14 @@ public record ListSubscriber(
     packet.recipientInstance = 0;
     Outcome outcome = messages.deliver(owner, chain.channel, packet);
     if (outcome != Outcome.DEFERRED) {
-      channels.save(owner);
+      channels().save(owner);
     }
     return outcome;
   }
 
   /** Tells an owner that has restored a backup what it may have forgotten. */
   void markDueItems(Group list) {
-    Channel owner = channels.find(list.ownerId);
+    Channel owner = channels().find(list.ownerId);
     if (owner != null && getOwner(list).detectDataLoss(owner.session)) {
       reportStatus(list);
     }
@@ -76,7 +70,7 @@ public record ListSubscriber(
   void leave(Group list) {
     GroupMember owner = getOwner(list);
     if (owner.term != 0) {
-      owner.term = Math.max(owner.term, Group.getFirstVersion(identity.restoreSeconds));
+      owner.term = Math.max(owner.term, Group.getFirstVersion(identity().restoreSeconds));
     }
     reportStatus(list);
   }
@@ -136,7 +130,7 @@ public record ListSubscriber(
     } else {
       reportStatus(list);
     }
-    channels.save(channel);
+    channels().save(channel);
   }
 
   /** Applies this node's removal. */
@@ -163,10 +157,10 @@ public record ListSubscriber(
     }
     for (ReceiveChain chain : channel.session.receiveChains) {
       if (chain.sessionId != list.keyId) {
-        chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + 1);
+        chain.endAfter(Epochs.getEpoch(clock().getNowSeconds()) + 1);
       }
     }
-    channels.markRekeyed(channel);
+    channels().markRekeyed(channel);
   }
 
   private static GroupMember getOwner(Group list) {

@@ -4,22 +4,19 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.mailbox.Inbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Groups;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +24,7 @@ import org.jspecify.annotations.Nullable;
  * a group is shown in that group or nowhere, and is acknowledged only once it has had its effect.
  */
 public record MessageRouter(
-    ChannelStore store,
-    Counters counters,
-    Channels channels,
-    Groups groups,
-    Inbox inbox,
+    ChannelContext context,
     MessageHandler messages,
     HeldPackets held,
     Referrals referrals,
@@ -39,7 +32,7 @@ public record MessageRouter(
     ListOwner listOwner,
     ListSubscriber subscriber,
     GroupNotices notices)
-    implements PacketHandler {
+    implements ChannelService, PacketHandler {
   /** A pending contact or group. */
   private static final int MAX_ADDED_BYTES = 2048;
 
@@ -50,7 +43,7 @@ public record MessageRouter(
     Channel channel = findGroup(sender, packet);
     if (channel != null && channel.isTeam() && packet.group != null) {
       teams.handleDigest(channel.getGroup(), sender, packet.group.digest());
-      groups.requestScan();
+      groups().requestScan();
     }
     if (outcome != null) {
       if (GroupNotices.isGroupNotice(packet)) {
@@ -74,7 +67,7 @@ public record MessageRouter(
           () -> Fields.toArray(GroupNotices.startNotice(GroupNotices.HEADER_REQUEST, groupId)));
     } else if (channel != null && !channel.isTeam() && !channel.getGroup().isOwned()) {
       channel.getGroup().members.get(0).addDueItem(GroupNotices.LIST_STATUS);
-      groups.requestScan();
+      groups().requestScan();
     }
     return Outcome.REFUSED;
   }
@@ -89,9 +82,9 @@ public record MessageRouter(
   }
 
   private boolean releasePacket(Channel sender, Packet packet) {
-    Outcome outcome = store.reserveSpace(0) ? route(sender, packet) : null;
+    Outcome outcome = store().reserveSpace(0) ? route(sender, packet) : null;
     if (outcome != null) {
-      channels.save(sender);
+      channels().save(sender);
     }
     return outcome != null && outcome != Outcome.DEFERRED;
   }
@@ -99,7 +92,7 @@ public record MessageRouter(
   /** Returns null, with nothing changed, if the packet is not valid yet. */
   private @Nullable Outcome route(Channel sender, Packet packet) {
     Channel channel = findGroup(sender, packet);
-    if (inbox.find(sender, packet.messageId) != null
+    if (inbox().find(sender, packet.messageId) != null
         && getGroupId(packet) != 0
         && !isListStatus(packet)) {
       // Only the receipt is missing. A sequence number is the list's, and not the contact's.
@@ -119,14 +112,14 @@ public record MessageRouter(
       return null;
     }
     boolean isNewNotice =
-        packet.kind == Packet.Kind.NOTICE && inbox.find(sender, packet.messageId) == null;
-    if (isNewNotice && !store.reserveSpace(MAX_ADDED_BYTES)) {
+        packet.kind == Packet.Kind.NOTICE && inbox().find(sender, packet.messageId) == null;
+    if (isNewNotice && !store().reserveSpace(MAX_ADDED_BYTES)) {
       return Outcome.DEFERRED;
     }
     Outcome outcome = messages.deliver(sender, null, packet);
     // A repeated notice only asks the owner again, so a restored node applies one that it refuses.
     if (isNewNotice && outcome != Outcome.DEFERRED && !referrals.applyNotice(sender, packet.body)) {
-      counters.add(Counter.PROTOCOL_ERRORS, 1);
+      context.counters().add(Counter.PROTOCOL_ERRORS, 1);
     }
     return outcome;
   }
@@ -138,7 +131,7 @@ public record MessageRouter(
       return messages.deliver(sender, channel, packet);
     }
     Outcome outcome = messages.deliver(sender, channel, packet);
-    channels.save(channel);
+    channels().save(channel);
     return outcome;
   }
 
@@ -156,8 +149,9 @@ public record MessageRouter(
         || (isListNotice && sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED))) {
       return null;
     }
-    if (!store.reserveSpace(
-        MAX_ADDED_BYTES + (known == null ? 0 : known.getGroup().getMaxEncodedBytes(1)))) {
+    if (!store()
+        .reserveSpace(
+            MAX_ADDED_BYTES + (known == null ? 0 : known.getGroup().getMaxEncodedBytes(1)))) {
       return Outcome.DEFERRED;
     }
     try {
@@ -169,11 +163,11 @@ public record MessageRouter(
         applyListNotice(sender, known, code, id, input);
       }
     } catch (BufferUnderflowException malformed) {
-      counters.add(Counter.PROTOCOL_ERRORS, 1);
+      context.counters().add(Counter.PROTOCOL_ERRORS, 1);
     }
-    groups.requestScan();
+    groups().requestScan();
     Channel channel = findGroup(sender, packet);
-    return channel == null || channel.getGroup().save(store, channel)
+    return channel == null || channel.getGroup().save(store(), channel)
         ? messages.deliver(sender, null, packet)
         : Outcome.DEFERRED;
   }
@@ -227,7 +221,7 @@ public record MessageRouter(
 
   private @Nullable Channel findGroup(Channel sender, Packet packet) {
     long groupId = getGroupId(packet);
-    return groupId == 0 ? null : groups.find(groupId, sender);
+    return groupId == 0 ? null : groups().find(groupId, sender);
   }
 
   private static boolean isListStatus(Packet packet) {

@@ -2,21 +2,19 @@ package org.driftpost.core.channel.contact;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.HandshakeKeys;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
@@ -24,7 +22,6 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.model.Durations;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Connects two devices that know each other's static keys, with no invitation. Each side that lacks
@@ -32,21 +29,17 @@ import org.driftpost.core.time.NodeClock;
  * which of them has removed the other, restored an older backup, or joined a team first.
  */
 public record PairHandshakes(
-    ChannelStore store,
-    NodeClock clock,
-    Identity identity,
-    ZoneResolver zones,
-    Channels channels,
+    ChannelContext context,
     Handshaker handshaker,
     HandshakeHandler handshakes,
     ContactDevices devices)
-    implements PacketHandler {
+    implements ChannelService, PacketHandler {
   /** A handshake that is unanswered this long may use a root key that the contact has dropped. */
   private static final int PROBE_DELAY_SECONDS = 2 * Durations.HOUR_SECONDS;
 
   /** Returns what stands for an invitation of the device with {@code staticKey}. */
   Invitation createInvitation(byte[] staticKey, int zone) {
-    return createInvitation(staticKey, zone, identity.getPublicKey());
+    return createInvitation(staticKey, zone, identity().getPublicKey());
   }
 
   static boolean isValid(byte[] staticKey, int zone) {
@@ -56,10 +49,10 @@ public record PairHandshakes(
   /** Starts the channel over, with a handshake that is due now. The caller saves the channel. */
   void connect(Channel channel, byte[] staticKey, int zone) {
     // A message 1 from before this time may belong to the channel that this node has lost.
-    long staleSeconds = Math.max(channel.zones.peerSeconds, identity.restoreSeconds);
+    long staleSeconds = Math.max(channel.zones.peerSeconds, identity().restoreSeconds);
     devices.resetSession(channel);
     channel.zones.ignorePacketsBefore(staleSeconds);
-    channel.zones.startWithZones(zones.getOwnZones());
+    channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
     channel.session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
     listen(channel);
@@ -67,22 +60,22 @@ public record PairHandshakes(
 
   /** Listens to each contact whose static key has become known, and queues the due probes. */
   void scanContacts() {
-    for (Channel channel : channels.getAll()) {
+    for (Channel channel : channels().getAll()) {
       byte[] key = channel.session.peerStaticKey;
       if (key == null || !channel.isOpen()) {
         continue;
       }
       if (needsProbe(channel)
           || channel.session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null) {
-        store.commitIfStagingIsFull();
-        if (!store.reserveSpace(0)) {
+        store().commitIfStagingIsFull();
+        if (!store().reserveSpace(0)) {
           return;
         }
         if (needsProbe(channel)) {
           queueProbe(channel.session, key);
         }
         listen(channel);
-        channels.save(channel);
+        channels().save(channel);
       }
     }
   }
@@ -90,7 +83,7 @@ public record PairHandshakes(
   /** Returns whether a reset, or the reply to a pair handshake, has timed out without a probe. */
   private boolean needsProbe(Channel channel) {
     Session session = channel.session;
-    long limitSeconds = clock.getNowSeconds() - PROBE_DELAY_SECONDS;
+    long limitSeconds = clock().getNowSeconds() - PROBE_DELAY_SECONDS;
     // A reset's serial is the time of its start.
     boolean timedOut =
         session.findHandshake(ReceiveChain.Kind.REPLY) != null
@@ -137,13 +130,13 @@ public record PairHandshakes(
       return Outcome.REFUSED;
     } else if (own != null
         && isConnecting(channel)
-        && (isProbe || StaticKeys.isLower(identity.getPublicKey(), key))) {
+        && (isProbe || StaticKeys.isLower(identity().getPublicKey(), key))) {
       // Of two crossed handshakes, that of the lower key goes on.
       channel.zones.setPeerZones(packet.senderZones);
       handshaker.queueHandshake(session, own);
     } else if (session.recoveryKeys.acceptsRoot()) {
       // Before its restore, this node may have answered the message with another ephemeral key.
-      if (!isProbe && packet.sealedSeconds > identity.restoreSeconds) {
+      if (!isProbe && packet.sealedSeconds > identity().restoreSeconds) {
         return answer(channel, key, packet);
       }
       connect(channel, key, zone);
@@ -153,7 +146,7 @@ public record PairHandshakes(
       // The static key alone must not do what a backup of that age cannot do by a recovery.
       channel.setRestriction(
           new DeviceRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED, sessionId, key, zone));
-      channels.markChanged(channel);
+      channels().markChanged(channel);
     }
     return Outcome.APPLIED;
   }
@@ -170,7 +163,7 @@ public record PairHandshakes(
     devices.resetSession(channel);
     Session session = channel.session;
     session.setPeerStaticKey(key);
-    channel.zones.startWithZones(zones.getOwnZones());
+    channel.zones.startWithZones(zones().getOwnZones());
     channel.zones.acceptPeerZones(packet.senderZones, packet.sealedSeconds);
     handshaker.awaitInitiation(session, createInvitation(key, 0, key));
     session.recovery.markOriginal();
@@ -188,12 +181,12 @@ public record PairHandshakes(
     byte[] key = Objects.requireNonNull(channel.session.peerStaticKey);
     channel.session.addReceiveChain(
         ReceiveChain.Kind.PAIR, 0, createInvitation(key, 0, key).createKeyChain());
-    channels.markRekeyed(channel);
+    channels().markRekeyed(channel);
   }
 
   private Invitation createInvitation(byte[] staticKey, int zone, byte[] initiatorKey) {
     byte[] secret =
-        Kdf.derive(X25519.agree(identity.privateKey, staticKey), "driftpost pair", initiatorKey);
+        Kdf.derive(X25519.agree(identity().privateKey, staticKey), "driftpost pair", initiatorKey);
     return new Invitation(staticKey, secret, zone, Invitation.PERMANENT, 0);
   }
 }

@@ -4,13 +4,11 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Groups;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
@@ -24,13 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Stages what a notice says about other contacts as a {@link Referral}. It adds no channel and
  * changes no key before the owner confirms it.
  */
-public record Referrals(
-    Identity identity,
-    Channels channels,
-    Groups groups,
-    Outbox outbox,
-    ContactDevices devices,
-    PairHandshakes pairs) {
+public record Referrals(ChannelContext context, ContactDevices devices, PairHandshakes pairs)
+    implements ChannelService {
   /** The most contacts that one contact can add to this node. */
   private static final int MAX_PER_INTRODUCER = 1000;
 
@@ -42,7 +35,7 @@ public record Referrals(
       return false;
     }
     Channel known =
-        invitation == null ? null : new DeviceIndex(channels).find(invitation.staticKey());
+        invitation == null ? null : new DeviceIndex(channels()).find(invitation.staticKey());
     Channel subject = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
     if (subject == null) {
       if (invitation != null) {
@@ -63,9 +56,9 @@ public record Referrals(
           || (invitation != null
               && Arrays.equals(invitation.staticKey(), subject.session.peerStaticKey))) {
         subject.setReferral(new Referral(sender.id, encodeOffer(notice, pending)));
-        outbox.withdrawEnvelopes(subject);
-        channels.markRekeyed(subject);
-        channels.save(subject);
+        outbox().withdrawEnvelopes(subject);
+        channels().markRekeyed(subject);
+        channels().save(subject);
       }
     }
     return true;
@@ -78,8 +71,8 @@ public record Referrals(
     if (channel != null) {
       channel.session.setPeerStaticKey(
           Objects.requireNonNull(introduction.invitation()).staticKey());
-      channels.save(channel);
-      channels.markChanged(channel);
+      channels().save(channel);
+      channels().markChanged(channel);
     }
     return channel;
   }
@@ -90,9 +83,9 @@ public record Referrals(
     if (channel != null) {
       channel.setGroup(group);
       group.addMember(introducer.id);
-      groups.add(channel);
-      channels.save(channel);
-      channels.markChanged(channel);
+      groups().add(channel);
+      channels().save(channel);
+      channels().markChanged(channel);
     }
     return channel;
   }
@@ -108,7 +101,7 @@ public record Referrals(
     }
     if (group.membership == Contact.Membership.LEFT) {
       if (channel.removed) {
-        channels.reinstate(channel, defaultName);
+        channels().reinstate(channel, defaultName);
       }
       channel.setIntroducer(sender.id, sender.name);
       channel.setReferral(new Referral(sender.id, new byte[0]));
@@ -120,8 +113,8 @@ public record Referrals(
       member.addDueItem(GroupNotices.INVENTORY);
     }
     group.membership = membership;
-    channels.save(channel);
-    channels.markRekeyed(channel);
+    channels().save(channel);
+    channels().markRekeyed(channel);
   }
 
   /** Returns the contact that made the pending offer, itself or by offering a team. */
@@ -142,7 +135,7 @@ public record Referrals(
     if (countIntroduced(introducer) >= MAX_PER_INTRODUCER) {
       return null;
     }
-    Channel channel = channels.create(channels.selectUnusedName(name));
+    Channel channel = channels().create(channels().selectUnusedName(name));
     channel.setIntroducer(introducer.id, introducer.name);
     channel.setReferral(referral);
     return channel;
@@ -157,7 +150,7 @@ public record Referrals(
         && (session.rootKey == null
             || session.findHandshake(ReceiveChain.Kind.INVITATION) != null)) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
-      channels.save(channel);
+      channels().save(channel);
     }
   }
 
@@ -189,7 +182,7 @@ public record Referrals(
     return ContactNames.isValid(name)
         && invitation.zone() != Zones.NONE
         && Invitation.isValidKey(invitation.staticKey())
-        && !Arrays.equals(identity.getPublicKey(), invitation.staticKey());
+        && !Arrays.equals(identity().getPublicKey(), invitation.staticKey());
   }
 
   /** Returns the contact, also a blocked one, whose latest device is among {@code keyHashes}. */
@@ -197,7 +190,7 @@ public record Referrals(
     if (keyHashes.length == 0) {
       return null;
     }
-    for (Channel channel : channels.getAll()) {
+    for (Channel channel : channels().getAll()) {
       byte[] key = channel.session.peerStaticKey;
       if (!channel.equals(sender) && (key != null || channel.replacedKeyHashes.length > 0)) {
         long hash = key != null ? Fields.hash64(key) : channel.replacedKeyHashes[0];
@@ -206,7 +199,7 @@ public record Referrals(
         }
       }
     }
-    DeviceIndex index = new DeviceIndex(channels);
+    DeviceIndex index = new DeviceIndex(channels());
     return Arrays.stream(keyHashes)
         .mapToObj(index::find)
         .filter(channel -> channel != null && channel.removed)
@@ -215,7 +208,7 @@ public record Referrals(
   }
 
   private long countIntroduced(Channel introducer) {
-    return channels.getAll().stream()
+    return channels().getAll().stream()
         .filter(channel -> channel.introducerId == introducer.id)
         .count();
   }

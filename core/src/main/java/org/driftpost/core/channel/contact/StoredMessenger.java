@@ -13,39 +13,28 @@ import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.mailbox.Drafts;
-import org.driftpost.core.channel.mailbox.Inbox;
-import org.driftpost.core.channel.mailbox.Outbox;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Maintenance;
 import org.driftpost.core.channel.protocol.MessageComposer;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the owner's requests, passes them on, and commits. */
 public record StoredMessenger(
-    ChannelStore store,
-    NodeClock clock,
-    Identity identity,
-    Channels channels,
-    Inbox inbox,
-    Outbox outbox,
-    Drafts drafts,
+    ChannelContext context,
     Maintenance maintenance,
     ContactManager contacts,
     MessageComposer composer,
-    GroupManager groups,
+    GroupManager groupManager,
     ContactViews views,
     Conversations conversations)
-    implements Messenger {
+    implements ChannelService, Messenger {
   private static final int MAX_RETENTION_DAYS = 3650;
 
   @Override
@@ -56,7 +45,7 @@ public record StoredMessenger(
 
   @Override
   public @Nullable String findInvitation(long contactId) {
-    return contacts.findInvitation(channels.get(contactId));
+    return contacts.findInvitation(channels().get(contactId));
   }
 
   @Override
@@ -68,7 +57,7 @@ public record StoredMessenger(
   @Override
   public void importChannel(String name, byte[] secret, boolean initiator, int peerZone) {
     commitChange(
-        () -> contacts.importChannel(name, secret, initiator, peerZone, clock.getNowSeconds()));
+        () -> contacts.importChannel(name, secret, initiator, peerZone, clock().getNowSeconds()));
   }
 
   @Override
@@ -80,62 +69,62 @@ public record StoredMessenger(
   @Override
   public long createGroup(String name, List<String> memberNames, boolean announceOnly) {
     requireReady();
-    return commitResult(groups.create(name, memberNames, announceOnly));
+    return commitResult(groupManager.create(name, memberNames, announceOnly));
   }
 
   @Override
   public void setGroupMembers(long groupId, List<String> memberNames) {
-    commitChange(() -> groups.setMembers(channels.get(groupId), memberNames));
+    commitChange(() -> groupManager.setMembers(channels().get(groupId), memberNames));
   }
 
   @Override
   public void importOwnedList(
       String name, byte[] secret, List<String> memberNames, long agreedSeconds) {
-    commitChange(() -> groups.importList(name, null, memberNames, secret, agreedSeconds));
+    commitChange(() -> groupManager.importList(name, null, memberNames, secret, agreedSeconds));
   }
 
   @Override
   public void importJoinedList(String name, String ownerName, byte[] secret, long agreedSeconds) {
     commitChange(
         () ->
-            groups.importList(
-                name, channels.get(ownerName), Collections.emptyList(), secret, agreedSeconds));
+            groupManager.importList(
+                name, channels().get(ownerName), Collections.emptyList(), secret, agreedSeconds));
   }
 
   @Override
   public long getRestoreSeconds() {
-    return identity.restoreSeconds;
+    return identity().restoreSeconds;
   }
 
   @Override
   public List<Contact> listContacts() {
-    return views.describeAll(channels.getAll());
+    return views.describeAll(channels().getAll());
   }
 
   @Override
   public @Nullable Contact findContact(String name) {
-    Channel channel = channels.find(name);
+    Channel channel = channels().find(name);
     return channel == null ? null : views.describe(channel);
   }
 
   @Override
   public @Nullable Contact findContact(long contactId) {
-    Channel channel = channels.find(contactId);
+    Channel channel = channels().find(contactId);
     return channel == null ? null : views.describe(channel);
   }
 
   @Override
   public void renameContact(long contactId, String newName) {
-    contacts.rename(channels.get(contactId), newName);
-    store.commit();
+    contacts.rename(channels().get(contactId), newName);
+    store().commit();
   }
 
   @Override
   public void removeContact(String name) {
-    clock.update();
-    Channel channel = channels.get(name);
+    clock().update();
+    Channel channel = channels().get(name);
     if (channel.group != null) {
-      groups.remove(channel);
+      groupManager.remove(channel);
     } else {
       contacts.remove(channel, true);
     }
@@ -150,13 +139,13 @@ public record StoredMessenger(
 
   @Override
   public void unblockContact(long contactId) {
-    commitChange(() -> contacts.unblock(channels.getIncludingRemoved(contactId)));
+    commitChange(() -> contacts.unblock(channels().getIncludingRemoved(contactId)));
   }
 
   @Override
   public void leaveGroup(long groupId) {
     requireReady();
-    groups.leave(channels.get(groupId));
+    groupManager.leave(channels().get(groupId));
     eraseDeleted();
   }
 
@@ -168,7 +157,7 @@ public record StoredMessenger(
   @Override
   public String replaceContact(String name) {
     requireReady();
-    String uri = contacts.replaceDevice(channels.get(name));
+    String uri = contacts.replaceDevice(channels().get(name));
     updateGroups();
     eraseDeleted();
     return uri;
@@ -181,22 +170,22 @@ public record StoredMessenger(
 
   @Override
   public void introduceContacts(String firstName, String secondName) {
-    commitChange(() -> contacts.introduce(channels.get(firstName), channels.get(secondName)));
+    commitChange(() -> contacts.introduce(channels().get(firstName), channels().get(secondName)));
   }
 
   @Override
   public void confirmContact(long contactId) {
-    Channel channel = channels.get(contactId);
+    Channel channel = channels().get(contactId);
     Session previous = channel.session;
     requireReady();
     if (channel.group != null) {
-      groups.accept(channel);
+      groupManager.accept(channel);
     } else {
       contacts.confirm(channel);
     }
     updateGroups();
     if (previous.equals(channel.session)) {
-      store.commit();
+      store().commit();
     } else {
       eraseDeleted();
     }
@@ -204,28 +193,28 @@ public record StoredMessenger(
 
   @Override
   public void declineContact(long contactId) {
-    clock.update();
-    Channel channel = channels.get(contactId);
+    clock().update();
+    Channel channel = channels().get(contactId);
     if (channel.group != null && channel.referral != null) {
-      groups.remove(channel);
+      groupManager.remove(channel);
     } else {
       contacts.decline(channel);
     }
     updateGroups();
     maintenance.forgetUnusedChannels();
-    store.commit();
+    store().commit();
   }
 
   @Override
   public long send(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent) {
-    OutboxEntry existing = outbox.findByKey(idempotencyKey);
+    OutboxEntry existing = outbox().findByKey(idempotencyKey);
     if (existing != null) {
       return existing.messageId;
     }
     MessageComposer.checkMessage(text, ttlSeconds);
     requireReady();
-    Channel channel = channels.get(name);
+    Channel channel = channels().get(name);
     if (channel.group == null) {
       return commitResult(composer.send(channel, text, ttlSeconds, idempotencyKey, urgent));
     }
@@ -234,21 +223,22 @@ public record StoredMessenger(
           "urgent_to_group",
           "'" + channel.name + "' is a group; an urgent message goes to one contact");
     }
-    return commitResult(groups.send(channel, text, ttlSeconds, idempotencyKey));
+    return commitResult(groupManager.send(channel, text, ttlSeconds, idempotencyKey));
   }
 
   @Override
   public long resendMessage(long messageId) {
     requireReady();
     OutboxEntry entry = getSentEntry(messageId);
-    return commitResult(entry.progress != null ? groups.resend(entry) : composer.resend(entry));
+    return commitResult(
+        entry.progress != null ? groupManager.resend(entry) : composer.resend(entry));
   }
 
   @Override
   public int resendRefusedMessages(long contactId) {
-    Channel channel = channels.get(contactId);
+    Channel channel = channels().get(contactId);
     List<OutboxEntry> refused =
-        outbox.entries.select(entry -> entry.channel.equals(channel) && entry.isRefused());
+        outbox().entries.select(entry -> entry.channel.equals(channel) && entry.isRefused());
     List<Long> resentIds = new ArrayList<>();
     // A resend can remove an expired message to make space.
     runBatch(
@@ -264,16 +254,16 @@ public record StoredMessenger(
     refresh();
     OutboxEntry entry = getSentEntry(messageId);
     withdraw(entry, composer::cancel);
-    store.commit();
+    store().commit();
   }
 
   @Override
   public void deleteMessage(long messageId) {
     refresh();
-    OutboxEntry sent = outbox.findById(messageId);
+    OutboxEntry sent = outbox().findById(messageId);
     if (sent != null) {
       deleteSent(sent);
-    } else if (!inbox.deleteMessages(entry -> entry.messageId == messageId)) {
+    } else if (!inbox().deleteMessages(entry -> entry.messageId == messageId)) {
       throw createUnknownMessage(messageId);
     }
     eraseDeleted();
@@ -282,18 +272,18 @@ public record StoredMessenger(
   @Override
   public void deleteConversation(long contactId) {
     refresh();
-    Channel channel = channels.getIncludingRemoved(contactId);
-    outbox
+    Channel channel = channels().getIncludingRemoved(contactId);
+    outbox()
         .entries
         .select(entry -> entry.getConversation().equals(channel) && entry.isListed())
         .forEach(this::deleteSent);
-    inbox.deleteMessages(entry -> entry.getConversation().equals(channel));
-    drafts.saveDraft(channel, new byte[0]);
+    inbox().deleteMessages(entry -> entry.getConversation().equals(channel));
+    context.drafts().saveDraft(channel, new byte[0]);
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     // A block, or a group that was left, outlives its history and needs no name.
     channel.setLabel(channel.removed ? "" : channel.name);
-    if (store.reserveSpace(0)) {
-      channels.save(channel);
+    if (store().reserveSpace(0)) {
+      channels().save(channel);
     }
     eraseDeleted();
   }
@@ -304,9 +294,9 @@ public record StoredMessenger(
     if (!maintenance.isReady()) {
       return new ArrayList<>();
     }
-    List<ReceivedMessage> messages = inbox.takeReceivable(maxCount);
+    List<ReceivedMessage> messages = inbox().takeReceivable(maxCount);
     if (!messages.isEmpty()) {
-      store.commitNow();
+      store().commitNow();
     }
     return messages;
   }
@@ -314,101 +304,111 @@ public record StoredMessenger(
   @Override
   public List<ReceivedMessage> listInbox(MessageQuery query) {
 
-    Predicate<Channel> filter = channels.createNameFilter(query.contactName());
-    return inbox.entries.listMessages(
-        query, entry -> filter.test(entry.getConversation()), entry -> entry.readMessage(store));
+    Predicate<Channel> filter = channels().createNameFilter(query.contactName());
+    return inbox()
+        .entries
+        .listMessages(
+            query,
+            entry -> filter.test(entry.getConversation()),
+            entry -> entry.readMessage(store()));
   }
 
   @Override
   public List<SentMessage> listOutbox(MessageQuery query, Set<SentMessage.State> states) {
-    clock.update();
-    Predicate<Channel> filter = channels.createNameFilter(query.contactName());
-    return outbox.entries.listMessages(
-        query,
-        entry ->
-            filter.test(entry.getConversation())
-                && states.contains(entry.getState(clock.getWallSeconds())),
-        outbox::readMessage);
+    clock().update();
+    Predicate<Channel> filter = channels().createNameFilter(query.contactName());
+    return outbox()
+        .entries
+        .listMessages(
+            query,
+            entry ->
+                filter.test(entry.getConversation())
+                    && states.contains(entry.getState(clock().getWallSeconds())),
+            outbox()::readMessage);
   }
 
   @Override
   public @Nullable SentMessage findSentMessage(long messageId) {
-    return readSent(outbox.findById(messageId));
+    return readSent(outbox().findById(messageId));
   }
 
   @Override
   public @Nullable SentMessage findSentMessage(String idempotencyKey) {
-    return readSent(outbox.findByKey(idempotencyKey));
+    return readSent(outbox().findByKey(idempotencyKey));
   }
 
   @Override
   public List<SentMessage.Recipient> listRecipients(long messageId) {
-    clock.update();
-    return groups.listRecipients(getSentEntry(messageId));
+    clock().update();
+    return groupManager.listRecipients(getSentEntry(messageId));
   }
 
   @Override
   public Conversation.Listing listConversations(long sinceRevision) {
-    clock.update();
+    clock().update();
     return conversations.listConversations(sinceRevision);
   }
 
   @Override
   public Conversation.Page listConversation(
       long contactId, @Nullable String cursor, boolean forward, int maxCount) {
-    clock.update();
+    clock().update();
     return conversations.listItems(
-        channels.getIncludingRemoved(contactId), cursor, forward, maxCount);
+        channels().getIncludingRemoved(contactId), cursor, forward, maxCount);
   }
 
   @Override
   public void markRead(long contactId, long @Nullable [] messageIds) {
-    Channel channel = channels.getIncludingRemoved(contactId);
+    Channel channel = channels().getIncludingRemoved(contactId);
     LongHashSet selectedIds = messageIds == null ? null : LongHashSet.from(messageIds);
     List<InboxEntry> selected =
-        inbox.entries.select(
-            entry ->
-                entry.getConversation().equals(channel)
-                    && isUnread(entry)
-                    && (selectedIds == null || selectedIds.contains(entry.messageId)));
+        inbox()
+            .entries
+            .select(
+                entry ->
+                    entry.getConversation().equals(channel)
+                        && isUnread(entry)
+                        && (selectedIds == null || selectedIds.contains(entry.messageId)));
     if (!selected.isEmpty()) {
-      selected.forEach(inbox::markRead);
-      channels.markChanged(channel);
-      store.commit();
+      selected.forEach(inbox()::markRead);
+      channels().markChanged(channel);
+      store().commit();
     }
   }
 
   @Override
   public int getUnreadCount() {
 
-    return inbox.entries.select(StoredMessenger::isUnread).size();
+    return inbox().entries.select(StoredMessenger::isUnread).size();
   }
 
   @Override
   public @Nullable ReceivedMessage findNewestUnread() {
 
     List<ReceivedMessage> newest =
-        inbox.entries.listMessages(
-            MessageQuery.selectNewest(null, 1),
-            StoredMessenger::isUnread,
-            entry -> entry.readMessage(store));
+        inbox()
+            .entries
+            .listMessages(
+                MessageQuery.selectNewest(null, 1),
+                StoredMessenger::isUnread,
+                entry -> entry.readMessage(store()));
     return newest.isEmpty() ? null : newest.get(0);
   }
 
   @Override
   public byte[] getDraft(long contactId) {
-    return drafts.readDraft(channels.getIncludingRemoved(contactId));
+    return context.drafts().readDraft(channels().getIncludingRemoved(contactId));
   }
 
   @Override
   public void setDraft(long contactId, byte[] draft) {
-    drafts.saveDraft(channels.get(contactId), draft);
-    store.commit();
+    context.drafts().saveDraft(channels().get(contactId), draft);
+    store().commit();
   }
 
   @Override
   public int getRetentionDays() {
-    return identity.retentionDays;
+    return identity().retentionDays;
   }
 
   @Override
@@ -417,40 +417,40 @@ public record StoredMessenger(
       throw new RefusedException(
           "the retention is " + days + " days; it must be between 1 and " + MAX_RETENTION_DAYS);
     }
-    clock.update();
-    identity.setRetentionDays(days);
+    clock().update();
+    identity().setRetentionDays(days);
     maintenance.removeOldMessages();
     eraseDeleted();
   }
 
   @Override
   public void runBatch(Runnable action) {
-    store.runBatch(action);
+    store().runBatch(action);
   }
 
   @Override
   public double getOutboxUsedShare() {
-    return outbox.getPendingShare();
+    return outbox().getPendingShare();
   }
 
   private void deleteSent(OutboxEntry entry) {
-    store.commitIfStagingIsFull();
+    store().commitIfStagingIsFull();
     withdraw(entry, composer::withdraw);
-    outbox.remove(entry);
+    outbox().remove(entry);
   }
 
   private void withdraw(OutboxEntry entry, Consumer<OutboxEntry> withdrawal) {
     boolean wasCancelled = entry.hasAnyFlag(OutboxEntry.CANCELLED);
     withdrawal.accept(entry);
     if (!wasCancelled && entry.hasAnyFlag(OutboxEntry.CANCELLED)) {
-      groups.handleWithdrawal(entry);
+      groupManager.handleWithdrawal(entry);
     }
   }
 
   /** Lets the groups follow a change of a contact at once, before an envelope can leave. */
   private void updateGroups() {
     if (maintenance.isReady()) {
-      groups.runDueTasks();
+      groupManager.runDueTasks();
     }
   }
 
@@ -458,12 +458,12 @@ public record StoredMessenger(
   private void eraseDeleted() {
     maintenance.forgetUnusedChannels();
     // The daily erasure finishes one that a crash interrupts.
-    identity.requestErasure();
-    store.commitAndErase();
+    identity().requestErasure();
+    store().commitAndErase();
   }
 
   private OutboxEntry getSentEntry(long messageId) {
-    OutboxEntry entry = outbox.findById(messageId);
+    OutboxEntry entry = outbox().findById(messageId);
     if (entry == null) {
       throw createUnknownMessage(messageId);
     }
@@ -471,29 +471,29 @@ public record StoredMessenger(
   }
 
   private @Nullable SentMessage readSent(@Nullable OutboxEntry entry) {
-    clock.update();
-    return entry == null ? null : outbox.readMessage(entry);
+    clock().update();
+    return entry == null ? null : outbox().readMessage(entry);
   }
 
   private void commitChange(Runnable change) {
     requireReady();
     change.run();
-    store.commit();
+    store().commit();
   }
 
   private <T> T commitResult(T result) {
-    store.commit();
+    store().commit();
     return result;
   }
 
   private void refresh() {
-    clock.update();
+    clock().update();
     maintenance.runDeferredTasks();
   }
 
   private void requireReady() {
     refresh();
-    if (!clock.isTrusted()) {
+    if (!clock().isTrusted()) {
       throw new RefusedException(
           "clock_untrusted", "the clock is not trusted; set the time, or confirm it, first");
     }

@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.Objects;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each member of a team a contact, and connects those of an accepted team. */
 public record TeamContacts(
-    ChannelStore store,
-    Channels channels,
+    ChannelContext context,
     Referrals referrals,
     ContactDevices devices,
     PairHandshakes pairs,
-    ContactManager contacts) {
+    ContactManager contacts)
+    implements ChannelService {
 
   /** Stages the changes, and refuses if there is no space or home zone. */
   void updateContacts(Channel channel, DeviceIndex index) {
@@ -27,10 +27,10 @@ public record TeamContacts(
     for (GroupMember member : team.members) {
       RosterEntry entry = member.getEntry();
       if (entry != null && member.contactId != GroupMember.SELF_ID) {
-        store.commitIfStagingIsFull();
+        store().commitIfStagingIsFull();
         updateContact(channel, member, entry, index);
       }
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (contact != null
           && isAccepted(channel)
           && member.isActive()
@@ -44,12 +44,12 @@ public record TeamContacts(
   void discardOffered(Channel team) {
     team.getGroup()
         .members
-        .forEach(member -> discardOffered(team, channels.find(member.contactId)));
+        .forEach(member -> discardOffered(team, channels().find(member.contactId)));
   }
 
   private void updateContact(
       Channel channel, GroupMember member, RosterEntry entry, DeviceIndex index) {
-    Channel previous = channels.find(member.contactId);
+    Channel previous = channels().find(member.contactId);
     if (!entry.isActive() || (previous != null && !member.matches(previous))) {
       discardOffered(channel, previous);
     }
@@ -66,7 +66,7 @@ public record TeamContacts(
       contact = declined || !channel.getGroup().isActive() ? null : offer(channel, entry, index);
     } else if (entry.isActive() && contact != null && contact.removed) {
       if (isNewDevice || contact.name.isEmpty()) {
-        store.requireSpace(0);
+        store().requireSpace(0);
         devices.updateBlock(
             contact, entry.staticKey(), entry.zone(), getName(channel.getGroup(), entry));
       }
@@ -81,7 +81,7 @@ public record TeamContacts(
       member.deviceHash = member.matches(contact) ? hashKey(entry.staticKey()) : member.deviceHash;
       if (member.contactId != contact.id) {
         member.contactId = contact.id;
-        channels.markChanged(channel);
+        channels().markChanged(channel);
       }
     }
   }
@@ -108,15 +108,15 @@ public record TeamContacts(
     devices.forgetDevice(contact);
     contact.setRestriction(restriction);
     pairs.connect(contact, entry.staticKey(), entry.zone());
-    channels.save(contact);
+    channels().save(contact);
   }
 
   private @Nullable Channel offer(Channel channel, RosterEntry entry, DeviceIndex index) {
     if (!PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
       return null;
     }
-    store.requireSpace(0);
-    Channel introducer = channels.find(channel.introducerId);
+    store().requireSpace(0);
+    Channel introducer = channels().find(channel.introducerId);
     Notice introduction =
         new Notice(
             Notice.Type.INTRODUCTION_TO_INITIATOR,
@@ -134,7 +134,7 @@ public record TeamContacts(
 
   private void discardOffered(Channel team, @Nullable Channel contact) {
     if (contact != null && contact.referral != null && contact.referral.introducerId() == team.id) {
-      store.commitIfStagingIsFull();
+      store().commitIfStagingIsFull();
       contacts.remove(contact, false);
     }
   }

@@ -8,13 +8,12 @@ import java.util.Set;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Identity;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.channel.wire.RosterEntry.Kind;
@@ -22,22 +21,15 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and merges the entries of teams. The caller saves the group. */
-public record TeamRosters(
-    NodeClock clock,
-    RandomSource random,
-    Identity identity,
-    ZoneResolver zones,
-    Channels channels) {
+public record TeamRosters(ChannelContext context) implements ChannelService {
 
   Group createTeam() {
-    int tag = random.nextInt(Integer.MAX_VALUE);
+    int tag = random().nextInt(Integer.MAX_VALUE);
     byte[] publicKey = Ed25519.generatePublicKey(derivePrivateKey(tag));
-    return new Group(false, 0, computeId(publicKey, identity.getPublicKey()), tag);
+    return new Group(false, 0, computeId(publicKey, identity().getPublicKey()), tag);
   }
 
   /** Nobody else can offer a team with this ID and other keys. */
@@ -49,12 +41,12 @@ public record TeamRosters(
   void startRoster(Channel channel) {
     Group team = channel.getGroup();
     team.signatureKey = Ed25519.generatePublicKey(derivePrivateKey(team.tag));
-    team.creatorKey = identity.getPublicKey();
+    team.creatorKey = identity().getPublicKey();
     List<GroupMember> unsigned = new ArrayList<>(team.members);
-    int zone = Zones.getHome(zones.getOwnZones());
+    int zone = Zones.getHome(zones().getOwnZones());
     sign(team, team.addMember(GroupMember.SELF_ID), Kind.DEVICE, team.creatorKey, zone, "");
     for (GroupMember member : unsigned) {
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (member.isActive() && contact != null && canJoin(contact)) {
         admit(team, member, contact);
       } else if (member.isActive()
@@ -87,14 +79,14 @@ public record TeamRosters(
       if (member.getEntry() != null
           && member.isCurrent()
           && member.contactId != GroupMember.SELF_ID
-          && !contacts.contains(channels.find(member.contactId))) {
+          && !contacts.contains(channels().find(member.contactId))) {
         revoke(team, member, Kind.REMOVED);
       }
     }
     for (Channel contact : contacts) {
       if (!hasMember(team, contact)) {
         GroupMember member = team.findOrAddMember(contact.id);
-        member.decided = identity.restoreSeconds != 0;
+        member.decided = identity().restoreSeconds != 0;
         admit(team, member, contact);
       }
     }
@@ -106,7 +98,7 @@ public record TeamRosters(
   void followContacts(Group team) {
     for (GroupMember member : team.members) {
       RosterEntry entry = member.getEntry();
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (entry == null || entry.isEnded() || contact == null) {
         continue;
       }
@@ -128,7 +120,7 @@ public record TeamRosters(
   /** Merges an authentic entry, and returns the member that it is about; null at the limit. */
   @Nullable GroupMember merge(Channel channel, RosterEntry entry) {
     Group team = channel.getGroup();
-    boolean isOwn = Arrays.equals(entry.staticKey(), identity.getPublicKey());
+    boolean isOwn = Arrays.equals(entry.staticKey(), identity().getPublicKey());
     GroupMember member = team.findById(entry.memberId());
     if (member == null) {
       member = team.findMember(other -> isUnsigned(other, entry));
@@ -151,7 +143,7 @@ public record TeamRosters(
     member.decided &= !reverses || predatesRestore(entry);
     boolean undoesDecision = reverses && member.decided;
     team.leavePending |= undoesDecision && isOwn;
-    Channel contact = channels.find(member.contactId);
+    Channel contact = channels().find(member.contactId);
     if (team.isOwned() && previous != null && isUndoneByLostEntry(previous, entry)) {
       revoke(team, member, Kind.REMOVED);
     } else if (undoesDecision && entry.isEnded() && contact != null && canJoin(contact)) {
@@ -164,7 +156,7 @@ public record TeamRosters(
     if (team.isRosterComplete() && team.expectedEntryCount > 0) {
       team.members.forEach(other -> other.setActive(other.isActive() && other.getEntry() != null));
     }
-    channels.markChanged(channel);
+    channels().markChanged(channel);
     return member;
   }
 
@@ -179,7 +171,7 @@ public record TeamRosters(
     if (team.leavePending && entry.isActive()) {
       setEntry(
           team, own, entry.createLeave(deriveLeaveToken(team, team.creatorKey, entry.version())));
-      own.decided = identity.restoreSeconds != 0;
+      own.decided = identity().restoreSeconds != 0;
       announce(team, own);
     }
     team.leavePending = false;
@@ -199,11 +191,11 @@ public record TeamRosters(
   }
 
   private boolean predatesRestore(RosterEntry entry) {
-    return Group.getVersionSeconds(entry.version()) < identity.restoreSeconds;
+    return Group.getVersionSeconds(entry.version()) < identity().restoreSeconds;
   }
 
   private boolean isUnsigned(GroupMember member, RosterEntry entry) {
-    Channel contact = member.getEntry() == null ? channels.find(member.contactId) : null;
+    Channel contact = member.getEntry() == null ? channels().find(member.contactId) : null;
     return contact != null && Arrays.equals(contact.session.peerStaticKey, entry.staticKey());
   }
 
@@ -228,7 +220,7 @@ public record TeamRosters(
 
   private void sign(Group team, GroupMember member, Kind kind, byte[] key, int zone, String name) {
     RosterEntry previous = member.getEntry();
-    long version = team.takeVersion(clock.getNowSeconds(), random);
+    long version = team.takeVersion(clock().getNowSeconds(), random());
     RosterEntry entry =
         new RosterEntry(
             previous != null ? previous.memberId() : selectMemberId(team, member, key),
@@ -248,17 +240,17 @@ public record TeamRosters(
 
   /** The hash of the contact's first known device, so that a restored creator selects it again. */
   private long selectMemberId(Group team, GroupMember member, byte[] key) {
-    Channel contact = channels.find(member.contactId);
+    Channel contact = channels().find(member.contactId);
     long[] hashes = contact == null ? Fields.NO_LONGS : contact.replacedKeyHashes;
     long id = hashes.length == 0 ? Fields.hash64(key) : hashes[hashes.length - 1];
-    return team.findById(id) != null ? random.nextLong() : id;
+    return team.findById(id) != null ? random().nextLong() : id;
   }
 
   /** Whoever was to get the member's previous entry gets this one instead. */
   private void setEntry(Group team, GroupMember member, RosterEntry entry) {
     int previousItem = Group.getItem(member.getEntryHash());
     member.setEntry(entry);
-    member.term = clock.getNowSeconds();
+    member.term = clock().getNowSeconds();
     member.removeDueItems(item -> !member.isActive());
     for (GroupMember other : team.members) {
       if (other.isDue(previousItem)) {
@@ -280,7 +272,7 @@ public record TeamRosters(
   private byte[] deriveLeaveToken(Group team, byte[] otherKey, long version) {
     return Arrays.copyOf(
         Kdf.derive(
-            X25519.agree(identity.privateKey, otherKey),
+            X25519.agree(identity().privateKey, otherKey),
             "driftpost team leave",
             Pack.longToBigEndian(new long[] {team.id, version})),
         RosterEntry.LEAVE_TOKEN_BYTES);
@@ -288,6 +280,6 @@ public record TeamRosters(
 
   /** Every backup of the creator has it, also one from before the team. */
   private byte[] derivePrivateKey(int tag) {
-    return Kdf.derive(identity.privateKey, "driftpost team signature", Pack.intToBigEndian(tag));
+    return Kdf.derive(identity().privateKey, "driftpost team signature", Pack.intToBigEndian(tag));
   }
 }

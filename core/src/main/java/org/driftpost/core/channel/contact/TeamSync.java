@@ -6,11 +6,11 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.ContactNames;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.Recovery;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
@@ -18,8 +18,6 @@ import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.model.Durations;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +25,8 @@ import org.jspecify.annotations.Nullable;
  * change, and a digest that differs starts an exchange of inventories, which repairs any loss.
  */
 public record TeamSync(
-    NodeClock clock,
-    RandomSource random,
-    Identity identity,
-    Channels channels,
-    Referrals referrals,
-    TeamRosters rosters,
-    GroupNotices notices) {
+    ChannelContext context, Referrals referrals, TeamRosters rosters, GroupNotices notices)
+    implements ChannelService {
   /** An inventory is a Bloom filter of the entries' hashes, with a salt against repeated misses. */
   private static final int FILTER_BYTES_PER_ENTRY = 4;
 
@@ -46,14 +39,14 @@ public record TeamSync(
   /** Marks what a restore of this node, or of a member, has made due. */
   void markDueItems(Group team) {
     for (GroupMember member : team.members) {
-      Channel contact = channels.find(member.contactId);
+      Channel contact = channels().find(member.contactId);
       if (contact != null
           && member.detectDataLoss(contact.session)
           && member.isActive()
           && team.isActive()) {
         notices.repeat(team, member, GroupNotices.HEADER);
       }
-      if (team.takeQuestion(member, GroupNotices.INVENTORY, clock.getNowSeconds())) {
+      if (team.takeQuestion(member, GroupNotices.INVENTORY, clock().getNowSeconds())) {
         notices.repeat(team, member, GroupNotices.INVENTORY);
       }
     }
@@ -69,7 +62,7 @@ public record TeamSync(
       return subject == null ? null : encodeEntry(team, subject);
     }
     if (item == GroupNotices.INVENTORY_REPLY
-        && (hasDueEntry(member) || !takePull(team, channels.find(member.contactId)))) {
+        && (hasDueEntry(member) || !takePull(team, channels().find(member.contactId)))) {
       // The reply tells a restored node that it has all of this node's entries.
       return null;
     }
@@ -85,7 +78,7 @@ public record TeamSync(
     GroupNotices.putName(
         output.putLong(Math.max(team.expectedVersion, team.getLastVersion())), channel.name);
     if (!team.isOwned()) {
-      Channel creator = new DeviceIndex(channels).find(team.creatorKey);
+      Channel creator = new DeviceIndex(channels()).find(team.creatorKey);
       String creatorName = creator == null ? team.creatorName : creator.name;
       Fields.putString(output, ContactNames.truncate(creatorName, output.remaining() - 1));
     }
@@ -112,7 +105,7 @@ public record TeamSync(
     }
     Channel channel = known;
     if (channel == null) {
-      boolean owned = Arrays.equals(creatorKey, identity.getPublicKey());
+      boolean owned = Arrays.equals(creatorKey, identity().getPublicKey());
       channel = referrals.addGroup(sender, name, new Group(false, owned ? 0 : sender.id, id, tag));
     }
     if (channel == null) {
@@ -133,7 +126,7 @@ public record TeamSync(
       channel.setLabel(channel.name.isEmpty() ? name : channel.name);
       team.expectedEntryCount = Math.max(team.expectedEntryCount, entryCount);
       team.expectedVersion = Math.max(team.expectedVersion, version);
-      team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
+      team.nextPullSeconds = clock().getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
     } else {
       handleDigest(team, sender, digest);
     }
@@ -142,7 +135,7 @@ public record TeamSync(
   void handleEntry(Channel sender, Channel channel, ByteBuffer input) {
     Group team = channel.getGroup();
     RosterEntry entry = RosterEntry.decode(input);
-    boolean isOwn = Arrays.equals(entry.staticKey(), identity.getPublicKey());
+    boolean isOwn = Arrays.equals(entry.staticKey(), identity().getPublicKey());
     if ((channel.removed && !isOwn) || !entry.isAuthentic(team.id, team.signatureKey)) {
       return;
     }
@@ -257,10 +250,10 @@ public record TeamSync(
             || (contact != null && Arrays.equals(team.creatorKey, contact.session.peerStaticKey));
     if (!involvesCreator
         && !team.isRosterComplete()
-        && clock.getNowSeconds() < team.nextPullSeconds) {
+        && clock().getNowSeconds() < team.nextPullSeconds) {
       return false;
     }
-    team.nextPullSeconds = clock.getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
+    team.nextPullSeconds = clock().getNowSeconds() + INCOMPLETE_PULL_INTERVAL_SECONDS;
     return true;
   }
 
@@ -287,7 +280,7 @@ public record TeamSync(
   }
 
   private byte[] encodeInventory(Group team, int code) {
-    int salt = random.nextInt(Integer.MAX_VALUE);
+    int salt = random().nextInt(Integer.MAX_VALUE);
     int length = Math.min(MAX_FILTER_BYTES, FILTER_BYTES_PER_ENTRY * (1 + team.countEntries()));
     BitSet bits = new BitSet();
     for (GroupMember member : team.members) {

@@ -3,16 +3,14 @@ package org.driftpost.core.channel.direct;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.PacketBuilder;
 import org.driftpost.core.channel.protocol.PacketHandler;
 import org.driftpost.core.channel.protocol.Receiver;
-import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
@@ -20,27 +18,21 @@ import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.Transmission;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Moves packets between the channels and the items of direct records. Every method only stages. */
 public record DirectDelivery(
-    ChannelStore store,
-    NodeClock clock,
-    Carrier carrier,
-    ZoneResolver zones,
-    Channels channels,
-    Outbox outbox,
+    ChannelContext context,
     AddressTable addresses,
     Receiver receiver,
     HandshakeHandler handshakes,
-    PacketBuilder packets) {
+    PacketBuilder packets)
+    implements ChannelService {
   /** Returns the answer to an offer of {@code chain}, or null if it exceeds {@code maxBytes}. */
   @Nullable Packet createAnswer(ReceiveChain chain, int maxBytes) {
     Packet packet = packets.createPacket(chain.channel, Packet.Kind.RECEIPT);
@@ -70,7 +62,7 @@ public record DirectDelivery(
             && handshake.kind == ReceiveChain.Kind.INVITATION
             && packet.acknowledgments.length > 0
             && packet.acknowledgments[0] != (int) handshake.sessionId;
-    if ((handshake != null && !isRejection) || !store.reserveSpace(0)) {
+    if ((handshake != null && !isRejection) || !store().reserveSpace(0)) {
       return false;
     }
     if (isRejection) {
@@ -78,7 +70,7 @@ public record DirectDelivery(
     } else {
       receiver.applyStatus(offer.session().channel, packet);
     }
-    channels.save(offer.session().channel);
+    channels().save(offer.session().channel);
     return true;
   }
 
@@ -88,7 +80,7 @@ public record DirectDelivery(
   void putItems(DirectOffer offer, ArrayDeque<OutboxEntry> unsent, ByteBuffer output) {
     for (; !unsent.isEmpty(); unsent.remove()) {
       OutboxEntry entry = unsent.getFirst();
-      if (entry.isPending(clock.getWallSeconds())
+      if (entry.isPending(clock().getWallSeconds())
           && !entry.isWithheld()
           && !putMessage(offer, entry, output)) {
         return;
@@ -106,7 +98,7 @@ public record DirectDelivery(
 
   private boolean putMessage(DirectOffer offer, OutboxEntry entry, ByteBuffer output) {
     Transmission transmission = entry.getTransmission();
-    outbox.startOverIfUnsent(entry);
+    outbox().startOverIfUnsent(entry);
     int space = 0;
     int index = DirectRecords.NO_INDEX;
     if (offer.hasEnvelopeOf(transmission)) {
@@ -114,10 +106,10 @@ public record DirectDelivery(
       index =
           transmission.index | (entry.hasAnyFlag(OutboxEntry.SENT) ? DirectRecords.HAS_LEFT : 0);
     }
-    Packet packet = packets.createMessage(entry, entry.readText(store));
+    Packet packet = packets.createMessage(entry, entry.readText(store()));
     boolean fits = putItem(offer, packet, space, index, output);
     if (fits) {
-      outbox.setFlags(entry, OutboxEntry.SENT_DIRECTLY);
+      outbox().setFlags(entry, OutboxEntry.SENT_DIRECTLY);
     }
     return fits;
   }
@@ -134,7 +126,7 @@ public record DirectDelivery(
     }
     if (offer.chain().equals(offer.session().sendChain)
         && output.position() == 0
-        && store.reserveSpace(0)) {
+        && store().reserveSpace(0)) {
 
       Receipts.requeueListReceipts(channel);
       int preferredBytes =
@@ -145,7 +137,7 @@ public record DirectDelivery(
       channel.sealedListReceipts.clear();
 
       if (packet.keyShare != null) {
-        channels.save(channel);
+        channels().save(channel);
       }
     }
     output.putInt(space).putInt(index);
@@ -176,9 +168,10 @@ public record DirectDelivery(
       if (window != null
           && outcome == PacketHandler.Outcome.APPLIED
           && (index & DirectRecords.HAS_LEFT) != 0) {
-        carrier.addOwnVaccine(
-            window.createVaccine(index & ~DirectRecords.HAS_LEFT),
-            packet.getEndSeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
+        carrier()
+            .addOwnVaccine(
+                window.createVaccine(index & ~DirectRecords.HAS_LEFT),
+                packet.getEndSeconds() + Envelope.MAX_EXPIRY_SLACK_SECONDS);
       }
     }
     return appliedCount;
@@ -194,7 +187,7 @@ public record DirectDelivery(
     if (index < 0
         || index >= SendChain.MAX_INDEX_COUNT
         || epoch > current.getEpoch()
-        || !zones.getReceivingZones(current.chain.channel, epoch).contains(zone)) {
+        || !zones().getReceivingZones(current.chain.channel, epoch).contains(zone)) {
       return null;
     }
     ReceiveWindow window = current.chain.getWindow(epoch, zone);

@@ -2,12 +2,9 @@ package org.driftpost.core.channel.direct;
 
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.protocol.Maintenance;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.DirectSlots;
 import org.driftpost.core.channel.wire.Fields;
-import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class DirectExchange {
-  private final ChannelStore store;
+  private final DirectDelivery delivery;
   private final Maintenance maintenance;
-  private final Channels channels;
+
   private final DirectSlots slots;
   private final DirectSender sender;
   private final DirectReceiver receiver;
@@ -34,16 +31,14 @@ public final class DirectExchange {
   public DirectExchange(
       DirectDelivery delivery,
       Maintenance maintenance,
-      RandomSource random,
       DirectSlots slots,
       byte[] ownSalt,
       byte[] peerSalt) {
     this.maintenance = maintenance;
     this.slots = slots;
-    store = delivery.store();
-    channels = delivery.channels();
-    keyVersion = channels.keyVersion;
-    sender = new DirectSender(delivery, random, ownSalt, peerSalt);
+    this.delivery = delivery;
+    keyVersion = delivery.channels().keyVersion;
+    sender = new DirectSender(delivery, ownSalt, peerSalt);
     receiver = new DirectReceiver(delivery, ownSalt, peerSalt);
   }
 
@@ -53,9 +48,9 @@ public final class DirectExchange {
       return null;
     }
     maintenance.runDeferredTasks();
-    if (keyVersion != channels.keyVersion) {
+    if (keyVersion != delivery.channels().keyVersion) {
       // The handshake may also have come in an envelope, beside these slots.
-      keyVersion = channels.keyVersion;
+      keyVersion = delivery.channels().keyVersion;
       receiver.findMatches();
       receiver.matches.values().forEach(window -> sender.requestOffer(window.chain.channel));
     }
@@ -70,7 +65,7 @@ public final class DirectExchange {
     } else if (hasContent) {
       fillSlot(slot);
       // A record must not vouch for state that a crash could undo.
-      store.commit();
+      delivery.store().commit();
     }
     if (slot.position() == 0 && !slots.isPadded()) {
       return null;
@@ -90,7 +85,7 @@ public final class DirectExchange {
       changed |= record.remaining() > 1 && applyRecord(record);
     }
     if (changed) {
-      store.commit();
+      delivery.store().commit();
     }
   }
 

@@ -17,7 +17,6 @@ import org.driftpost.core.channel.wire.DirectRecords;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.platform.RandomSource;
 import org.jspecify.annotations.Nullable;
 
 /** The sending role of a {@link DirectExchange}. Every method only stages. */
@@ -25,7 +24,7 @@ final class DirectSender {
   private static final int ENTRY_COUNT = DirectRecords.OFFER_ENTRY_COUNT;
 
   private final DirectDelivery delivery;
-  private final RandomSource random;
+
   private final byte[] ownSalt;
   private final byte[] peerSalt;
   private final List<DirectOffer> offers = new ArrayList<>(ENTRY_COUNT);
@@ -36,9 +35,9 @@ final class DirectSender {
   /** For each offer that the peer has answered, the messages still to send. */
   private final Map<DirectOffer, ArrayDeque<OutboxEntry>> unsentMessages = new HashMap<>();
 
-  DirectSender(DirectDelivery delivery, RandomSource random, byte[] ownSalt, byte[] peerSalt) {
+  DirectSender(DirectDelivery delivery, byte[] ownSalt, byte[] peerSalt) {
     this.delivery = delivery;
-    this.random = random;
+
     this.ownSalt = ownSalt;
     this.peerSalt = peerSalt;
   }
@@ -129,7 +128,7 @@ final class DirectSender {
     while (olderCount > 0 && selected.size() < ENTRY_COUNT / 4) {
       selected.add(active.get(--olderCount));
     }
-    int start = olderCount == 0 ? 0 : random.nextInt(olderCount);
+    int start = olderCount == 0 ? 0 : delivery.random().nextInt(olderCount);
     int home = Zones.getHome(delivery.zones().getOwnZones());
     for (int i = 0; i < olderCount && selected.size() < ENTRY_COUNT * 3 / 4; i++) {
       Channel channel = active.get((start + i) % olderCount);
@@ -161,7 +160,9 @@ final class DirectSender {
     for (int i = 0; i < ENTRY_COUNT; i++) {
       DirectOffer offer = firstIndex + i < offers.size() ? offers.get(firstIndex + i) : null;
       addresses[i] =
-          offer == null ? random.nextLong() : offer.chain().getDirectAddress(offer.epoch());
+          offer == null
+              ? delivery.random().nextLong()
+              : offer.chain().getDirectAddress(offer.epoch());
     }
     offerCount++;
     ByteBuffer output = ByteBuffer.allocate(DirectRecords.OFFER_BYTES).put(DirectRecords.OFFER);

@@ -2,11 +2,7 @@ package org.driftpost.core.channel.protocol;
 
 import java.util.Arrays;
 import org.bouncycastle.util.Pack;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
@@ -18,21 +14,11 @@ import org.driftpost.core.channel.wire.Initiation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.NoiseHandshake;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 
 /** Chooses the response to each Noise message, and passes resets on. */
 public record HandshakeHandler(
-    NodeClock clock,
-    RandomSource random,
-    Identity identity,
-    Channels channels,
-    Outbox outbox,
-    Handshaker handshaker,
-    Transmitter transmitter,
-    Receipts receipts,
-    ResetHandler resets)
-    implements PacketHandler {
+    ChannelContext context, Handshaker handshaker, Transmitter transmitter, ResetHandler resets)
+    implements ChannelService, PacketHandler {
   /** How long an inviter tells further holders of a used invitation so. */
   private static final int REUSE_REPORT_EPOCHS = 30;
 
@@ -76,7 +62,7 @@ public record HandshakeHandler(
     NoiseHandshake noise =
         HandshakeKeys.createResponder(
             session,
-            random.nextBytes(Fields.KEY_BYTES),
+            random().nextBytes(Fields.KEY_BYTES),
             HandshakeKeys.selectInvitationPresharedKey(secret, packet.body));
     byte[] payload = noise.readMessage(packet.body);
     byte[] expectedKey = StaticKeys.getPeerKey(session);
@@ -87,7 +73,7 @@ public record HandshakeHandler(
     }
     Initiation initiation = Initiation.decode(payload);
     session.addReceiveChain(ReceiveChain.Kind.EARLY, sessionId, initiation.createEarlyChain());
-    channels.markRekeyed(session.channel);
+    channels().markRekeyed(session.channel);
     // Release 0.1.0 let two nodes accept each other's invitations for one channel.
     PendingHandshake crossed = session.findHandshake(ReceiveChain.Kind.INVITATION);
     if (crossed != null && StaticKeys.hasLowerKey(session, noise.getRemoteStaticKey())) {
@@ -95,10 +81,10 @@ public record HandshakeHandler(
       return true;
     }
     session.spendInvitation(noise.getRemoteStaticKey(), sessionId, secret);
-    chain.endAfter(Epochs.getEpoch(clock.getNowSeconds()) + REUSE_REPORT_EPOCHS);
-    identity.requestErasure();
+    chain.endAfter(Epochs.getEpoch(clock().getNowSeconds()) + REUSE_REPORT_EPOCHS);
+    identity().requestErasure();
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), false);
-    session.recovery.handleFirstHandshake(clock.getNowSeconds());
+    session.recovery.handleFirstHandshake(clock().getNowSeconds());
     if (session.recovery.isUnconfirmed()) {
       // Before the restore, this node may have answered the message with another ephemeral key.
       session.handshakes.clear();
@@ -112,7 +98,7 @@ public record HandshakeHandler(
   private void reportReuse(Session session, Packet packet) {
     Session.UsedInvitation used = session.usedInvitation;
     long sessionId = HandshakeKeys.getSessionId(packet.body);
-    int epoch = Epochs.getEpoch(clock.getNowSeconds());
+    int epoch = Epochs.getEpoch(clock().getNowSeconds());
     if (used != null
         && used.sessionId() != sessionId
         && used.rejectionChain().getEpochCount(epoch) < MAX_REPORTS_PER_EPOCH) {
@@ -136,9 +122,9 @@ public record HandshakeHandler(
   /** Ends the first handshake, because someone else has used its invitation. */
   public void rejectInvitation(Session session) {
     if (session.state == Session.State.INITIATED) {
-      handshaker.stopSession(session, Session.State.REJECTED, outbox);
+      handshaker.stopSession(session, Session.State.REJECTED, outbox());
       session.receiveChains.clear();
-      session.channel.pendingMessages.forEach(entry -> outbox.finish(entry, OutboxEntry.REFUSED));
+      session.channel.pendingMessages.forEach(entry -> outbox().finish(entry, OutboxEntry.REFUSED));
     }
   }
 
@@ -151,7 +137,7 @@ public record HandshakeHandler(
             ? completeHandshake(session, pending, packet)
             : (session.state == Session.State.ESTABLISHED && session.sendsOn(chain.sessionId));
     if (applied) {
-      receipts.requestReply(chain.channel);
+      receipts().requestReply(chain.channel);
     }
     return applied;
   }
@@ -180,7 +166,7 @@ public record HandshakeHandler(
           Initiation.decode(initiation).firstEpoch());
     }
     session.forgetInvitation();
-    identity.requestErasure();
+    identity().requestErasure();
     return true;
   }
 }

@@ -2,9 +2,7 @@ package org.driftpost.core.channel.protocol;
 
 import java.util.Objects;
 import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.SendChain;
@@ -20,35 +18,32 @@ import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
 import org.driftpost.core.crypto.X25519;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * The steps that key a session: its first Noise IKpsk1 handshake, and its resets. {@link
  * HandshakeHandler} and {@link ResetHandler} choose among them. The caller reserves space and saves
  * the channel.
  */
-public record Handshaker(
-    NodeClock clock, RandomSource random, Identity identity, Channels channels) {
+public record Handshaker(ChannelContext context) implements ChannelService {
 
   /** Returns the first epoch of new chains. It leaves a day for a contact's slow clock. */
   public int getFirstEpoch() {
-    return Epochs.getEpoch(clock.getConfirmedSeconds()) - 1;
+    return Epochs.getEpoch(clock().getConfirmedSeconds()) - 1;
   }
 
   /** Listens for the holder of {@code invitation}. */
   public void awaitInitiation(Session session, Invitation invitation) {
-    session.awaitInitiation(identity.privateKey, invitation);
-    channels.markRekeyed(session.channel);
+    session.awaitInitiation(identity().privateKey, invitation);
+    channels().markRekeyed(session.channel);
   }
 
   /** Starts the first handshake, with an invitation whose key is valid. */
   public void acceptInvitation(Session session, Invitation invitation) {
-    session.acceptInvitation(identity.privateKey, invitation);
-    Initiation initiation = new Initiation(random.nextBytes(Fields.KEY_BYTES), getFirstEpoch());
+    session.acceptInvitation(identity().privateKey, invitation);
+    Initiation initiation = new Initiation(random().nextBytes(Fields.KEY_BYTES), getFirstEpoch());
     byte[] secrets =
         org.bouncycastle.util.Arrays.concatenate(
-            random.nextBytes(Fields.KEY_BYTES),
+            random().nextBytes(Fields.KEY_BYTES),
             HandshakeKeys.deriveInvitationPresharedKey(invitation.secret()),
             initiation.encode());
     byte[] message =
@@ -61,7 +56,7 @@ public record Handshaker(
     enterEarlyState(session, sessionId, initiation.createEarlyChain());
     session.addReceiveChain(ReceiveChain.Kind.REPLY, sessionId, initiation.createReplyChain());
     session.recovery.markOriginal();
-    session.recovery.handleFirstHandshake(clock.getNowSeconds());
+    session.recovery.handleFirstHandshake(clock().getNowSeconds());
     HandshakeKeys.setRootKey(session, initiation.earlySecret(), true);
   }
 
@@ -77,7 +72,7 @@ public record Handshaker(
   public void startGeneration(Session session) {
     SendOrder order = session.channel.sendOrder;
     long stored = Math.max(order.stream, session.recovery.ownId.generation());
-    long generation = Generations.drawNext(stored, clock.getNowSeconds(), random);
+    long generation = Generations.drawNext(stored, clock().getNowSeconds(), random());
     session.recovery.startGeneration(generation);
     session.recoveryKeys.acceptRoot();
     order.startStream(generation);
@@ -85,8 +80,8 @@ public record Handshaker(
 
   /** Abandons the send chain, and repeats a reset with a new share until the contact answers. */
   public void startRecovery(Session session) {
-    byte[] privateKey = random.nextBytes(Fields.KEY_BYTES);
-    session.recovery.startReset(clock.getNowSeconds());
+    byte[] privateKey = random().nextBytes(Fields.KEY_BYTES);
+    session.recovery.startReset(clock().getNowSeconds());
     // The contact lacks the root key until the first handshake has reached it.
     session.handshakes.removeIf(handshake -> handshake.kind != ReceiveChain.Kind.INVITATION);
     Reset reset = queueReset(session, Reset.Type.REQUEST, privateKey, getFirstEpoch());
@@ -117,7 +112,7 @@ public record Handshaker(
     byte[][] keys = HandshakeKeys.splitSecret(session, secret);
     int firstEpoch = Math.min(ownEpoch, peer.firstEpoch());
     enterFinalState(session, Session.State.ANSWERED, sessionId, keys, firstEpoch);
-    identity.requestErasure();
+    identity().requestErasure();
     return true;
   }
 
@@ -165,9 +160,11 @@ public record Handshaker(
 
     // An early update ends the time in which a recovery accepts older keys.
     session.scheduleKeyUpdate(
-        session.recoveryKeys.hasUpdated() ? 0 : clock.getNowSeconds() + KeyUpdater.PERIOD_SECONDS);
-    channels.markRekeyed(session.channel);
-    channels.requestResendScan(session.channel);
+        session.recoveryKeys.hasUpdated()
+            ? 0
+            : clock().getNowSeconds() + KeyUpdater.PERIOD_SECONDS);
+    channels().markRekeyed(session.channel);
+    channels().requestResendScan(session.channel);
   }
 
   /** Makes {@code handshake} pending and due now. */
@@ -175,20 +172,20 @@ public record Handshaker(
     if (!session.handshakes.contains(handshake)) {
       session.handshakes.add(handshake);
     }
-    handshake.schedule(clock.getNowSeconds());
-    channels.markActive(session.channel, handshake.dueSeconds);
+    handshake.schedule(clock().getNowSeconds());
+    channels().markActive(session.channel, handshake.dueSeconds);
   }
 
   private void enterEarlyState(Session session, long sessionId, KeyChain keys) {
     session.enter(Session.State.INITIATED, sessionId, keys);
-    session.channel.markUnanswered(clock.getConfirmedSeconds());
-    channels.markRekeyed(session.channel);
+    session.channel.markUnanswered(clock().getConfirmedSeconds());
+    channels().markRekeyed(session.channel);
   }
 
   /** Ends the session until the owner acts. */
   void stopSession(Session session, Session.State state, Outbox outbox) {
     session.enter(state);
     outbox.withdrawEnvelopes(session.channel);
-    channels.markRekeyed(session.channel);
+    channels().markRekeyed(session.channel);
   }
 }

@@ -1,7 +1,5 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.KeyUpdate;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
@@ -14,8 +12,6 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +20,7 @@ import org.jspecify.annotations.Nullable;
  * listens on the next chain once it has both shares, and sends on it once the contact has both. The
  * caller saves the channel.
  */
-public record KeyUpdater(
-    NodeClock clock,
-    RandomSource random,
-    Identity identity,
-    Channels channels,
-    Handshaker handshaker) {
+public record KeyUpdater(ChannelContext context, Handshaker handshaker) implements ChannelService {
   /** With a round trip of two days, keys last a week. */
   static final int PERIOD_SECONDS = 5 * Epochs.EPOCH_SECONDS;
 
@@ -40,7 +31,7 @@ public record KeyUpdater(
   boolean isShareDue(Session session) {
     KeyUpdate update = session.keyUpdate;
     return session.state == Session.State.ESTABLISHED
-        && clock.getNowSeconds()
+        && clock().getNowSeconds()
             >= (update == null ? session.keyUpdateDueSeconds : update.repeatDueSeconds);
   }
 
@@ -50,7 +41,7 @@ public record KeyUpdater(
       return null;
     }
     KeyUpdate update = startUpdate(session);
-    update.scheduleRepeat(clock.getNowSeconds() + REPEAT_SECONDS);
+    update.scheduleRepeat(clock().getNowSeconds() + REPEAT_SECONDS);
     return update.share;
   }
 
@@ -89,14 +80,14 @@ public record KeyUpdater(
       finishUpdate(session);
     } else {
       update.scheduleRepeat(0);
-      channels.markActive(session.channel, Epochs.NEVER);
+      channels().markActive(session.channel, Epochs.NEVER);
     }
   }
 
   private KeyUpdate startUpdate(Session session) {
     return session.keyUpdate != null
         ? session.keyUpdate
-        : session.startKeyUpdate(random.nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
+        : session.startKeyUpdate(random().nextBytes(Fields.KEY_BYTES), handshaker.getFirstEpoch());
   }
 
   private void deriveKeys(
@@ -118,13 +109,13 @@ public record KeyUpdater(
     receiveKeys.eraseBefore(handshaker.getFirstEpoch());
     session.addNextReceiveChain(receiveKeys);
     session.recoveryKeys.addNewest(Kdf.derive(secret, "driftpost recovery"));
-    identity.requestErasure();
-    channels.markRekeyed(session.channel);
+    identity().requestErasure();
+    channels().markRekeyed(session.channel);
   }
 
   private void finishUpdate(Session session) {
-    if (session.finishKeyUpdate(clock.getNowSeconds() + PERIOD_SECONDS)) {
-      identity.requestErasure();
+    if (session.finishKeyUpdate(clock().getNowSeconds() + PERIOD_SECONDS)) {
+      identity().requestErasure();
     }
   }
 

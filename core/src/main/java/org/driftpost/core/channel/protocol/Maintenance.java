@@ -3,102 +3,83 @@ package org.driftpost.core.channel.protocol;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
-import org.driftpost.core.channel.mailbox.Inbox;
-import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.ResetId;
-import org.driftpost.core.time.NodeClock;
 
 /** The node-wide tasks: clock corrections, restores, retention, and the daily erasure of keys. */
-public final class Maintenance {
+public final class Maintenance implements ChannelService {
   /** A contact that is silent this long may have lost keys in a rollback, or use a clone's. */
   private static final int MAX_UNANSWERED_SECONDS = 10 * Epochs.EPOCH_SECONDS;
 
-  private final ChannelStore store;
-  private final NodeClock clock;
-  private final Identity identity;
-  private final Channels channels;
-  private final Inbox inbox;
-  private final Outbox outbox;
+  private final ChannelContext context;
   private final Handshaker handshaker;
   private final Scheduler scheduler;
   private int checkedEpoch = -1;
   private int handledCorrectionCount;
 
-  public Maintenance(
-      ChannelStore store,
-      NodeClock clock,
-      Identity identity,
-      Channels channels,
-      Inbox inbox,
-      Outbox outbox,
-      Handshaker handshaker,
-      Scheduler scheduler) {
-    this.store = store;
-    this.clock = clock;
-    this.identity = identity;
-    this.channels = channels;
-    this.inbox = inbox;
-    this.outbox = outbox;
+  public Maintenance(ChannelContext context, Handshaker handshaker, Scheduler scheduler) {
+    this.context = context;
     this.handshaker = handshaker;
     this.scheduler = scheduler;
   }
 
+  @Override
+  public ChannelContext context() {
+    return context;
+  }
+
   /** Returns whether the node may send and deliver. */
   public boolean isReady() {
-    return clock.isTrusted() && !identity.restorePending;
+    return clock().isTrusted() && !identity().restorePending;
   }
 
   /** Stages only state words on a full disk, where the restore then waits for free space. */
   public void handleRestore() {
-    inbox.markAllHandedOut();
-    outbox.markAllSent();
-    identity.requestRestore();
+    inbox().markAllHandedOut();
+    outbox().markAllSent();
+    identity().requestRestore();
     runDeferredTasks();
   }
 
   /** Applies and commits what has waited for the clock or for free space. Cheap if nothing has. */
   public void runDeferredTasks() {
-    if (!clock.isTrusted()) {
+    if (!clock().isTrusted()) {
       return;
     }
-    if (handledCorrectionCount != clock.getCorrectionCount()) {
-      handledCorrectionCount = clock.getCorrectionCount();
+    if (handledCorrectionCount != clock().getCorrectionCount()) {
+      handledCorrectionCount = clock().getCorrectionCount();
       scheduler.handleClockCorrection();
-      if (identity.handleClockCorrection(clock.getNowSeconds())) {
-        store.commit();
+      if (identity().handleClockCorrection(clock().getNowSeconds())) {
+        store().commit();
       }
     }
-    if (identity.restorePending && store.records.hasDiskSpace()) {
+    if (identity().restorePending && store().records.hasDiskSpace()) {
       finishRestore();
     }
-    if (inbox.releaseHeld()) {
+    if (inbox().releaseHeld()) {
       // No cursor may pass a list number that a crash could give to another message.
-      store.commitNow();
+      store().commitNow();
     }
   }
 
   private void finishRestore() {
-    inbox.markAllHandedOut();
-    long nowSeconds = clock.getNowSeconds();
-    identity.startRestore(nowSeconds);
-    for (Channel channel : channels.getAll()) {
+    inbox().markAllHandedOut();
+    long nowSeconds = clock().getNowSeconds();
+    identity().startRestore(nowSeconds);
+    for (Channel channel : channels().getAll()) {
       Session session = channel.session;
-      store.commitIfStagingIsFull();
+      store().commitIfStagingIsFull();
       handshaker.startGeneration(session);
       if (channel.group != null) {
         channel.group.handleRestore(nowSeconds);
-        outbox.withdrawEnvelopes(channel);
-        channel.group.save(store, channel);
-        channels.markRekeyed(channel);
+        outbox().withdrawEnvelopes(channel);
+        channel.group.save(store(), channel);
+        channels().markRekeyed(channel);
       }
       if (session.rootKey != null && session.state != Session.State.REJECTED) {
         recoverSession(session);
@@ -110,68 +91,69 @@ public final class Maintenance {
           handshake.schedule((Epochs.getEpoch(nowSeconds) + 1L) * Epochs.EPOCH_SECONDS);
         }
       }
-      channels.save(channel);
+      channels().save(channel);
     }
     // Last, so that a crash between the commits above repeats the restore.
-    store.commitIfStagingIsFull();
-    identity.finishRestore();
+    store().commitIfStagingIsFull();
+    identity().finishRestore();
     // A restore that a crash repeats later would refuse the messages created in between.
-    store.commit();
+    store().commit();
   }
 
   /** Does nothing until the confirmed time enters another epoch. */
   public void runDailyTasks() {
-    int oldestEpoch = Epochs.getOldestLiveEpoch(clock.getConfirmedSeconds());
+    int oldestEpoch = Epochs.getOldestLiveEpoch(clock().getConfirmedSeconds());
     if (oldestEpoch == checkedEpoch) {
       return;
     }
     checkedEpoch = oldestEpoch;
-    outbox.withdrawObsoleteEnvelopes();
+    outbox().withdrawObsoleteEnvelopes();
     removeOldMessages();
-    if (oldestEpoch == identity.erasedEpoch) {
+    if (oldestEpoch == identity().erasedEpoch) {
       return;
     }
-    for (Channel channel : channels.getAll()) {
-      store.commitIfStagingIsFull();
+    for (Channel channel : channels().getAll()) {
+      store().commitIfStagingIsFull();
       if (advanceChannel(channel, oldestEpoch)) {
         // A crash before the erasure ends must not cancel it.
-        identity.requestErasure();
+        identity().requestErasure();
       }
     }
-    if (identity.erasurePending) {
-      store.commitAndErase();
+    if (identity().erasurePending) {
+      store().commitAndErase();
     }
-    identity.finishErasure(oldestEpoch);
+    identity().finishErasure(oldestEpoch);
   }
 
   /** Stages the removal of the messages past the retention, and of what only labelled them. */
   public void removeOldMessages() {
     long limitSeconds =
-        clock.getConfirmedSeconds() - (long) identity.retentionDays * Epochs.EPOCH_SECONDS;
-    inbox.removeOld(limitSeconds);
-    outbox.removeOld(limitSeconds);
+        clock().getConfirmedSeconds() - (long) identity().retentionDays * Epochs.EPOCH_SECONDS;
+    inbox().removeOld(limitSeconds);
+    outbox().removeOld(limitSeconds);
     forgetUnusedChannels();
   }
 
   /** Stages the removal of the removed contacts that have no history. */
   public void forgetUnusedChannels() {
-    if (channels.getRemoved().isEmpty()) {
+    if (channels().getRemoved().isEmpty()) {
       return;
     }
     Set<Channel> used = new HashSet<>();
     for (InboxEntry entry :
-        inbox.selectMessages(
-            candidate -> candidate.channel.removed || candidate.getConversation().removed)) {
+        inbox()
+            .selectMessages(
+                candidate -> candidate.channel.removed || candidate.getConversation().removed)) {
       used.add(entry.channel);
       used.add(entry.getConversation());
     }
-    outbox
+    outbox()
         .entries
         .select(entry -> entry.channel.removed && entry.isListed())
         .forEach(entry -> used.add(entry.channel));
-    for (Channel channel : new ArrayList<>(channels.getRemoved())) {
+    for (Channel channel : new ArrayList<>(channels().getRemoved())) {
       if (!used.contains(channel)) {
-        channels.forget(channel);
+        channels().forget(channel);
       }
     }
   }
@@ -179,18 +161,18 @@ public final class Maintenance {
   /** Returns whether it dropped a key. */
   private boolean advanceChannel(Channel channel, int oldestEpoch) {
     Session session = channel.session;
-    int today = Epochs.getEpoch(clock.getNowSeconds());
+    int today = Epochs.getEpoch(clock().getNowSeconds());
     if (session.sendChain != null && session.sendChain.keys.getFirstEpoch() > today + 1) {
       // A wrong clock was confirmed and later corrected: today's keys are gone.
       session.handshakes.clear();
       session.receiveChains.removeIf(chain -> chain.keys.getFirstEpoch() > today + 1);
       recoverSession(session);
-      channels.save(channel);
+      channels().save(channel);
       return true;
     }
     if (session.state == Session.State.ESTABLISHED
         && (session.recoveryKeys.hasUpdated() || !session.recovery.ownId.equals(ResetId.NONE))
-        && channel.isUnansweredSince(clock.getConfirmedSeconds() - MAX_UNANSWERED_SECONDS)) {
+        && channel.isUnansweredSince(clock().getConfirmedSeconds() - MAX_UNANSWERED_SECONDS)) {
       recoverSession(session);
     }
     int envelopeCount = 0;
@@ -200,13 +182,13 @@ public final class Maintenance {
     }
     channel.addRateSample(envelopeCount);
     boolean erased = session.eraseKeysBefore(oldestEpoch);
-    channels.save(channel);
+    channels().save(channel);
     return erased;
   }
 
   /** Rekeys a session. Without space for a handshake, the scheduler does so when there is. */
   private void recoverSession(Session session) {
-    if (store.reserveSpace(0)) {
+    if (store().reserveSpace(0)) {
       handshaker.startRecovery(session);
     } else {
       session.enter(Session.State.STALE);

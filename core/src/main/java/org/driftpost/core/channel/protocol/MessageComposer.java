@@ -2,27 +2,19 @@ package org.driftpost.core.channel.protocol;
 
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
-import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.DeviceRestriction;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's changes to the outbox. Every method only stages, and refuses before any change. */
-public record MessageComposer(
-    ChannelStore store,
-    NodeClock clock,
-    Identity identity,
-    Outbox outbox,
-    Transmitter transmitter) {
+public record MessageComposer(ChannelContext context, Transmitter transmitter)
+    implements ChannelService {
 
   public static void checkMessage(byte[] text, int ttlSeconds) {
     if (text.length > Messenger.MAX_MESSAGE_BYTES) {
@@ -44,9 +36,9 @@ public record MessageComposer(
       @Nullable String idempotencyKey,
       boolean urgent) {
     checkWritable(channel);
-    outbox.requireSpace(1, text.length);
+    outbox().requireSpace(1, text.length);
     if (urgent) {
-      identity.takeUrgentAllowance(clock.getNowSeconds());
+      identity().takeUrgentAllowance(clock().getNowSeconds());
     }
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setUrgent(urgent);
@@ -63,7 +55,7 @@ public record MessageComposer(
         throw createBlocked(recipient, "its replacement awaits a decision");
       }
     }
-    outbox.requireSpace(notices.length, notices.length * Messenger.MAX_MESSAGE_BYTES);
+    outbox().requireSpace(notices.length, notices.length * Messenger.MAX_MESSAGE_BYTES);
     for (int i = 0; i < notices.length; i++) {
       transmitter.submit(
           OutboxEntry.createNotice(recipients[i]), notices[i].encode(), Envelope.MAX_TTL_SECONDS);
@@ -77,8 +69,8 @@ public record MessageComposer(
     }
     Channel channel = original.channel;
     checkWritable(channel);
-    byte[] text = original.readText(store);
-    outbox.requireResendSpace(original, text.length);
+    byte[] text = original.readText(store());
+    outbox().requireResendSpace(original, text.length);
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setIdempotencyKey(getResendKey(original));
     entry.setUrgent(original.urgent);
@@ -89,14 +81,14 @@ public record MessageComposer(
     }
     long messageId =
         transmitter.submit(entry, text, (int) (original.expirySeconds - original.createdSeconds));
-    outbox.finish(original, OutboxEntry.RESENT);
+    outbox().finish(original, OutboxEntry.RESENT);
     return messageId;
   }
 
   /** Returns the message that repeats {@code original}, or null; refuses if it cannot be resent. */
   public @Nullable OutboxEntry findResend(OutboxEntry original) {
-    OutboxEntry repeated = outbox.findByKey(getResendKey(original));
-    SentMessage.State state = original.getState(clock.getWallSeconds());
+    OutboxEntry repeated = outbox().findByKey(getResendKey(original));
+    SentMessage.State state = original.getState(clock().getWallSeconds());
     boolean pending =
         (state == SentMessage.State.QUEUED || state == SentMessage.State.SENT)
             && !original.isRefused();
@@ -115,7 +107,7 @@ public record MessageComposer(
   }
 
   public void cancel(OutboxEntry entry) {
-    SentMessage.State state = entry.getState(clock.getWallSeconds());
+    SentMessage.State state = entry.getState(clock().getWallSeconds());
     if (state == SentMessage.State.QUEUED) {
       withdraw(entry);
     } else if (state != SentMessage.State.CANCELLED) {
@@ -127,8 +119,8 @@ public record MessageComposer(
 
   /** Cancels the message if it is queued, and tells the contact not to miss its number. */
   public void withdraw(OutboxEntry entry) {
-    if (entry.getState(clock.getWallSeconds()) == SentMessage.State.QUEUED) {
-      outbox.finish(entry, OutboxEntry.CANCELLED);
+    if (entry.getState(clock().getWallSeconds()) == SentMessage.State.QUEUED) {
+      outbox().finish(entry, OutboxEntry.CANCELLED);
       sendCancellation(entry);
     }
   }
@@ -139,8 +131,8 @@ public record MessageComposer(
         && !entry.repeat
         && entry.channel.group == null
         && !entry.channel.removed
-        && clock.isTrusted()
-        && store.reserveSpace(2 * Envelope.MAX_BYTES)) {
+        && clock().isTrusted()
+        && store().reserveSpace(2 * Envelope.MAX_BYTES)) {
       OutboxEntry notice = OutboxEntry.createNotice(entry.channel);
       notice.copyPosition(entry);
       transmitter.submit(

@@ -3,38 +3,25 @@ package org.driftpost.core.channel.protocol;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.driftpost.core.channel.mailbox.Inbox;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.protocol.PacketHandler.Outcome;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.ReceiveOrder;
 import org.driftpost.core.channel.state.TeamOrder;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers a message at most once, and otherwise tells its sender why not. */
-public record MessageHandler(
-    ChannelStore store,
-    NodeClock clock,
-    NodeListener listener,
-    Identity identity,
-    Channels channels,
-    Inbox inbox,
-    Receipts receipts,
-    Transmitter transmitter) {
+public record MessageHandler(ChannelContext context, Transmitter transmitter)
+    implements ChannelService {
 
   /** Delivers what {@code channel}'s contact wrote to this node, or to {@code group}. */
   public Outcome deliver(Channel channel, @Nullable Channel group, Packet packet) {
     Channel conversation = group == null ? channel : group;
 
-    InboxEntry entry = inbox.find(channel, packet.messageId);
+    InboxEntry entry = inbox().find(channel, packet.messageId);
     if (entry == null) {
       if (!isInTime(packet)) {
         markWritten(conversation, packet);
@@ -53,7 +40,7 @@ public record MessageHandler(
     } else {
       conversation.receiveOrder.markCancelled(packet.stream, packet.sequence);
     }
-    receipts.requestAcknowledgment(entry);
+    receipts().requestAcknowledgment(entry);
     return Outcome.APPLIED;
   }
 
@@ -74,15 +61,15 @@ public record MessageHandler(
     }
     boolean isRepeat =
         conversation.isTeam()
-            ? inbox.hasTeamMessage(channel, conversation, orderKey)
+            ? inbox().hasTeamMessage(channel, conversation, orderKey)
             : repeatsShownMessage(conversation, packet, orderKey);
     boolean visible = packet.kind == Packet.Kind.MESSAGE && !isRepeat;
-    InboxEntry entry = inbox.add(channel, group, packet, orderKey, visible);
+    InboxEntry entry = inbox().add(channel, group, packet, orderKey, visible);
     if (entry != null) {
       if (visible) {
-        listener.onMessageDelivered(packet.messageId);
+        context.listener().onMessageDelivered(packet.messageId);
       }
-      channels.markChanged(entry.getConversation());
+      channels().markChanged(entry.getConversation());
     }
     return entry;
   }
@@ -94,15 +81,16 @@ public record MessageHandler(
       return false;
     }
     List<InboxEntry> originals =
-        inbox.selectMessages(
-            entry -> entry.orderKey == orderKey && entry.getConversation().equals(channel));
+        inbox()
+            .selectMessages(
+                entry -> entry.orderKey == orderKey && entry.getConversation().equals(channel));
     return originals.isEmpty()
         ? packet.isRepeat && orderKey >= order.firstCompleteKey
-        : originals.stream().anyMatch(entry -> Arrays.equals(entry.readText(store), packet.body));
+        : originals.stream().anyMatch(entry -> Arrays.equals(entry.readText(store()), packet.body));
   }
 
   private boolean isInTime(Packet packet) {
-    long nowSeconds = clock.getNowSeconds();
+    long nowSeconds = clock().getNowSeconds();
     return nowSeconds < InboxEntry.getDeadlineSeconds(packet.createdSeconds, packet.expirySeconds)
         && packet.createdSeconds <= nowSeconds + Epochs.MAX_FUTURE_SECONDS;
   }
@@ -110,9 +98,9 @@ public record MessageHandler(
   /** Returns whether this node may have shown the message, and has since lost that record. */
   private boolean mayBeDuplicate(Channel channel, Packet packet) {
     boolean leftAfterRestore = channel.session.isOwnInstance(packet.recipientInstance);
-    return packet.expirySeconds <= identity.deduplicationFloorSeconds
+    return packet.expirySeconds <= identity().deduplicationFloorSeconds
         || (!leftAfterRestore
-            && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity.restoreSeconds);
+            && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity().restoreSeconds);
   }
 
   private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet) {
@@ -122,7 +110,7 @@ public record MessageHandler(
     if (isFinal && Receipts.hasMaxRefusals(channel)) {
       transmitter.sendReceipt(channel);
     }
-    if (isFinal && !receipts.requestRefusal(channel, packet.messageId)) {
+    if (isFinal && !receipts().requestRefusal(channel, packet.messageId)) {
       return Outcome.DEFERRED;
     }
     markWritten(conversation, packet);
@@ -136,6 +124,6 @@ public record MessageHandler(
     } else {
       channel.receiveOrder.markWritten(packet.stream, packet.sequence);
     }
-    channels.markChanged(channel);
+    channels().markChanged(channel);
   }
 }

@@ -7,23 +7,21 @@ import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.TeamOrder;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.time.NodeClock;
 
 /** Creates packets, and fills the space that they leave with what the contact should know. */
-public record PacketBuilder(
-    NodeClock clock, ZoneResolver zones, Receipts receipts, KeyUpdater keyUpdater) {
+public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
+    implements ChannelService {
 
   /** Returns a packet that describes this node now, with a status unless it holds a message. */
   public Packet createPacket(Channel channel, Packet.Kind kind) {
     Packet packet = new Packet(kind);
-    packet.sealedSeconds = clock.getNowSeconds();
+    packet.sealedSeconds = clock().getNowSeconds();
     packet.hasStatus = !kind.hasMessageId();
-    packet.senderZones = zones.getOwnZones();
+    packet.senderZones = zones().getOwnZones();
     packet.recipientZonesDigest = Zones.getDigest(channel.zones.peer);
     packet.replyRequested =
         channel.zones.isUpdatePending() || channel.session.state == Session.State.ANSWERED;
@@ -97,7 +95,7 @@ public record PacketBuilder(
     }
     addStatus(packet, maxBytes - receiptBytes);
     if (withReceipts) {
-      receipts.fillPacket(channel, packet, maxBytes);
+      receipts().fillPacket(channel, packet, maxBytes);
     }
     channel.setReplyPending(channel.replyPending && !packet.hasStatus);
   }

@@ -4,12 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.address.AddressTable;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
-import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
@@ -20,20 +15,15 @@ import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
-import org.driftpost.core.time.NodeClock;
 
 /** Opens envelopes, and passes each authentic packet to its handler. Every method only stages. */
 public record Receiver(
-    ChannelStore store,
-    NodeClock clock,
-    Carrier carrier,
-    Channels channels,
+    ChannelContext context,
     AddressTable addresses,
-    Outbox outbox,
-    Receipts receipts,
     ZoneUpdater zoneUpdater,
     KeyUpdater keyUpdater,
-    Handlers handlers) {
+    Handlers handlers)
+    implements ChannelService {
   /**
    * {@code lists} and {@code pairs} get every packet on their chains, whose options are ignored.
    */
@@ -83,18 +73,18 @@ public record Receiver(
     }
 
     if (outcome == PacketHandler.Outcome.APPLIED && window.chain.kind.hasVaccines()) {
-      carrier.addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+      carrier().addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
     }
-    long delaySeconds = Math.max(1, clock.getNowSeconds() - packet.sealedSeconds);
+    long delaySeconds = Math.max(1, clock().getNowSeconds() - packet.sealedSeconds);
     channel.addDelaySample((int) Math.min(Envelope.MAX_REMAINING_SECONDS, delaySeconds));
-    channels.save(channel);
+    channels().save(channel);
     return true;
   }
 
   /** Applies a packet that arrived on {@code chain}. The caller saves the channel. */
   public PacketHandler.Outcome applyPacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
-    if (!channel.isOpen() || !store.reserveSpace(0)) {
+    if (!channel.isOpen() || !store().reserveSpace(0)) {
       return PacketHandler.Outcome.DEFERRED;
     }
     if (chain.kind == ReceiveChain.Kind.LIST) {
@@ -103,7 +93,7 @@ public record Receiver(
     if (chain.kind == ReceiveChain.Kind.PAIR) {
       return handlers.pairs().handlePacket(chain, packet);
     }
-    if (packet.sealedSeconds > clock.getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
+    if (packet.sealedSeconds > clock().getNowSeconds() + Epochs.MAX_FUTURE_SECONDS
         || chain.kind.carriesMessages() == (packet.kind == Packet.Kind.HANDSHAKE)) {
       return PacketHandler.Outcome.REFUSED;
     }
@@ -130,10 +120,10 @@ public record Receiver(
   public void applyStatus(Channel channel, Packet packet) {
     channel.markAnswered();
     for (int acknowledgment : packet.acknowledgments) {
-      outbox.handleAcknowledgment(channel, acknowledgment);
+      outbox().handleAcknowledgment(channel, acknowledgment);
     }
     for (int refusal : packet.refusals) {
-      outbox.handleRefusal(channel, refusal);
+      outbox().handleRefusal(channel, refusal);
     }
     zoneUpdater.applyZones(channel, packet);
   }
@@ -143,14 +133,14 @@ public record Receiver(
     if (chain.kind == ReceiveChain.Kind.FINAL) {
       if (session.state == Session.State.ANSWERED && session.id == chain.sessionId) {
         session.confirmAnswer();
-        session.recovery.confirmGeneration(clock.getConfirmedSeconds());
+        session.recovery.confirmGeneration(clock().getConfirmedSeconds());
       }
       session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds));
       keyUpdater.handlePacket(chain, packet);
     }
     applyStatus(chain.channel, packet);
     if (packet.replyRequested) {
-      receipts.requestReply(chain.channel);
+      receipts().requestReply(chain.channel);
     }
   }
 

@@ -1,10 +1,7 @@
 package org.driftpost.core.channel.protocol;
 
 import java.util.Objects;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
@@ -16,19 +13,13 @@ import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
 import org.driftpost.core.model.Durations;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Chooses the response to each reset. docs/protocol/channels.md has the rules as a table, and
  * journal/recovery-generations.md the model that checks them. The caller saves the channel.
  */
-public record ResetHandler(
-    NodeClock clock,
-    Channels channels,
-    Outbox outbox,
-    Handshaker handshaker,
-    Transmitter transmitter,
-    Receipts receipts) {
+public record ResetHandler(ChannelContext context, Handshaker handshaker, Transmitter transmitter)
+    implements ChannelService {
   private static final int FIRST_REPEAT_SECONDS = 6 * Durations.HOUR_SECONDS;
 
   /** Returns whether the packet is from the contact's current device. */
@@ -56,7 +47,7 @@ public record ResetHandler(
         && reset.type() != Reset.Type.NOTICE
         && (previous == null || !previous.id().equals(reset.id()))) {
       recovery.requestDecision(packet.body, packet.senderZones);
-      channels.markChanged(session.channel);
+      channels().markChanged(session.channel);
     }
     return false;
   }
@@ -75,8 +66,8 @@ public record ResetHandler(
 
   private boolean applyReset(Session session, Reset reset, int keyIndex, int senderZones) {
     Recovery recovery = session.recovery;
-    if (recovery.isSupersededBy(reset.peerId().generation(), clock.getConfirmedSeconds())) {
-      handshaker.stopSession(session, Session.State.SUPERSEDED, outbox);
+    if (recovery.isSupersededBy(reset.peerId().generation(), clock().getConfirmedSeconds())) {
+      handshaker.stopSession(session, Session.State.SUPERSEDED, outbox());
       return false;
     }
     if (reset.peerId().isAfter(recovery.ownId)) {
@@ -117,30 +108,30 @@ public record ResetHandler(
             && session.findHandshake(ReceiveChain.Kind.RECOVERY) != null;
     boolean isRestore = false;
     if (isAnswer || reset.id().isAfter(recovery.peerId)) {
-      isRestore = recovery.acceptPeerId(reset.id(), clock.getNowSeconds());
+      isRestore = recovery.acceptPeerId(reset.id(), clock().getNowSeconds());
       if (isRestore) {
-        outbox.forgetCancellations(channel);
+        outbox().forgetCancellations(channel);
       }
       channel.receiveOrder.markWritten(reset.stream(), reset.lastSequence());
       session.recoveryKeys.fallBackTo(keyIndex);
       if (handshaker.answerReset(session, reset)) {
         // A device that this reset replaces can open these. They are sealed again.
-        outbox.withdrawEnvelopes(channel);
+        outbox().withdrawEnvelopes(channel);
       }
     }
     PendingHandshake pending = session.findHandshake(ReceiveChain.Kind.RECOVERY);
     if (pending != null && !isAnswer) {
       handshaker.queueHandshake(session, pending);
     } else {
-      receipts.requestReply(channel);
+      receipts().requestReply(channel);
     }
     // A direct exchange may end the recovery at once, and the replaced device must hear of it too.
     if (pending != null && isRestore && transmitter.sendHandshake(channel, pending)) {
-      pending.schedule(clock.getNowSeconds() + FIRST_REPEAT_SECONDS);
+      pending.schedule(clock().getNowSeconds() + FIRST_REPEAT_SECONDS);
     }
     if (isAnswer) {
       session.confirmAnswer();
-      recovery.confirmGeneration(clock.getConfirmedSeconds());
+      recovery.confirmGeneration(clock().getConfirmedSeconds());
     }
   }
 
@@ -156,7 +147,7 @@ public record ResetHandler(
         Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.EARLY, sessionId))
             .endAfter(sealedEpoch);
       }
-      channels.markRekeyed(session.channel);
+      channels().markRekeyed(session.channel);
     }
   }
 }

@@ -3,35 +3,21 @@ package org.driftpost.core.channel.protocol;
 import java.util.List;
 import org.driftpost.core.channel.mailbox.Timeouts;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.KeyUpdate;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.Transmission;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
-import org.driftpost.core.policy.AddressingPolicy;
-import org.driftpost.core.time.NodeClock;
 
 /** Runs the timers of each channel: handshakes, re-sends, zone updates and receipts. */
 public record Scheduler(
-    ChannelStore store,
-    NodeClock clock,
-    Counters counters,
-    AddressingPolicy policy,
-    ZoneResolver zones,
-    Timeouts timeouts,
-    Channels channels,
-    Transmitter transmitter,
-    Handshaker handshaker,
-    ZoneUpdater zoneUpdater) {
+    ChannelContext context, Transmitter transmitter, Handshaker handshaker, ZoneUpdater zoneUpdater)
+    implements ChannelService {
   /** The longest time between two scans of the channels. */
   private static final int SCAN_PERIOD_SECONDS = Durations.HOUR_SECONDS;
 
@@ -48,30 +34,30 @@ public record Scheduler(
   private static final int MAX_HANDSHAKE_INTERVAL_SECONDS = 2 * Epochs.EPOCH_SECONDS;
 
   public void runDueTasks() {
-    int ownZones = zones.getOwnZones();
-    if (!channels.isScanDue(clock.getNowSeconds(), ownZones)) {
+    int ownZones = zones().getOwnZones();
+    if (!channels().isScanDue(clock().getNowSeconds(), ownZones)) {
       return;
     }
-    channels.startScan(ownZones, this::hasWork);
-    long nextDueSeconds = clock.getNowSeconds() + SCAN_PERIOD_SECONDS;
-    for (Channel channel : channels.getAll()) {
+    channels().startScan(ownZones, this::hasWork);
+    long nextDueSeconds = clock().getNowSeconds() + SCAN_PERIOD_SECONDS;
+    for (Channel channel : channels().getAll()) {
       nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel, ownZones));
     }
-    channels.setNextDueSeconds(nextDueSeconds);
+    channels().setNextDueSeconds(nextDueSeconds);
   }
 
   /** Runs the due tasks of one channel without a scan of the others. */
   public void runChannelNow(Channel channel) {
-    runChannel(channel, zones.getOwnZones());
+    runChannel(channel, zones().getOwnZones());
   }
 
   /** Makes every timer due that a clock set while it was ahead. */
   void handleClockCorrection() {
-    long limitSeconds = clock.getNowSeconds() + Timeouts.MAX_TIMER_SECONDS;
-    for (Channel channel : channels.getAll()) {
-      channel.resetTimers(clock.getNowSeconds(), limitSeconds, KeyUpdater.PERIOD_SECONDS);
+    long limitSeconds = clock().getNowSeconds() + Timeouts.MAX_TIMER_SECONDS;
+    for (Channel channel : channels().getAll()) {
+      channel.resetTimers(clock().getNowSeconds(), limitSeconds, KeyUpdater.PERIOD_SECONDS);
     }
-    channels.setNextDueSeconds(0);
+    channels().setNextDueSeconds(0);
   }
 
   /** Runs the channel's due tasks, and returns when its next one is due. */
@@ -79,12 +65,12 @@ public record Scheduler(
     if (channel.session.rootKey == null || !channel.isOpen()) {
       return Epochs.NEVER;
     }
-    long retrySeconds = clock.getNowSeconds() + RETRY_SECONDS;
+    long retrySeconds = clock().getNowSeconds() + RETRY_SECONDS;
     if (isDue(getDueSeconds(channel))
         || zoneUpdater.isOutdated(channel, ownZones)
         || channel.session.state == Session.State.STALE) {
-      store.commitIfStagingIsFull();
-      if (!store.reserveSpace(0)) {
+      store().commitIfStagingIsFull();
+      if (!store().reserveSpace(0)) {
         // Direct delivery needs no new envelope, so it must not wait for the retry.
         activateIfPending(channel);
         return retrySeconds;
@@ -96,7 +82,7 @@ public record Scheduler(
       changed |= isDue(channel.zones.updateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
       changed |= sendReceipts(channel);
       if (changed) {
-        channels.save(channel);
+        channels().save(channel);
       }
       activateIfPending(channel);
     }
@@ -106,7 +92,7 @@ public record Scheduler(
 
   private void activateIfPending(Channel channel) {
     if (!channel.active && hasWork(channel)) {
-      channels.markActive(channel, Epochs.NEVER);
+      channels().markActive(channel, Epochs.NEVER);
     }
   }
 
@@ -132,10 +118,10 @@ public record Scheduler(
     for (PendingHandshake handshake : session.handshakes) {
       if (isDue(handshake.dueSeconds) && transmitter.sendHandshake(session.channel, handshake)) {
         long intervalSeconds =
-            (timeouts.getReplyTimeoutSeconds(session.channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
+            (timeouts().getReplyTimeoutSeconds(session.channel) / HANDSHAKE_REPEATS_PER_TIMEOUT)
                 << Math.min(handshake.sendCount, MAX_HANDSHAKE_DOUBLINGS);
         handshake.countSend(
-            clock.getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS));
+            clock().getNowSeconds() + Math.min(intervalSeconds, MAX_HANDSHAKE_INTERVAL_SECONDS));
         changed = true;
       }
     }
@@ -144,37 +130,37 @@ public record Scheduler(
 
   /** Sets the channel's next scan, and returns whether it sealed anything. */
   private boolean resendMessages(Channel channel) {
-    long nowSeconds = clock.getNowSeconds();
-    long confirmedSeconds = clock.getConfirmedWallSeconds();
+    long nowSeconds = clock().getNowSeconds();
+    long confirmedSeconds = clock().getConfirmedWallSeconds();
     channel.pendingMessages.removeIf(entry -> !entry.isPending(confirmedSeconds));
     boolean resent = false;
     // Timeouts follow the channel's measured delay, so they are evaluated at least daily.
     long nextDueSeconds = nowSeconds + Epochs.EPOCH_SECONDS;
     for (OutboxEntry entry : channel.pendingMessages) {
-      if (!entry.isPending(clock.getWallSeconds()) || entry.isWithheld()) {
+      if (!entry.isPending(clock().getWallSeconds()) || entry.isWithheld()) {
         continue;
       }
       Transmission transmission = entry.getTransmission();
       boolean hasOtherKeys = !channel.session.sendsOn(transmission.sessionId);
       boolean moved =
           !hasOtherKeys
-              && zones.tracksContacts()
+              && zones().tracksContacts()
               && !Zones.coversAll(transmission.zones, channel.zones.peer);
       boolean overdue =
-          !hasOtherKeys && !moved && timeouts.getOverdueSeconds(entry, channel) <= nowSeconds;
+          !hasOtherKeys && !moved && timeouts().getOverdueSeconds(entry, channel) <= nowSeconds;
       if (hasOtherKeys || moved || overdue) {
         boolean sealedBefore = !transmission.addresses.isEmpty();
         transmission.addTimeouts(overdue ? 1 : 0);
         if (!transmitter.sendMessage(
-            entry, entry.readText(store), moved ? transmission.zones : Zones.UNKNOWN)) {
+            entry, entry.readText(store()), moved ? transmission.zones : Zones.UNKNOWN)) {
           transmission.addTimeouts(overdue ? -1 : 0);
           nextDueSeconds = nowSeconds;
           break;
         }
-        counters.add(Counter.MESSAGES_RESENT, sealedBefore ? 1 : 0);
+        context.counters().add(Counter.MESSAGES_RESENT, sealedBefore ? 1 : 0);
         resent = true;
       }
-      nextDueSeconds = Math.min(nextDueSeconds, timeouts.getOverdueSeconds(entry, channel));
+      nextDueSeconds = Math.min(nextDueSeconds, timeouts().getOverdueSeconds(entry, channel));
     }
     channel.scheduleResendScan(
         channel.pendingMessages.isEmpty()
@@ -194,13 +180,13 @@ public record Scheduler(
   }
 
   private boolean needsReceipt(Channel channel) {
-    return policy.sendsReceipts() ? channel.hasPendingReceipt() : channel.replyPending;
+    return context.policy().sendsReceipts() ? channel.hasPendingReceipt() : channel.replyPending;
   }
 
   /** Returns whether a direct exchange with the contact would carry anything. */
   private boolean hasWork(Channel channel) {
     List<OutboxEntry> pending = channel.pendingMessages;
-    long confirmedSeconds = clock.getConfirmedWallSeconds();
+    long confirmedSeconds = clock().getConfirmedWallSeconds();
     while (!pending.isEmpty() && !pending.get(pending.size() - 1).isPending(confirmedSeconds)) {
       pending.remove(pending.size() - 1);
     }
@@ -214,6 +200,6 @@ public record Scheduler(
   }
 
   private boolean isDue(long dueSeconds) {
-    return dueSeconds <= clock.getNowSeconds();
+    return dueSeconds <= clock().getNowSeconds();
   }
 }

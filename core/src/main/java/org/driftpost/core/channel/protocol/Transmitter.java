@@ -2,18 +2,13 @@ package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.driftpost.core.channel.mailbox.Outbox;
-import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.ChannelStore;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
@@ -22,29 +17,13 @@ import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Counter;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Durations;
-import org.driftpost.core.platform.NodeListener;
-import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.policy.AddressingPolicy;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.time.NodeClock;
 import org.jspecify.annotations.Nullable;
 
 /** Seals packets into envelopes and gives them to the carrier. Every method only stages. */
-public record Transmitter(
-    ChannelStore store,
-    NodeClock clock,
-    RandomSource random,
-    NodeListener listener,
-    Counters counters,
-    Carrier carrier,
-    AddressingPolicy policy,
-    ZoneResolver zones,
-    Channels channels,
-    Outbox outbox,
-    PacketBuilder packets,
-    UnsentResets unsentResets) {
+public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentResets unsentResets)
+    implements ChannelService {
   private static final int ENVELOPE_OVERHEAD_BYTES = Envelope.HEADER_BYTES + Siv.OVERHEAD_BYTES;
 
   /** An envelope, with the source and the index of its address. */
@@ -56,15 +35,15 @@ public record Transmitter(
    */
   public long submit(OutboxEntry entry, byte[] text, int ttlSeconds) {
     Channel channel = entry.channel;
-    entry.setLifetime(clock.getWallSeconds(), clock.getWallSeconds() + ttlSeconds);
+    entry.setLifetime(clock().getWallSeconds(), clock().getWallSeconds() + ttlSeconds);
     int sequence = channel.sendOrder.getWireSequence(entry.stream, entry.sequence);
     entry.setMessageId(
         channel.session.rootKey == null || entry.hasAnyFlag(OutboxEntry.NOTICE)
-            ? random.nextLong()
+            ? random().nextLong()
             : HandshakeKeys.deriveMessageId(
                 channel.session, true, entry.stream, sequence, entry.createdSeconds));
-    while (!outbox.isIdAvailable(entry.messageId)) {
-      entry.setMessageId(random.nextLong());
+    while (!outbox().isIdAvailable(entry.messageId)) {
+      entry.setMessageId(random().nextLong());
     }
     enqueue(entry, text);
     return entry.messageId;
@@ -74,13 +53,13 @@ public record Transmitter(
   public void enqueue(OutboxEntry entry, byte[] text) {
     Channel channel = entry.channel;
     if (!sendMessage(entry, text, Zones.UNKNOWN)) {
-      outbox.save(entry, text);
-      channels.save(channel);
+      outbox().save(entry, text);
+      channels().save(channel);
     }
     channel.scheduleResendScan(
-        Math.min(channel.resendDueSeconds, clock.getNowSeconds() + Durations.HOUR_SECONDS));
-    channels.markActive(channel, channel.resendDueSeconds);
-    channels.markChanged(channel);
+        Math.min(channel.resendDueSeconds, clock().getNowSeconds() + Durations.HOUR_SECONDS));
+    channels().markActive(channel, channel.resendDueSeconds);
+    channels().markChanged(channel);
   }
 
   /**
@@ -90,60 +69,62 @@ public record Transmitter(
   boolean sendMessage(OutboxEntry entry, byte[] text, int coveredZones) {
     Channel channel = entry.channel;
     SendChain chain = channel.session.sendChain;
-    int[] destinations = zones.getDestinations(channel);
+    int[] destinations = zones().getDestinations(channel);
     if (chain == null || !channel.isOpen() || entry.isWithheld() || !canSend(chain, destinations)) {
       return false;
     }
     Transmission transmission = entry.getTransmission();
-    outbox.startOverIfUnsent(entry);
-    transmission.markSealed(channel.session.id, clock.getNowSeconds(), channel.zones.peer);
-    if (policy.sendsReceipts()) {
-      channel.markUnanswered(clock.getConfirmedSeconds());
+    outbox().startOverIfUnsent(entry);
+    transmission.markSealed(channel.session.id, clock().getNowSeconds(), channel.zones.peer);
+    if (context.policy().sendsReceipts()) {
+      channel.markUnanswered(clock().getConfirmedSeconds());
     }
     for (int zone : destinations) {
       if (!Zones.covers(coveredZones, zone)) {
         Packet packet = packets.createMessage(entry, text);
         Sealed sealed = seal(channel, chain, packet, zone, true);
         transmission.setLatestAddress(channel.session.getSendChainNumber(), sealed.index());
-        outbox.addEnvelope(entry, sealed.address());
+        outbox().addEnvelope(entry, sealed.address());
         if (packet.kind == Packet.Kind.MESSAGE) {
-          listener.onEnvelopeCreated(
-              entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
+          context
+              .listener()
+              .onEnvelopeCreated(entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
         }
-        carrier.addOwnEnvelope(
-            sealed.envelope(), entry.urgent ? Priority.URGENT : Priority.ORDINARY);
+        carrier()
+            .addOwnEnvelope(sealed.envelope(), entry.urgent ? Priority.URGENT : Priority.ORDINARY);
         if (packet.keyShare != null) {
-          channels.save(channel);
+          channels().save(channel);
         } else {
-          channels.saveSendCount(channel, sealed.address().space(), sealed.index() + 1);
+          channels().saveSendCount(channel, sealed.address().space(), sealed.index() + 1);
         }
       }
     }
-    outbox.save(entry, text);
+    outbox().save(entry, text);
     return true;
   }
 
   /** Sends a packet without a message; returns whether it could. The caller saves the channel. */
   boolean sendReceipt(Channel channel) {
-    return sendEmptyPackets(channel, zones.getDestinations(channel), true, Priority.CONTROL);
+    return sendEmptyPackets(channel, zones().getDestinations(channel), true, Priority.CONTROL);
   }
 
   /** Wraps a Noise message or a reset at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
     return sendHandshakePackets(
-        channel, handshake.chain, zones.getDestinations(channel), handshake.message, handshake);
+        channel, handshake.chain, zones().getDestinations(channel), handshake.message, handshake);
   }
 
   /** Sends a list's signed packet to one zone. The caller saves the entry. */
   public void sendListPacket(
       OutboxEntry entry, Packet packet, KeyChain keys, int epoch, int zone, int index) {
     byte[] epochKey = keys.deriveEpochKey(epoch);
-    int space = AddressSpace.pack(epoch, zones.getSpaceZone(zone));
+    int space = AddressSpace.pack(epoch, zones().getSpaceZone(zone));
     long address = computeSecret(epochKey, space, index);
-    listener.onEnvelopeCreated(entry.messageId, address, zone);
+    context.listener().onEnvelopeCreated(entry.messageId, address, zone);
     int sizeClass = selectSizeClass(packet);
-    carrier.addOwnEnvelope(encrypt(packet, sizeClass, epochKey, address, zone), Priority.ORDINARY);
-    outbox.addEnvelope(entry, new Transmission.Address(Transmission.LIST_SPACE, address));
+    carrier()
+        .addOwnEnvelope(encrypt(packet, sizeClass, epochKey, address, zone), Priority.ORDINARY);
+    outbox().addEnvelope(entry, new Transmission.Address(Transmission.LIST_SPACE, address));
   }
 
   /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
@@ -176,8 +157,8 @@ public record Transmitter(
       space = isAnswer ? space : chain.selectRecoverySpace(space);
       int index =
           isAnswer && chain.isExhausted(space)
-              ? SendChain.drawAnswerIndex(random)
-              : chain.drawRecoveryIndex(space, random);
+              ? SendChain.drawAnswerIndex(random())
+              : chain.drawRecoveryIndex(space, random());
       long address = sendHandshakeAt(chain, packet, zone, space, index);
       if (pending != null) {
         unsentResets.addEnvelope(address, channel.session, pending);
@@ -185,7 +166,7 @@ public record Transmitter(
       if (pending != null && isAnswer && pending.sendCount > 0) {
         // The envelopes of a lost disk may occupy all of today's addresses.
         int nextSpace = AddressSpace.addEpochs(space, 1);
-        sendHandshakeAt(chain, packet, zone, nextSpace, SendChain.drawAnswerIndex(random));
+        sendHandshakeAt(chain, packet, zone, nextSpace, SendChain.drawAnswerIndex(random()));
       }
     }
     return true;
@@ -200,8 +181,9 @@ public record Transmitter(
     }
     for (int zone : destinations) {
       Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
-      carrier.addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), priority);
-      counters.add(Counter.RECEIPTS_SENT, 1);
+      carrier()
+          .addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), priority);
+      context.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
   }
@@ -212,12 +194,13 @@ public record Transmitter(
         return false;
       }
     }
-    return store.reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
+    return store()
+        .reserveSpace(destinations.length * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
 
   /** Returns the address space of an envelope that leaves now. */
   private int getSpace(SendChain chain, int zone) {
-    return AddressSpace.pack(chain.getEpoch(clock.getNowSeconds()), zones.getSpaceZone(zone));
+    return AddressSpace.pack(chain.getEpoch(clock().getNowSeconds()), zones().getSpaceZone(zone));
   }
 
   private Sealed seal(
@@ -232,8 +215,8 @@ public record Transmitter(
   private long sendHandshakeAt(SendChain chain, Packet packet, int zone, int space, int index) {
     Sealed sealed = sealAt(chain, packet, zone, selectSizeClass(packet), space, index);
     long address = sealed.address().computeValue();
-    carrier.removeOwnEnvelope(address);
-    carrier.addOwnEnvelope(sealed.envelope(), Priority.ORDINARY);
+    carrier().removeOwnEnvelope(address);
+    carrier().addOwnEnvelope(sealed.envelope(), Priority.ORDINARY);
     return address;
   }
 
@@ -248,7 +231,7 @@ public record Transmitter(
 
   /** Fills {@code packet} with options up to the size class that it returns. */
   private int addOptions(Channel channel, Packet packet) {
-    boolean withReceipts = policy.sendsReceipts();
+    boolean withReceipts = context.policy().sendsReceipts();
     int preferredBytes = packets.getPreferredBytes(channel, packet, withReceipts);
     int sizeClass = Envelope.selectSizeClass(ENVELOPE_OVERHEAD_BYTES + preferredBytes);
     if (sizeClass == Envelope.SIZE_CLASS_COUNT - 1
@@ -272,7 +255,7 @@ public record Transmitter(
 
   private byte[] encrypt(Packet packet, int sizeClass, byte[] epochKey, long address, int zone) {
     // The slack hides the sealing time. The envelope rounds its expiry up to an hour.
-    int slackSeconds = random.nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
+    int slackSeconds = random().nextInt(Envelope.MAX_EXPIRY_SLACK_SECONDS - Durations.HOUR_SECONDS);
     byte[] envelope =
         Envelope.create(sizeClass, address, packet.getEndSeconds() + slackSeconds, zone);
     ByteBuffer plaintext = ByteBuffer.allocate(envelope.length - ENVELOPE_OVERHEAD_BYTES);

@@ -2,26 +2,21 @@ package org.driftpost.core.channel.protocol;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.driftpost.core.channel.state.Carrier;
-import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.Session;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Moves a reset or a pair handshake that no peer takes to another address. A carrier holds one
  * envelope for each address, and may have a lost disk's reset there. Nothing here is stored: after
  * a restart, the ordinary repeat moves it.
  */
-public final class UnsentResets {
+public final class UnsentResets implements ChannelService {
   /** Leaves an encounter the time to take the envelope. */
   private static final int ENCOUNTER_SECONDS = 60;
 
   private record Entry(Session session, PendingHandshake reset) {}
 
-  private final NodeClock clock;
-  private final Carrier carrier;
-  private final Channels channels;
+  private final ChannelContext context;
 
   /**
    * By the address of the envelope: those sealed since the last encounter began, and the others.
@@ -31,10 +26,13 @@ public final class UnsentResets {
   private final Map<Long, Entry> offered = new LinkedHashMap<>();
   private long offeredSeconds;
 
-  public UnsentResets(NodeClock clock, Carrier carrier, Channels channels) {
-    this.clock = clock;
-    this.carrier = carrier;
-    this.channels = channels;
+  public UnsentResets(ChannelContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public ChannelContext context() {
+    return context;
   }
 
   void addEnvelope(long address, Session session, PendingHandshake reset) {
@@ -42,7 +40,7 @@ public final class UnsentResets {
   }
 
   public void handleEncounter() {
-    offeredSeconds = offered.isEmpty() ? clock.getNowSeconds() : offeredSeconds;
+    offeredSeconds = offered.isEmpty() ? clock().getNowSeconds() : offeredSeconds;
     offered.putAll(unoffered);
     unoffered.clear();
   }
@@ -53,14 +51,14 @@ public final class UnsentResets {
   }
 
   public void runDueTasks() {
-    if (offered.isEmpty() || clock.getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
+    if (offered.isEmpty() || clock().getNowSeconds() < offeredSeconds + ENCOUNTER_SECONDS) {
       return;
     }
     offered.forEach(
         (address, entry) -> {
           if (entry.session().handshakes.contains(entry.reset()) && entry.reset().retractSend()) {
-            carrier.removeOwnEnvelope(address);
-            channels.markActive(entry.session().channel, 0);
+            carrier().removeOwnEnvelope(address);
+            channels().markActive(entry.session().channel, 0);
           }
         });
     offered.clear();

@@ -1,28 +1,19 @@
 package org.driftpost.core.channel.protocol;
 
-import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.mailbox.Timeouts;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
-import org.driftpost.core.channel.state.Channels;
-import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.state.ZoneState;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
-import org.driftpost.core.time.NodeClock;
 
 /**
  * Keeps both ends of a channel informed of each other's zones. Most packets carry them; this class
  * sends extra packets until the contact confirms a change. The caller saves the channel.
  */
-public record ZoneUpdater(
-    NodeClock clock,
-    ZoneResolver zones,
-    Timeouts timeouts,
-    Channels channels,
-    Transmitter transmitter,
-    Receipts receipts) {
+public record ZoneUpdater(ChannelContext context, Transmitter transmitter)
+    implements ChannelService {
   private static final int MAX_UPDATE_COUNT = 3;
 
   /** In privacy delays. */
@@ -33,7 +24,7 @@ public record ZoneUpdater(
 
   /** That a trip has ended can wait for the next packet; a new zone or a new home cannot. */
   boolean isOutdated(Channel channel, int ownZones) {
-    return zones.tracksContacts()
+    return zones().tracksContacts()
         && Zones.getHome(ownZones) != Zones.NONE
         && (hasMoved(channel, ownZones) || !Zones.coversAll(channel.zones.announced, ownZones));
   }
@@ -46,14 +37,14 @@ public record ZoneUpdater(
     ZoneState state = channel.zones;
     // A new home that the contact has confirmed as a trip zone needs no update.
     if (state.isUpdatePending() || !Zones.coversAll(state.announced, ownZones)) {
-      state.startUpdate(timeouts.drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR));
+      state.startUpdate(timeouts().drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR));
       if (hasMoved(channel, ownZones)) {
         // If both sides have moved, each one's updates go to a zone that the other has left.
-        int[] candidates = zones.findNearby(Zones.getHome(state.peer), SEARCH_ZONE_COUNT);
+        int[] candidates = zones().findNearby(Zones.getHome(state.peer), SEARCH_ZONE_COUNT);
         transmitter.sendEmptyPackets(channel, candidates, false, Priority.CONTROL);
       }
     }
-    state.announceZones(ownZones, Epochs.getEpoch(clock.getNowSeconds()));
+    state.announceZones(ownZones, Epochs.getEpoch(clock().getNowSeconds()));
     return true;
   }
 
@@ -68,12 +59,13 @@ public record ZoneUpdater(
     // Every later message depends on a new home.
     Priority priority = onTrip ? Priority.CONTROL : Priority.ORDINARY;
     if (!justSent
-        && !transmitter.sendEmptyPackets(channel, zones.getDestinations(channel), true, priority)) {
+        && !transmitter.sendEmptyPackets(
+            channel, zones().getDestinations(channel), true, priority)) {
       return false;
     }
     state.countUpdate(
-        clock.getNowSeconds()
-            + Math.min(timeouts.getReplyTimeoutSeconds(channel), Timeouts.MAX_TIMER_SECONDS));
+        clock().getNowSeconds()
+            + Math.min(timeouts().getReplyTimeoutSeconds(channel), Timeouts.MAX_TIMER_SECONDS));
     return true;
   }
 
@@ -86,21 +78,21 @@ public record ZoneUpdater(
     if (state.acceptPeerZones(packet.senderZones, packet.sealedSeconds)) {
       // The contact has missed whatever went to its old zone, an update of this node's included.
       if (state.isUpdatePending()) {
-        state.scheduleUpdate(clock.getNowSeconds());
+        state.scheduleUpdate(clock().getNowSeconds());
       }
-      channel.session.scheduleHandshakes(clock.getNowSeconds());
-      channels.requestResendScan(channel);
+      channel.session.scheduleHandshakes(clock().getNowSeconds());
+      channels().requestResendScan(channel);
     }
     if (knowsOwnZones(packet)) {
       int epoch = Epochs.getEpoch(packet.sealedSeconds);
-      state.announceZones(zones.getOwnZones(), epoch);
+      state.announceZones(zones().getOwnZones(), epoch);
       state.confirmZones(epoch);
     }
   }
 
   /** An envelope's {@code destinationZone} shows which of this node's zones the contact knows. */
   void handleEnvelope(Channel channel, int destinationZone, Packet packet) {
-    if (!zones.tracksContacts()) {
+    if (!zones().tracksContacts()) {
       return;
     }
     ZoneState state = channel.zones;
@@ -110,12 +102,12 @@ public record ZoneUpdater(
     }
     if (packet.hasStatus && packet.sealedSeconds == state.peerSeconds && !knowsOwnZones(packet)) {
       // The contact also sends to a zone that this node has left, or misses one.
-      receipts.requestReply(channel);
+      receipts().requestReply(channel);
     }
   }
 
   private boolean knowsOwnZones(Packet packet) {
-    return packet.recipientZonesDigest == Zones.getDigest(zones.getOwnZones());
+    return packet.recipientZonesDigest == Zones.getDigest(zones().getOwnZones());
   }
 
   private static boolean hasMoved(Channel channel, int ownZones) {
