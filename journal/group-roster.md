@@ -52,3 +52,24 @@ use it only after a restore or when they are repeated.
   A recipient now keeps its last 16 cancelled positions.
 - Unblocking gives a channel a new root key, so a backup from before it sent resets that nobody listened for. Keeping the old recovery chain fails when the blocker, which erased it, must listen. A pair handshake
   after a timeout would make a slow contact confirm an ordinary restore. The probe costs one envelope a day for each silent contact.
+
+## What wider searches found
+
+At 74c6c8ee, 26 of the 2,800 `conversation` seeds in 3001..10000 failed, some of them for errors of the model. Each fault of groups below has a test; the seeds are that commit's.
+
+| Fault | Seed | Rule now |
+|---|---|---|
+| A message took the position of a deleted one, and was acknowledged as its resend | 16916 | The team stores its writer's last position |
+| A message that had left became `cancelled` after a restart | 14236 | A copy's state is saved when the copy is removed |
+| A removal discarded a pending contact that was also introduced | 3337 | An offer names the team that made it, and an introduction replaces that |
+| The limit of one pull in 6 hours dropped a restored member's only one | 5178 | It does not apply to the creator |
+| A receipt for a dropped entry cancelled the request for it | 24835 | A reply that shows further entries gets another inventory |
+| An entry from a lost disk undid a later addition or leave | 8958, 27647 | The restored node signs its decision again |
+| A leave before the roster's arrival was never sent | 18626 | The node asks for its entry, and answers that with the leave |
+| A restored node refused an introduction, and nobody was told | 22037 | It is applied also if it may be a duplicate |
+| A contact that had been silent for a week was never invited | 15798 | The week counts from the addition |
+| A stalled responder started over, and each end answered a handshake that the other had abandoned | 12828 | It sends the probe, and never starts over by a timer |
+| Old packets suppressed the probe | 27778 | It is timed from the reset, and repeats like a handshake instead of daily |
+
+Rejected by argument: ending a restored node's wait after a few round trips. A member that has blocked the creator looks like one that is offline and alone knows of a removal,
+so the 24 hours stay, and the simulator now expects them.

@@ -417,4 +417,18 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     assertThat(listMemberNames(alice)).containsExactly("ben");
   }
+
+  @Test
+  void laterMemberDoesNotCompleteARosterThatLacksTheCreator() {
+    createGroup(false, "ben");
+    ben.getMessenger().removeContact("group");
+    exchangeAll(RECEIPT_HOURS);
+    setMembers("ben", "carol");
+    // The first envelope is the invitation, with the new entry count.
+    List<byte[]> notices = alice.takeEnvelopes();
+    notices.subList(1, notices.size()).forEach(notice -> ben.fetch(List.of(notice)));
+    inFlight.addAll(notices);
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(ben)).containsExactly("alice", "carol");
+  }
 }

@@ -154,8 +154,14 @@ public final class Group {
     return (int) members.stream().filter(member -> member.getEntry() != null).count();
   }
 
+  /** Later members can make up the count, and without the creator none may repair the rest. */
   public boolean isRosterComplete() {
-    return countEntries() >= expectedEntryCount;
+    return expectedEntryCount == 0
+        || (countEntries() >= expectedEntryCount && findMember(this::isCreator) != null);
+  }
+
+  private boolean isCreator(GroupMember member) {
+    return member.getEntry() != null && Arrays.equals(member.getEntry().staticKey(), creatorKey);
   }
 
   /** Returns a sum over the roster's entries, which is 0 without any. */
@@ -227,8 +233,7 @@ public final class Group {
     boolean anyAnswered = false;
     boolean allAnswered = true;
     for (GroupMember member : members) {
-      RosterEntry entry = member.getEntry();
-      if (member.answered && entry != null && Arrays.equals(entry.staticKey(), creatorKey)) {
+      if (member.answered && isCreator(member)) {
         catchUpSeconds = 0;
       }
       anyAnswered |= member.answered;
