@@ -31,7 +31,7 @@ class ArchitectureTest {
               + "|channel\\.api\\.\\w+"
               + "|encounter\\.Encounter|link\\.(LinkKind|LinkProperties|Beacon|Link)"
               + "|keys\\.Enrollment(Code|Status)|network\\.(NetworkFile|ZoneMap|Village|Projection|Design)"
-              + "|store\\.(ManagedStorage|Watermark)|crypto\\.Kdf)(\\$.*)?");
+              + "|crypto\\.(Kdf|Sha256))(\\$.*)?");
 
   @Test
   void modulesDependOnlyOnThoseBelow() {

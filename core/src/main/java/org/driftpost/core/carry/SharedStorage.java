@@ -4,9 +4,9 @@ import com.carrotsearch.hppc.ObjectLongHashMap;
 import java.io.IOException;
 import java.util.TreeSet;
 import org.driftpost.core.model.StorageException;
+import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
-import org.driftpost.core.store.ForwardingStorage;
 import org.driftpost.core.store.RecordStore;
 
 /**

@@ -19,7 +19,6 @@ import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.SingleRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,12 +71,12 @@ public final class Enroller {
       stageNetwork(code.getNetwork(), bytes -> reserveSpace.test(bytes + enrollmentBytes));
     }
     requireSpace(reserveSpace, enrollmentBytes, "the enrollment");
-    SingleRecords.put(records, RecordType.ENROLLMENT, body);
+    records.putSingle(RecordType.ENROLLMENT, body);
     issuer.removeTickets();
     if (keyring.getPendingTicket(nowSeconds.getAsLong()) != null) {
       stageTicketState(CodeState.FINISHED);
     } else {
-      SingleRecords.remove(records, RecordType.HELD_TICKET);
+      records.removeAll(RecordType.HELD_TICKET);
     }
   }
 
@@ -108,9 +107,7 @@ public final class Enroller {
     requireSpace(
         reserveSpace, keyBytes + StoredNetwork.getRequiredBytes(update), "the network file");
     StoredNetwork.stage(records, update);
-    List<Integer> oldIds = new ArrayList<>();
-    records.forEach(RecordType.REPLACED_KEYS, (id, buffer, offset, length) -> oldIds.add(id));
-    oldIds.forEach(records::remove);
+    records.removeAll(RecordType.REPLACED_KEYS);
     replacedKeys.forEach(keys -> records.tryPut(-1, RecordType.REPLACED_KEYS, keys));
   }
 
@@ -140,8 +137,9 @@ public final class Enroller {
   private void stageTicketState(CodeState state) {
     HeldTicket old = Objects.requireNonNull(keyring.getHeldTicket());
     HeldTicket changed = new HeldTicket(old.ticket(), old.claimKey(), state);
-    RecordType type = RecordType.HELD_TICKET;
-    records.tryPut(SingleRecords.findId(records, type), type, changed.encode());
+    for (int id : records.listIds(RecordType.HELD_TICKET)) {
+      records.tryPut(id, RecordType.HELD_TICKET, changed.encode());
+    }
     keyring.setHeldTicket(changed);
   }
 
@@ -219,7 +217,7 @@ public final class Enroller {
   static void putRecord(
       RecordStore records, RecordType type, byte[] body, IntPredicate reserveSpace) {
     requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length), "a one-time code");
-    SingleRecords.put(records, type, body);
+    records.putSingle(type, body);
   }
 
   private static void requireSpace(IntPredicate reserveSpace, int recordBytes, String purpose) {

@@ -47,10 +47,9 @@ record Enrollment(
     return writer.writeBytes(KeySet.encodeAll(keySets)).toByteArray();
   }
 
-  static Enrollment decode(byte[] buffer, int offset, int length) {
-    FieldReader reader = new FieldReader("enrollment", buffer, offset, length);
+  static Enrollment decode(byte[] bytes) {
+    FieldReader reader = new FieldReader("enrollment", bytes);
     reader.expectVersion(VERSION);
-
     return new Enrollment(
         reader.readEnum("kind", KeyHolder.Kind.values()),
         reader.readUnsigned("holder number", Integer.MAX_VALUE),

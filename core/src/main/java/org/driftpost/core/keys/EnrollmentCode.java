@@ -85,10 +85,8 @@ public final class EnrollmentCode {
     if (reader.readUnsigned("code type", ONE_TIME_CODE) == ONE_TIME_CODE) {
       return new EnrollmentCode(Ticket.decode(reader));
     }
-    byte[] secrets = reader.readLengthPrefixed();
-    return new EnrollmentCode(
-        Enrollment.decode(secrets, 0, secrets.length),
-        NetworkFile.decode(reader.readLengthPrefixed()));
+    Enrollment enrollment = Enrollment.decode(reader.readLengthPrefixed());
+    return new EnrollmentCode(enrollment, NetworkFile.decode(reader.readLengthPrefixed()));
   }
 
   byte[] encode() {

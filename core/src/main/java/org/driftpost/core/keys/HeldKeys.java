@@ -22,8 +22,8 @@ record HeldKeys(KeyGeneration generation, @Nullable KeySet secrets) {
     return writer.writeBytes(secrets == null ? new byte[0] : secrets.encode()).toByteArray();
   }
 
-  static HeldKeys decode(byte[] buffer, int offset, int length) {
-    FieldReader reader = new FieldReader("replaced keys", buffer, offset, length);
+  static HeldKeys decode(byte[] bytes) {
+    FieldReader reader = new FieldReader("replaced keys", bytes);
     KeyGeneration generation = KeyGeneration.decode(reader);
     byte[] secrets = reader.readRemaining();
     return new HeldKeys(generation, secrets.length == 0 ? null : KeySet.decode(secrets));

@@ -20,9 +20,8 @@ record HeldTicket(Ticket ticket, byte[] claimKey, CodeState state) {
     return writer.writeUnsigned(state.ordinal()).toByteArray();
   }
 
-  static HeldTicket decode(byte[] buffer, int offset, int length) {
-    FieldReader reader = new FieldReader("ticket", buffer, offset, length);
-
+  static HeldTicket decode(byte[] bytes) {
+    FieldReader reader = new FieldReader("ticket", bytes);
     return new HeldTicket(
         Ticket.decode(reader),
         reader.readBytes(X25519.KEY_BYTES),

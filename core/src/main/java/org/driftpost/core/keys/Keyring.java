@@ -49,7 +49,7 @@ public final class Keyring {
   /** Every worker key that the node knows, valid or not, by generation. */
   private final SortedMap<Integer, byte[]> workerKeys = new TreeMap<>();
 
-  private @Nullable Enrollment enrollment;
+  private final @Nullable Enrollment enrollment;
   private @Nullable HeldTicket heldTicket;
 
   /** For a simulated peer, which does not recognize a link to itself. */
@@ -62,15 +62,9 @@ public final class Keyring {
     instanceKey = random == null ? null : random.nextBytes(KeySet.SECRET_BYTES);
     this.network = network;
     this.role = role;
-    records.forEach(
-        RecordType.ENROLLMENT,
-        (id, buffer, offset, length) -> enrollment = Enrollment.decode(buffer, offset, length));
-    records.forEach(
-        RecordType.HELD_TICKET,
-        (id, buffer, offset, length) -> heldTicket = HeldTicket.decode(buffer, offset, length));
-    records.forEach(
-        RecordType.REPLACED_KEYS,
-        (id, buffer, offset, length) -> addHeldKeys(HeldKeys.decode(buffer, offset, length)));
+    enrollment = records.readSingle(RecordType.ENROLLMENT, Enrollment::decode).orElse(null);
+    heldTicket = records.readSingle(RecordType.HELD_TICKET, HeldTicket::decode).orElse(null);
+    records.readAll(RecordType.REPLACED_KEYS, HeldKeys::decode).forEach(this::addHeldKeys);
     // A relay's code of release 0.2.0 has secrets that are no longer used.
     Enrollment worker = role == Role.PHONE ? enrollment : null;
     if (worker != null) {

@@ -15,7 +15,6 @@ import org.driftpost.core.network.FieldWriter;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.SingleRecords;
 import org.jspecify.annotations.Nullable;
 
 /** Issues one-time codes, and answers the first claim of each with this phone's enrollment. */
@@ -134,7 +133,7 @@ final class TicketIssuer {
   }
 
   void removeTickets() {
-    SingleRecords.remove(records, RecordType.ISSUED_TICKETS);
+    records.removeAll(RecordType.ISSUED_TICKETS);
     issuedTickets.clear();
   }
 

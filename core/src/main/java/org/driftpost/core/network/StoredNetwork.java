@@ -1,10 +1,9 @@
 package org.driftpost.core.network;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.List;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
@@ -21,15 +20,11 @@ public final class StoredNetwork {
   private StoredNetwork() {}
 
   public static NetworkFile read(RecordStore records) {
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    records.forEach(
-        RecordType.NETWORK, (id, buffer, offset, length) -> file.write(buffer, offset, length));
-    SortedMap<Byte, byte[]> parts = new TreeMap<>();
-    records.forEach(
-        RecordType.NETWORK_PART,
-        (id, buffer, offset, length) ->
-            parts.put(buffer[offset], Arrays.copyOfRange(buffer, offset + 1, offset + length)));
-    parts.values().forEach(part -> file.write(part, 0, part.length));
+    FieldWriter file = new FieldWriter();
+    records.readAll(RecordType.NETWORK, body -> body).forEach(file::writeBytes);
+    List<byte[]> parts = records.readAll(RecordType.NETWORK_PART, body -> body);
+    parts.sort(Comparator.comparingInt(part -> part[0]));
+    parts.forEach(part -> file.writeBytes(Arrays.copyOfRange(part, 1, part.length)));
     try {
       return NetworkFile.decode(file.toByteArray());
     } catch (MalformedDataException e) {
@@ -48,9 +43,8 @@ public final class StoredNetwork {
 
   /** Stages {@code network} in place of any stored file. A refusal leaves the old file whole. */
   public static void stage(RecordStore records, NetworkFile network) {
-    IntArrayList oldIds = new IntArrayList();
-    records.forEach(RecordType.NETWORK, (id, buffer, offset, length) -> oldIds.add(id));
-    records.forEach(RecordType.NETWORK_PART, (id, buffer, offset, length) -> oldIds.add(id));
+    IntArrayList oldIds = IntArrayList.from(records.listIds(RecordType.NETWORK));
+    oldIds.add(records.listIds(RecordType.NETWORK_PART));
     byte[] file = network.encode();
     IntArrayList newIds = new IntArrayList();
     try {

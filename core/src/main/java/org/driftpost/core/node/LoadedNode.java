@@ -23,7 +23,9 @@ import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.RelayCredential;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.policy.Policies;
@@ -32,7 +34,6 @@ import org.driftpost.core.policy.UsageMeter;
 import org.driftpost.core.routing.MovementTracker;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.SingleRecords;
 import org.driftpost.core.time.NodeClock;
 
 /**
@@ -89,7 +90,7 @@ public final class LoadedNode implements EncounterHost {
     this.counters = counters;
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
-    network = NodeRecords.readNetwork(records);
+    network = StoredNetwork.read(records);
     preferences = Preferences.load(records);
     committer = new Committer(records);
     clock = new NodeClock(platform.clock(), records);
@@ -166,11 +167,11 @@ public final class LoadedNode implements EncounterHost {
 
   private void restorePosition() {
     Position home = keyring.getHomePosition();
-    Position fixed =
-        role == Role.RELAY
-            ? NodeRecords.readRelayPosition(records)
-            : preferences.stationaryPosition();
-    fixed = fixed == null && role == Role.RELAY ? home : fixed;
+    Position fixed = preferences.stationaryPosition();
+    if (role == Role.RELAY) {
+      var credential = records.readSingle(RecordType.RELAY_CREDENTIAL, RelayCredential::decode);
+      fixed = credential.map(RelayCredential::position).orElse(home);
+    }
     if (home != null && role == Role.PHONE) {
       movement.initializeHome(home);
     }
@@ -200,7 +201,7 @@ public final class LoadedNode implements EncounterHost {
       throw new RefusedException(
           "the store has no free space for " + description + " of " + body.length + " bytes");
     }
-    SingleRecords.put(records, type, body);
+    records.putSingle(type, body);
   }
 
   public Preferences getPreferences() {

@@ -42,16 +42,12 @@ public record Preferences(
   }
 
   static Preferences load(RecordStore records) {
-    Preferences[] loaded = {DEFAULT};
-    records.forEach(
-        RecordType.PREFERENCES,
-        (id, buffer, offset, length) -> loaded[0] = decode(buffer, offset, length));
-    return loaded[0];
+    return records.readSingle(RecordType.PREFERENCES, Preferences::decode).orElse(DEFAULT);
   }
 
-  private static Preferences decode(byte[] buffer, int offset, int length) {
-    int version = buffer[offset] == 1 ? 1 : VERSION;
-    ByteBuffer body = RecordBody.open(buffer, offset, length, version);
+  private static Preferences decode(byte[] bytes) {
+    int version = bytes[0] == 1 ? 1 : VERSION;
+    ByteBuffer body = RecordBody.open(bytes, 0, bytes.length, version);
     byte travel = body.get();
     UsageLimits limits = new UsageLimits(body.getInt(), body.getInt(), body.getLong());
     if (version == 1 && limits.flashBytes() == VERSION_1_DEFAULT_FLASH_BYTES) {

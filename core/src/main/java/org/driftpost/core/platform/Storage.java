@@ -33,4 +33,15 @@ public interface Storage {
   default boolean canRunOutOfSpace() {
     return false;
   }
+
+  /** Returns the last watermark written, an earlier one, or {@link Watermark#NONE}. */
+  default Watermark readWatermark() {
+    return Watermark.NONE;
+  }
+
+  /** Follows each commit. Best effort: an earlier watermark is still a valid lower bound. */
+  default void writeWatermark(Watermark watermark) {}
+
+  /** Makes deleted files undecryptable with the stored key. Does nothing without encryption. */
+  default void rotateKey() throws IOException {}
 }

@@ -7,15 +7,10 @@ import java.util.List;
 
 /** Deletes segments after copying what is still needed. It sees committed records only. */
 final class Compactor {
-  /**
-   * Bounds the latency that compaction adds to a commit while there is free space under the cap.
-   */
+  /** Bounds the latency that compaction adds to a commit while the log is under its cap. */
   private static final int MAX_SEGMENTS_PER_COMMIT = 3;
 
-  /**
-   * The free space that an idle store prepares, in bytes: enough for a send with its channel
-   * record.
-   */
+  /** The free space that an idle store prepares: enough for a send with its channel record. */
   private static final int PREPARED_COMMIT_BYTES = 4000;
 
   private final SpaceBudget budget;
@@ -25,23 +20,14 @@ final class Compactor {
   private final ReserveFile reserve;
 
   /** Keeps a possible rollback on record while compaction deletes the evidence of it. */
-  private boolean rollbackPending;
+  boolean rollbackPending;
 
-  Compactor(
-      SpaceBudget budget,
-      SegmentTable segments,
-      RecordIndex index,
-      LogWriter writer,
-      ReserveFile reserve) {
-    this.budget = budget;
+  Compactor(SegmentTable segments, LogWriter writer, ReserveFile reserve) {
     this.segments = segments;
-    this.index = index;
     this.writer = writer;
     this.reserve = reserve;
-  }
-
-  void setRollbackPending(boolean rollbackPending) {
-    this.rollbackPending = rollbackPending;
+    budget = segments.budget;
+    index = segments.index;
   }
 
   /** Compacts until a commit of {@code commitBytes} leaves space for the next compaction. */
@@ -102,12 +88,8 @@ final class Compactor {
   }
 
   void eraseDeadSecrets() throws IOException {
-    List<Segment> selected = new ArrayList<>();
-    for (Segment segment : segments.getAll()) {
-      if (segment.hasDeadSecrets || segment.damaged) {
-        selected.add(segment);
-      }
-    }
+    List<Segment> selected = new ArrayList<>(segments.getAll());
+    selected.removeIf(segment -> !segment.hasDeadSecrets && !segment.damaged);
     // The head goes first, or the copies from the other segments would be copied again.
     if (selected.remove(segments.getHead())) {
       selected.add(0, segments.getHead());

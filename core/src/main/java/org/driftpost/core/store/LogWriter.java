@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,20 +43,15 @@ final class LogWriter {
   private int entryStart;
 
   /** The head of {@code segments} must be durable, or empty and not yet created. */
-  LogWriter(Storage storage, SpaceBudget budget, SegmentTable segments, RecordIndex index) {
-    this.storage = storage;
-    this.budget = budget;
+  LogWriter(SegmentTable segments) {
     this.segments = segments;
-    this.index = index;
+    storage = segments.storage;
+    budget = segments.budget;
+    index = segments.index;
     head = segments.getHead();
     syncedBytes = head.sizeBytes;
     headNameSynced = head.sizeBytes > 0;
-    protectedEnd =
-        Math.min(readWatermark(storage).protectedEnd(), Watermark.toPosition(head, syncedBytes));
-  }
-
-  static Watermark readWatermark(Storage storage) {
-    return storage instanceof ManagedStorage managed ? managed.readWatermark() : Watermark.NONE;
+    protectedEnd = Math.min(storage.readWatermark().protectedEnd(), head.toPosition(syncedBytes));
   }
 
   void beginCommit(long expectedBytes) {
@@ -120,14 +116,12 @@ final class LogWriter {
     writeMarker(tag, segmentCount);
     syncHead();
     rollbackSegment = null;
-    long commitEnd = Watermark.toPosition(head, syncedBytes);
+    long commitEnd = head.toPosition(syncedBytes);
     if (needsSeal) {
       protectedEnd = commitEnd;
       writeSeal(tag, segmentCount);
     }
-    if (storage instanceof ManagedStorage managed) {
-      managed.writeWatermark(new Watermark(commitEnd, protectedEnd));
-    }
+    storage.writeWatermark(new Watermark(commitEnd, protectedEnd));
     buffer = NO_BYTES;
   }
 

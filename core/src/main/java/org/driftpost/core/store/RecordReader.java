@@ -2,13 +2,11 @@ package org.driftpost.core.store;
 
 import java.io.IOException;
 import java.util.zip.CRC32;
-import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
 /** Reads committed bodies and verifies their checksums, which correct one flipped bit. */
 final class RecordReader {
   private final CRC32 crc = new CRC32();
-  private final Storage storage;
   private final SegmentTable segments;
   private final RecordIndex index;
   private byte[] buffer = new byte[0];
@@ -18,10 +16,9 @@ final class RecordReader {
 
   private int bufferedBytes;
 
-  RecordReader(Storage storage, SegmentTable segments, RecordIndex index) {
-    this.storage = storage;
+  RecordReader(SegmentTable segments) {
     this.segments = segments;
-    this.index = index;
+    index = segments.index;
   }
 
   byte[] getBuffer() {
@@ -35,7 +32,7 @@ final class RecordReader {
       buffer = new byte[entryBytes];
     }
     bufferedSegment = null;
-    storage.read(index.getSegment(id).name, index.getOffset(id), buffer, 0, entryBytes);
+    segments.storage.read(index.getSegment(id).name, index.getOffset(id), buffer, 0, entryBytes);
     return verifyRecord(id, 0);
   }
 

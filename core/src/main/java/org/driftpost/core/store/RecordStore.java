@@ -1,15 +1,21 @@
 package org.driftpost.core.store;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.StagedChanges.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,24 +38,29 @@ public final class RecordStore {
   /** The largest read buffer that an idle store keeps, in bytes. */
   private static final int RETAINED_BUFFER_BYTES = 512;
 
+  /** What {@link #canStage} leaves for the clock, the histories and the identity, in bytes. */
+  private static final int SMALL_RECORDS_BYTES = 2000;
+
   private final NodeListener listener;
   private final SegmentLog log;
   private final RecordIndex index;
-  private final RecordTable table;
+  private final SpaceBudget budget;
+  private final BitSet liveIds;
   private final RecordReader reader;
-  private @Nullable Runnable protectedCommitHook;
+  private StagedChanges staged;
+  private Runnable protectedCommitHook = () -> {};
 
   private RecordStore(SegmentLog log, NodeListener listener) {
     this.listener = listener;
     this.log = log;
-    index = log.index;
-    table = new RecordTable(log);
-    reader = log.createReader();
-  }
-
-  /** Creates a store with a salt of 0, for records that no peer supplies. */
-  public static RecordStore create(Storage storage, long capacityBytes, NodeListener listener) {
-    return create(storage, capacityBytes, 0, listener);
+    index = log.segments.index;
+    budget = log.segments.budget;
+    reader = new RecordReader(log.segments);
+    staged = new StagedChanges(log.segments);
+    liveIds = new BitSet(index.getIdLimit());
+    for (int id = 0; id < index.getIdLimit(); id++) {
+      liveIds.set(id, index.contains(id));
+    }
   }
 
   /**
@@ -59,11 +70,7 @@ public final class RecordStore {
   public static RecordStore create(
       Storage storage, long capacityBytes, int salt, NodeListener listener) {
     try {
-      RecordStore store =
-          new RecordStore(SegmentLog.create(storage, capacityBytes, salt), listener);
-      // The first commit must write, even if it has no change.
-      store.table.getStagedChanges();
-      return store;
+      return new RecordStore(SegmentLog.create(storage, capacityBytes, salt), listener);
     } catch (IOException e) {
       throw new StorageException("Cannot create the store: " + e.getMessage(), e);
     }
@@ -89,12 +96,20 @@ public final class RecordStore {
     }
   }
 
-  /**
-   * Returns the bytes that a live record counts against {@link #getLiveLimitBytes}. A record that
-   * is stored twice, or is larger than a segment, counts more.
-   */
+  /** Returns {@link #getChargedBytes} for a record that is stored once, and fits in a segment. */
   public static int getRecordBytes(int bodyLength) {
     return EntryFormat.PUT_OVERHEAD_BYTES + bodyLength + EntryFormat.STATE_BYTES;
+  }
+
+  /** Returns the bytes that a live record counts against {@link #getLiveLimitBytes}. */
+  public int getChargedBytes(RecordType type, int bodyLength) {
+    return budget.getChargedBytes(type.code, bodyLength);
+  }
+
+  /** Returns the IDs of the live records of {@code type}, in ascending order. */
+  public int[] listIds(RecordType type) {
+    log.checkNotFailed();
+    return liveIds.stream().filter(id -> getTypeCode(id) == type.code).toArray();
   }
 
   /**
@@ -102,23 +117,17 @@ public final class RecordStore {
    * The visitor may change the store. Its failure to decode a body is a {@link StorageException}.
    */
   public void forEach(RecordType type, Visitor visitor) {
-    log.checkNotFailed();
     boolean inBulk = type == RecordType.ENVELOPE;
-    LongArrayList keys = new LongArrayList();
-    for (int id = table.findLiveId(0); id >= 0; id = table.findLiveId(id + 1)) {
-      if (table.hasRecord(id, type)) {
-        long slot = inBulk && index.contains(id) ? index.getSegment(id).slot : 0;
-        keys.add(slot << Integer.SIZE | id);
-      }
-    }
-    Arrays.sort(keys.buffer, 0, keys.size());
-    RecordReader visitReader = log.createReader();
-    for (int i = 0; i < keys.size(); i++) {
-      int id = (int) keys.get(i);
-      if (!table.hasRecord(id, type)) {
+    IntToLongFunction getSlot = id -> inBulk && index.contains(id) ? index.getSegment(id).slot : 0;
+    LongStream keys =
+        Arrays.stream(listIds(type)).mapToLong(id -> getSlot.applyAsLong(id) << Integer.SIZE | id);
+    RecordReader visitReader = new RecordReader(log.segments);
+    for (long key : keys.sorted().toArray()) {
+      int id = (int) key;
+      if (!liveIds.get(id) || getTypeCode(id) != type.code) {
         continue;
       }
-      byte[] body = table.findStagedBody(id);
+      byte[] body = findStagedBody(id);
       try {
         if (body != null) {
           visitor.visitRecord(id, body, 0, body.length);
@@ -128,16 +137,30 @@ public final class RecordStore {
         }
       } catch (BufferUnderflowException | IndexOutOfBoundsException | MalformedDataException e) {
         throw new StorageException(
-            "The store's "
-                + type
-                + " record "
-                + id
-                + " of "
-                + getLength(id)
-                + " bytes cannot be decoded; another release of Driftpost may have written it",
+            String.format(
+                "The store's %s record %s of %s bytes cannot be decoded; another release of"
+                    + " Driftpost may have written it",
+                type, id, getLength(id)),
             e instanceof MalformedDataException ? e : null);
       }
     }
+  }
+
+  /**
+   * Returns the decoded bodies of the records of {@code type}, in the order of {@link #forEach}.
+   */
+  public <T> List<T> readAll(RecordType type, Function<byte[], T> decoder) {
+    List<T> values = new ArrayList<>();
+    forEach(
+        type,
+        (id, buffer, offset, length) ->
+            values.add(decoder.apply(Arrays.copyOfRange(buffer, offset, offset + length))));
+    return values;
+  }
+
+  /** Returns the decoded body of a record of which a store has at most one. */
+  public <T> Optional<T> readSingle(RecordType type, Function<byte[], T> decoder) {
+    return readAll(type, decoder).stream().findFirst();
   }
 
   /**
@@ -146,7 +169,20 @@ public final class RecordStore {
    * outbox record is also refused without {@link #hasDiskSpace}.
    */
   public int insert(RecordType type, byte[] body, int offset, int length, long state) {
-    return table.insert(type, Arrays.copyOfRange(body, offset, offset + length), state);
+    log.checkNotFailed();
+    int id = liveIds.nextClearBit(0);
+    if (id > EntryFormat.MAX_ID) {
+      throw new RefusedException("The store is full: it holds " + id + " records");
+    }
+    checkSpace(type.code, length, 0, 0);
+    if ((type == RecordType.ENVELOPE || type == RecordType.OUTBOX) && !hasDiskSpace()) {
+      throw new RefusedException("The disk is full");
+    }
+    Change change = staged.stageChange(id, type.code);
+    change.state = state;
+    staged.setBody(change, Arrays.copyOfRange(body, offset, offset + length));
+    liveIds.set(id);
+    return id;
   }
 
   /**
@@ -154,7 +190,7 @@ public final class RecordStore {
    * commit. A staged removal frees no space for them, because its record is on disk until then.
    */
   public boolean canStage(int recordBytes) {
-    return table.canStage(recordBytes);
+    return staged.fitsInCommit((long) recordBytes + SMALL_RECORDS_BYTES);
   }
 
   /** Returns false if the disk is so full that what is left must be kept for removals. */
@@ -169,46 +205,67 @@ public final class RecordStore {
 
   /** Replaces the body and keeps the state. Refuses in the same cases as {@link #insert}. */
   public void replace(int id, byte[] body) {
-    table.replace(id, body.clone());
+    int typeCode = getTypeCode(id);
+    int oldBytes = budget.getChargedBytes(typeCode, getLength(id));
+    checkSpace(typeCode, body.length, oldBytes, findStagedBody(id) == null ? 0 : oldBytes);
+    staged.setBody(staged.stageChange(id, typeCode), body.clone());
+  }
+
+  /** Replaces record {@code id}, or inserts one if {@code id} is negative, and returns the ID. */
+  public int put(int id, RecordType type, byte[] body) {
+    if (id < 0) {
+      return insert(type, body, 0, body.length, 0);
+    }
+    replace(id, body);
+    return id;
   }
 
   /**
-   * Replaces record {@code id}, or inserts one if {@code id} is negative, and returns the ID. A
-   * full store is left unchanged, which suits state that is rewritten whole at its next change.
+   * As {@link #put}, but a full store stays unchanged: for state that each change rewrites whole.
    */
   public int tryPut(int id, RecordType type, byte[] body) {
     try {
-      if (id < 0) {
-        return insert(type, body, 0, body.length, 0);
-      }
-      replace(id, body);
-      return id;
+      return put(id, type, body);
     } catch (RefusedException storeIsFull) {
       return id;
     }
   }
 
+  /** Inserts or replaces a record of which a store has at most one. */
+  public void putSingle(RecordType type, byte[] body) {
+    put(Arrays.stream(listIds(type)).findFirst().orElse(-1), type, body);
+  }
+
+  public void removeAll(RecordType type) {
+    Arrays.stream(listIds(type)).forEach(this::remove);
+  }
+
   /** Never refused. */
   public void remove(int id) {
-    table.remove(id);
+    staged.setBody(staged.stageChange(id, getTypeCode(id)), null);
+    liveIds.clear(id);
   }
 
   public long getState(int id) {
-    return table.getState(id);
+    Change change = findChange(id);
+    return change == null ? index.getState(id) : change.state;
   }
 
   /** Never refused. */
   public void setState(int id, long state) {
-    table.setState(id, state);
+    if (getState(id) != state) {
+      staged.stageChange(id, getTypeCode(id)).state = state;
+    }
   }
 
   public int getLength(int id) {
-    return table.getLength(id);
+    byte[] body = findStagedBody(id);
+    return body == null ? index.getLength(id) : body.length;
   }
 
   /** Copies the body to {@code target} and returns its length. */
   public int read(int id, byte[] target, int offset) {
-    byte[] body = table.findStagedBody(id);
+    byte[] body = findStagedBody(id);
     if (body != null) {
       System.arraycopy(body, 0, target, offset, body.length);
       return body.length;
@@ -222,15 +279,15 @@ public final class RecordStore {
   /** Writes and syncs the staged changes atomically. Does nothing if there are none. */
   public void commit() {
     log.checkNotFailed();
-    StagedChanges changes = table.findStagedChanges();
-    if (changes == null) {
+    // The first commit must write, even if it has no change.
+    if (staged.isEmpty() && log.segments.getHead().sizeBytes > 0) {
       return;
     }
-    if (changes.hasProtectedChange && protectedCommitHook != null) {
+    if (staged.hasProtectedChange) {
       protectedCommitHook.run();
     }
-    log.commit(changes);
-    table.clearStagedChanges();
+    log.commit(staged);
+    staged = new StagedChanges(log.segments);
     listener.onCommitted();
     log.collectGarbage();
   }
@@ -256,17 +313,17 @@ public final class RecordStore {
   }
 
   public long getLiveBytes() {
-    return table.getLiveBytes();
+    return staged.getLiveBytes();
   }
 
   /** Returns the most that live records may occupy: the cap less the space for compaction. */
   public long getLiveLimitBytes() {
-    return log.budget.liveLimitBytes;
+    return budget.liveLimitBytes;
   }
 
   /** Returns the size to which compaction brings a log with {@code liveBytes}. */
   public long getCompactedDiskBytes(long liveBytes) {
-    return log.budget.getCompactedDiskBytes(liveBytes);
+    return budget.getCompactedDiskBytes(liveBytes);
   }
 
   public long getDiskBytes() {
@@ -274,12 +331,12 @@ public final class RecordStore {
   }
 
   public long getCapacityBytes() {
-    return log.budget.capacityBytes;
+    return budget.capacityBytes;
   }
 
   /** Returns the number of damaged regions that {@link #open} skipped, a torn tail aside. */
   public int getDamagedRegionCount() {
-    return log.getDamagedRegionCount();
+    return log.damagedRegionCount;
   }
 
   /**
@@ -293,5 +350,39 @@ public final class RecordStore {
 
   public boolean isFailed() {
     return log.isFailed();
+  }
+
+  private byte @Nullable [] findStagedBody(int id) {
+    Change change = findChange(id);
+    return change == null ? null : change.body;
+  }
+
+  private int getTypeCode(int id) {
+    Change change = findChange(id);
+    return change == null ? index.getTypeCode(id) : change.typeCode;
+  }
+
+  private @Nullable Change findChange(int id) {
+    log.checkNotFailed();
+    if (id < 0 || !liveIds.get(id)) {
+      throw new IllegalArgumentException("No live record has ID " + id);
+    }
+    return staged.find(id);
+  }
+
+  private void checkSpace(int typeCode, int length, int freedLiveBytes, int freedStagedBytes) {
+    if (length > EntryFormat.MAX_BODY_BYTES) {
+      throw new RefusedException(
+          "A record of " + length + " bytes exceeds the limit of " + EntryFormat.MAX_BODY_BYTES);
+    }
+    int chargedBytes = budget.getChargedBytes(typeCode, length);
+    long liveBytes = getLiveBytes() + chargedBytes - freedLiveBytes;
+    if ((chargedBytes > freedLiveBytes && liveBytes > budget.liveLimitBytes)
+        || !staged.fitsInCommit((long) chargedBytes - freedStagedBytes)) {
+      throw new RefusedException(
+          String.format(
+              "The store is full: a record of %s bytes does not fit in its capacity of %s bytes",
+              length, budget.capacityBytes));
+    }
   }
 }

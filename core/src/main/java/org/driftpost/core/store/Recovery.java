@@ -3,9 +3,12 @@ package org.driftpost.core.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.Storage;
+import org.driftpost.core.platform.Watermark;
 
 /**
  * Rebuilds the index from the log. It appends nothing, so it works on a full disk, and each of its
@@ -15,17 +18,17 @@ final class Recovery {
   private final SegmentTable segments;
   private final RecordIndex index;
   private final Watermark watermark;
-  private final List<Segment> retiredSegments = new ArrayList<>();
+  private final Set<Segment> retiredSegments = new LinkedHashSet<>();
   private byte[] buffer = new byte[0];
   private int damagedRegionCount;
   private boolean protectedEntryLost;
   private boolean rollbackPending;
   private int expectedSegmentCount;
 
-  Recovery(SegmentTable segments, RecordIndex index, Watermark watermark) {
-    this.watermark = watermark;
+  Recovery(SegmentTable segments) {
     this.segments = segments;
-    this.index = index;
+    index = segments.index;
+    watermark = segments.storage.readWatermark();
   }
 
   /** Returns the segments in {@code storage}, oldest first. Other files are ignored. */
@@ -70,7 +73,7 @@ final class Recovery {
       damagedRegionCount += expectedSegmentCount - segments.getAll().size();
       protectedEntryLost = true;
     }
-    long logEnd = Watermark.toPosition(segments.getHead(), segments.getHead().sizeBytes);
+    long logEnd = segments.getHead().toPosition(segments.getHead().sizeBytes);
     if (logEnd < watermark.commitEnd()) {
       damagedRegionCount++;
       protectedEntryLost |= logEnd < watermark.protectedEnd();
@@ -101,8 +104,7 @@ final class Recovery {
 
   private int findCommittedBytes(Segment segment) throws IOException {
     int committedBytes = 0;
-    EntryScanner scanner =
-        scanSegment(segment, watermark.commitEnd() - Watermark.toPosition(segment, 0));
+    EntryScanner scanner = scanSegment(segment, watermark.commitEnd() - segment.toPosition(0));
     while (scanner.moveToNext()) {
       int kind = scanner.getKind();
       if (kind == EntryFormat.COMMIT && scanner.getDamageEnd() <= scanner.getSyncedBytes()) {
@@ -165,22 +167,17 @@ final class Recovery {
         segment.updateBytes += EntryFormat.REMOVE_BYTES;
         index.remove(id);
       }
-      default ->
-          index.put(
-              id,
-              scanner.getTypeCode(),
-              scanner.getBodyLength(),
-              scanner.getPutState(),
-              segment,
-              scanner.getStart());
+      default -> {
+        int length = scanner.getBodyLength();
+        int offset = scanner.getStart();
+        index.put(id, scanner.getTypeCode(), length, scanner.getPutState(), segment, offset);
+      }
     }
   }
 
   private void markRetired(long sequence, Segment current) {
     for (Segment segment : segments.getAll()) {
-      if (segment.sequence == sequence
-          && sequence < current.sequence
-          && !retiredSegments.contains(segment)) {
+      if (segment.sequence == sequence && sequence < current.sequence) {
         retiredSegments.add(segment);
       }
     }

@@ -78,4 +78,9 @@ final class Segment {
   int getChecksumMask(int position) {
     return salt + (int) sequence * 0x9e3779b1 + position * 0x85ebca6b;
   }
+
+  /** Returns the log position of a byte offset in this segment. */
+  long toPosition(int offset) {
+    return sequence << RecordIndex.OFFSET_BITS | offset;
+  }
 }

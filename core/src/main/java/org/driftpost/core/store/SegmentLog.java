@@ -12,33 +12,27 @@ import org.jspecify.annotations.Nullable;
  * commit in progress, and fails the log permanently.
  */
 final class SegmentLog {
-  final SpaceBudget budget;
-  final RecordIndex index;
 
-  private final Storage storage;
-  private final SegmentTable segments;
+  final SegmentTable segments;
+  final int damagedRegionCount;
+
   private final LogWriter writer;
   private final ReserveFile reserve;
   private final Compactor compactor;
-  private int damagedRegionCount;
-  private boolean rollbackPossible;
   private boolean committedSincePreparation;
   private @Nullable StorageException failure;
 
-  private SegmentLog(Storage storage, SpaceBudget budget, SegmentTable segments, RecordIndex index)
-      throws IOException {
-    this.storage = storage;
-    this.budget = budget;
+  private SegmentLog(SegmentTable segments, int damagedRegionCount) throws IOException {
     this.segments = segments;
-    this.index = index;
-    writer = new LogWriter(storage, budget, segments, index);
-    reserve = new ReserveFile(storage);
-    compactor = new Compactor(budget, segments, index, writer, reserve);
+    this.damagedRegionCount = damagedRegionCount;
+    writer = new LogWriter(segments);
+    reserve = new ReserveFile(segments.storage);
+    compactor = new Compactor(segments, writer, reserve);
   }
 
   /** Returns an empty log, which exists once its first commit returns. */
   static SegmentLog create(Storage storage, long capacityBytes, int salt) throws IOException {
-    SpaceBudget budget = new SpaceBudget(capacityBytes);
+    SegmentTable segments = new SegmentTable(storage, capacityBytes);
     if (recover(storage) != null) {
       throw new RefusedException("The storage already holds a store");
     }
@@ -47,9 +41,8 @@ final class SegmentLog {
       storage.delete(segment.name);
       storage.syncDirectory();
     }
-    SegmentTable segments = new SegmentTable(storage);
     segments.add(Segment.create(capacityBytes, salt, 0));
-    return new SegmentLog(storage, budget, segments, new RecordIndex(budget, segments));
+    return new SegmentLog(segments, 0);
   }
 
   /** Returns the log in {@code storage}, or null if it holds no commit. */
@@ -59,23 +52,16 @@ final class SegmentLog {
     if (found.isEmpty()) {
       return null;
     }
-    SpaceBudget budget = new SpaceBudget(found.get(0).capacityBytes);
-    SegmentTable segments = new SegmentTable(storage);
+    SegmentTable segments = new SegmentTable(storage, found.get(0).capacityBytes);
     found.forEach(segments::add);
-    RecordIndex index = new RecordIndex(budget, segments);
-    Recovery recovery = new Recovery(segments, index, LogWriter.readWatermark(storage));
+    Recovery recovery = new Recovery(segments);
     if (!recovery.recoverLog()) {
       return null;
     }
-    index.trimToSize();
-    SegmentLog log = new SegmentLog(storage, budget, segments, index);
-    log.damagedRegionCount = recovery.getDamagedRegionCount();
-    log.setRollbackPossible(recovery.isRollbackPossible());
+    segments.index.trimToSize();
+    SegmentLog log = new SegmentLog(segments, recovery.getDamagedRegionCount());
+    log.compactor.rollbackPending = recovery.isRollbackPossible();
     return log;
-  }
-
-  RecordReader createReader() {
-    return new RecordReader(storage, segments, index);
   }
 
   /** Reads a record, and returns the offset of its body in the buffer of {@code reader}. */
@@ -90,15 +76,15 @@ final class SegmentLog {
   /** Writes and syncs {@code changes} atomically. */
   void commit(StagedChanges changes) {
     try {
-      long entryBytes = changes.getEntryBytes(budget, index);
-      compactor.makeSpace(entryBytes, changes.getLargestRecordBytes(budget));
+      long entryBytes = changes.getEntryBytes();
+      compactor.makeSpace(entryBytes, changes.getLargestRecordBytes());
       writer.beginCommit(entryBytes);
-      changes.writeTo(writer, index);
+      changes.writeTo(writer);
       writer.endCommit(0, false);
     } catch (IOException e) {
       throw recordFailure(e);
     }
-    setRollbackPossible(false);
+    compactor.rollbackPending = false;
     committedSincePreparation = true;
   }
 
@@ -127,9 +113,7 @@ final class SegmentLog {
     checkNotFailed();
     try {
       compactor.eraseDeadSecrets();
-      if (storage instanceof ManagedStorage managed) {
-        managed.rotateKey();
-      }
+      segments.storage.rotateKey();
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -138,7 +122,7 @@ final class SegmentLog {
   boolean hasDiskSpace(boolean mayCompact) {
     checkNotFailed();
     try {
-      return !storage.canRunOutOfSpace() || compactor.restoreReserve(mayCompact);
+      return !segments.storage.canRunOutOfSpace() || compactor.restoreReserve(mayCompact);
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -148,12 +132,8 @@ final class SegmentLog {
     return segments.getDiskBytes() + reserve.getSizeBytes();
   }
 
-  int getDamagedRegionCount() {
-    return damagedRegionCount;
-  }
-
   boolean isRollbackPossible() {
-    return rollbackPossible;
+    return compactor.rollbackPending;
   }
 
   boolean isFailed() {
@@ -164,11 +144,6 @@ final class SegmentLog {
     if (failure != null) {
       throw new StorageException(String.valueOf(failure.getMessage()), failure);
     }
-  }
-
-  private void setRollbackPossible(boolean possible) {
-    rollbackPossible = possible;
-    compactor.setRollbackPending(possible);
   }
 
   private StorageException recordFailure(IOException cause) {

@@ -7,14 +7,19 @@ import java.util.Objects;
 import org.driftpost.core.platform.Storage;
 import org.jspecify.annotations.Nullable;
 
-/** The segments of a log, oldest first, and the operations on whole files. */
+/** The segments of a log with their index, and the operations on whole files. */
 final class SegmentTable {
-  private final Storage storage;
+  final Storage storage;
+  final SpaceBudget budget;
+  final RecordIndex index;
+
   private final List<Segment> ordered = new ArrayList<>();
   private final List<@Nullable Segment> slots = new ArrayList<>();
 
-  SegmentTable(Storage storage) {
+  SegmentTable(Storage storage, long capacityBytes) {
     this.storage = storage;
+    budget = new SpaceBudget(capacityBytes);
+    index = new RecordIndex(budget, this);
   }
 
   /** Returns the segments, oldest first. The caller must not modify the list. */
@@ -40,13 +45,11 @@ final class SegmentTable {
   }
 
   void add(Segment segment) {
-    segment.slot = slots.indexOf(null);
-    if (segment.slot < 0) {
-      segment.slot = slots.size();
-      slots.add(segment);
-    } else {
-      slots.set(segment.slot, segment);
+    if (!slots.contains(null)) {
+      slots.add(null);
     }
+    segment.slot = slots.indexOf(null);
+    slots.set(segment.slot, segment);
     ordered.add(segment);
   }
 

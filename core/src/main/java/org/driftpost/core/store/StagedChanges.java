@@ -11,44 +11,84 @@ final class StagedChanges {
   /** The new value of a record. */
   static final class Change {
     final int id;
-
-    /** 0 if the record is removed. */
     int typeCode;
-
     long state;
 
     /** Null if the committed body stays, or the record is removed. */
     byte @Nullable [] body;
+
+    /** What the record counts against the live limit; 0 if it is removed. */
+    private int chargedBytes;
 
     private Change(int id) {
       this.id = id;
     }
   }
 
+  private final SpaceBudget budget;
+  private final RecordIndex index;
   private final IntObjectHashMap<Change> changesById = new IntObjectHashMap<>(16);
   private final List<Change> changes = new ArrayList<>();
 
   /** What the staged bodies count against the live limit, in bytes. */
-  long bodyBytes;
+  private long bodyBytes;
 
-  /** The change in live bytes. */
-  long liveBytesDelta;
-
+  private long liveBytesDelta;
   boolean hasProtectedChange;
+
+  StagedChanges(SegmentTable segments) {
+    budget = segments.budget;
+    index = segments.index;
+  }
+
+  boolean isEmpty() {
+    return changes.isEmpty();
+  }
 
   @Nullable Change find(int id) {
     return changesById.get(id);
   }
 
-  Change add(int id) {
-    Change change = new Change(id);
-    changesById.put(id, change);
-    changes.add(change);
+  /** Returns the change of record {@code id}, which starts with its committed value. */
+  Change stageChange(int id, int typeCode) {
+    hasProtectedChange |= RecordType.isProtected(typeCode);
+    Change change = find(id);
+    if (change == null) {
+      change = new Change(id);
+      changesById.put(id, change);
+      changes.add(change);
+      if (index.contains(id)) {
+        change.state = index.getState(id);
+        change.chargedBytes = budget.getChargedBytes(index.getTypeCode(id), index.getLength(id));
+      }
+    }
+    change.typeCode = typeCode;
     return change;
   }
 
+  /** Keeps {@code body}. Null removes the record. */
+  void setBody(Change change, byte @Nullable [] body) {
+    int chargedBytes = body == null ? 0 : budget.getChargedBytes(change.typeCode, body.length);
+    bodyBytes += chargedBytes - (change.body == null ? 0 : change.chargedBytes);
+    liveBytesDelta += chargedBytes - change.chargedBytes;
+    change.chargedBytes = chargedBytes;
+    change.body = body;
+  }
+
+  long getLiveBytes() {
+    return index.getChargedBytes() + liveBytesDelta;
+  }
+
+  /**
+   * Returns whether the committed records, the staged bodies and {@code extraBytes} fit on disk.
+   */
+  boolean fitsInCommit(long extraBytes) {
+    return index.getChargedBytes() + bodyBytes + extraBytes
+        <= budget.liveLimitBytes + budget.commitReserveBytes;
+  }
+
   /** Returns an upper bound on the bytes that {@link #writeTo} appends, markers aside. */
-  long getEntryBytes(SpaceBudget budget, RecordIndex index) {
+  long getEntryBytes() {
     long entryBytes = 0;
     for (Change change : changes) {
       if (change.body != null) {
@@ -60,7 +100,7 @@ final class StagedChanges {
     return entryBytes;
   }
 
-  int getLargestRecordBytes(SpaceBudget budget) {
+  int getLargestRecordBytes() {
     int largestBytes = 0;
     for (Change change : changes) {
       if (change.body != null) {
@@ -71,12 +111,12 @@ final class StagedChanges {
     return largestBytes;
   }
 
-  void writeTo(LogWriter writer, RecordIndex index) throws IOException {
+  void writeTo(LogWriter writer) throws IOException {
     for (Change change : changes) {
       if (change.body != null) {
         writer.writePut(
             change.id, change.typeCode, change.state, change.body, 0, change.body.length);
-      } else if (change.typeCode != 0) {
+      } else if (change.chargedBytes > 0) {
         writer.writeState(change.id, change.state);
       } else if (index.contains(change.id)) {
         writer.writeRemove(change.id);

@@ -240,11 +240,7 @@ public final class NodeClock {
             .putLong(monotonicMillis)
             .array();
     try {
-      if (recordId < 0) {
-        recordId = store.insert(RecordType.CLOCK, record, 0, record.length, 0);
-      } else {
-        store.replace(recordId, record);
-      }
+      recordId = store.put(recordId, RecordType.CLOCK, record);
       stagedConfirmedMillis = confirmedMillis;
     } catch (RefusedException e) {
       // The staged changes fill the store. The record stays due, so the next update stages it.

@@ -45,7 +45,7 @@ class CachePropertyTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void cacheEqualsAMapAndFaultsOnlyLoseCopies(long seed) throws IOException {
     random.setSeed(seed);
-    RecordStore.create(disk, CAPACITY_BYTES, NodeListener.NONE).commit();
+    RecordStore.create(disk, CAPACITY_BYTES, 0, NodeListener.NONE).commit();
     loadStore();
     for (int step = 0; step < STEP_COUNT; step++) {
       int draw = random.nextInt(1000);

@@ -27,7 +27,7 @@ class CopyLoaderTest {
 
   @BeforeEach
   void createStore() {
-    RecordStore.create(disk, CAPACITY_BYTES, NodeListener.NONE).commit();
+    RecordStore.create(disk, CAPACITY_BYTES, 0, NodeListener.NONE).commit();
     loadStore();
   }
 

@@ -34,7 +34,7 @@ final class FuzzedEndpoint implements Carrier {
     boolean create = storage.listFiles().isEmpty();
     store =
         create
-            ? RecordStore.create(storage, 1_000_000, NodeListener.NONE)
+            ? RecordStore.create(storage, 1_000_000, 0, NodeListener.NONE)
             : RecordStore.open(storage, NodeListener.NONE);
     nodeClock = new NodeClock(clock, store);
     nodeClock.update();

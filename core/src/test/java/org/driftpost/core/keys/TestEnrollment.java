@@ -24,7 +24,7 @@ public final class TestEnrollment {
 
   /** Returns the keyring of a node that has {@code network}, and was enrolled with {@code code}. */
   public static Keyring loadKeyring(NetworkFile network, @Nullable EnrollmentCode code, Role role) {
-    RecordStore records = RecordStore.create(new MemoryStorage(), 1_000_000, NodeListener.NONE);
+    RecordStore records = RecordStore.create(new MemoryStorage(), 1_000_000, 0, NodeListener.NONE);
     if (code != null) {
       byte[] body = code.enrollment.encode();
       records.insert(RecordType.ENROLLMENT, body, 0, body.length, 0);

@@ -6,7 +6,6 @@ import org.driftpost.core.model.UsageLimits;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.store.SingleRecords;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,8 +16,8 @@ class PreferencesTest {
   void onlyTheFormerDefaultFlashLimitIsRaised(byte version, long storedBytes, long expectedBytes) {
     byte[] body = new Preferences(true, true, new UsageLimits(100, 10, storedBytes), null).encode();
     body[0] = version;
-    RecordStore records = RecordStore.create(new MemoryStorage(), 100_000, NodeListener.NONE);
-    SingleRecords.put(records, RecordType.PREFERENCES, body);
+    RecordStore records = RecordStore.create(new MemoryStorage(), 100_000, 0, NodeListener.NONE);
+    records.putSingle(RecordType.PREFERENCES, body);
 
     assertThat(Preferences.load(records))
         .isEqualTo(new Preferences(true, true, new UsageLimits(100, 10, expectedBytes), null));

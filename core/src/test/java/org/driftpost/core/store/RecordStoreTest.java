@@ -207,7 +207,7 @@ class RecordStoreTest {
   void openRefusesEmptyStorageAndCreateRefusesExistingStore() {
     assertThatThrownBy(this::reopen).hasMessageContaining("no store");
     store.commit();
-    assertThatThrownBy(() -> RecordStore.create(storage, 100_000, NodeListener.NONE))
+    assertThatThrownBy(() -> RecordStore.create(storage, 100_000, 0, NodeListener.NONE))
         .isInstanceOf(RefusedException.class);
   }
 

@@ -28,7 +28,7 @@ public final class StoreBenchmark {
   /** Each insertion removes one envelope and changes the state of another. */
   private static void measureWorkload(int liveCount, boolean randomRemoval) {
     MemoryStorage storage = new MemoryStorage();
-    RecordStore store = RecordStore.create(storage, 8_000_000, NodeListener.NONE);
+    RecordStore store = RecordStore.create(storage, 8_000_000, 0, NodeListener.NONE);
     Random random = new Random(1);
     byte[] body = new byte[ENVELOPE_BYTES];
     for (int i = 0; i < liveCount; i++) {

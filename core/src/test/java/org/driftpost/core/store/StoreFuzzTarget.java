@@ -23,7 +23,7 @@ public final class StoreFuzzTarget implements FuzzTarget {
   @Override
   public List<byte[]> createSeeds() throws IOException {
     MemoryStorage storage = new MemoryStorage();
-    RecordStore store = RecordStore.create(storage, CAPACITY_BYTES, NodeListener.NONE);
+    RecordStore store = RecordStore.create(storage, CAPACITY_BYTES, 0, NodeListener.NONE);
     List<byte[]> seeds = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       int id = store.insert(RecordType.CHANNEL, new byte[9], 0, 9, i);

@@ -19,7 +19,7 @@ class NodeClockTest {
 
   private final MemoryStorage storage = new MemoryStorage();
   private SettableClock host = new SettableClock();
-  private RecordStore store = RecordStore.create(storage, 100_000, NodeListener.NONE);
+  private RecordStore store = RecordStore.create(storage, 100_000, 0, NodeListener.NONE);
   private NodeClock clock = new NodeClock(host, store);
 
   @Test
@@ -35,7 +35,7 @@ class NodeClockTest {
   @Test
   void clockIsCorrectableAfterDamageAndABootAtTheEpoch() throws IOException {
     MemoryStorage damaged = new MemoryStorage();
-    RecordStore records = RecordStore.create(damaged, 100_000, NodeListener.NONE);
+    RecordStore records = RecordStore.create(damaged, 100_000, 0, NodeListener.NONE);
     for (int i = 0; i < 3; i++) {
       records.insert(RecordType.CHANNEL, new byte[1000], 0, 1000, 0);
       records.commit();

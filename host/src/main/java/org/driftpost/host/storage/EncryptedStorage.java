@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.driftpost.core.store.ManagedStorage;
+import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.store.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * failure. Bytes beyond a file's end may otherwise have reached the disk once, so the file is
  * rewritten under a new nonce before the next append. See journal/store-encryption.md.
  */
-final class EncryptedStorage implements ManagedStorage {
+final class EncryptedStorage extends ForwardingStorage {
   private record Keystream(FileCipher cipher, byte[] nonce) {}
 
   private final FileStorage files;
@@ -35,6 +33,7 @@ final class EncryptedStorage implements ManagedStorage {
   private @Nullable FileCipher previousLogCipher;
 
   EncryptedStorage(FileStorage files, KeyFile keyFile, StoreKeys keys) {
+    super(files);
     this.files = files;
     this.keyFile = keyFile;
     this.keys = keys;
@@ -47,16 +46,6 @@ final class EncryptedStorage implements ManagedStorage {
   /** Returns an independent view of {@code otherFiles} under the current keys. */
   EncryptedStorage createView(FileStorage otherFiles) {
     return new EncryptedStorage(otherFiles, keyFile, keys);
-  }
-
-  @Override
-  public boolean canRunOutOfSpace() {
-    return true;
-  }
-
-  @Override
-  public List<String> listFiles() throws IOException {
-    return files.listFiles();
   }
 
   @Override
@@ -104,21 +93,6 @@ final class EncryptedStorage implements ManagedStorage {
     appendableNames.remove(name);
     keystreams.remove(name);
     files.delete(name);
-  }
-
-  @Override
-  public void syncDirectory() throws IOException {
-    files.syncDirectory();
-  }
-
-  @Override
-  public Watermark readWatermark() {
-    return files.readWatermark();
-  }
-
-  @Override
-  public void writeWatermark(Watermark watermark) {
-    files.writeWatermark(watermark);
   }
 
   @Override

@@ -18,15 +18,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.driftpost.core.store.ManagedStorage;
-import org.driftpost.core.store.Watermark;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's files in one directory. Names that start with a dot belong to the host, and are not
  * listed. Not thread-safe; interrupting the calling thread closes the file in use.
  */
-public final class FileStorage implements ManagedStorage, Closeable {
+public final class FileStorage implements Storage, Closeable {
   private static final String REPLACEMENT_NAME = ".replacement";
 
   private static final String CACHE_PREFIX = "cache-";
@@ -146,9 +146,6 @@ public final class FileStorage implements ManagedStorage, Closeable {
       watermarkFile.setWatermark(watermark);
     }
   }
-
-  @Override
-  public void rotateKey() {}
 
   @Override
   public void close() throws IOException {

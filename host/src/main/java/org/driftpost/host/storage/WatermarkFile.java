@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
-import org.driftpost.core.store.Watermark;
+import org.driftpost.core.platform.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,7 +24,7 @@ class RestoreDetectionTest {
     DataDirectory.create(
         root.resolve("node"),
         null,
-        storage -> RecordStore.create(storage, 1_000_000, NodeListener.NONE).commit());
+        storage -> RecordStore.create(storage, 1_000_000, 0, NodeListener.NONE).commit());
   }
 
   @ParameterizedTest

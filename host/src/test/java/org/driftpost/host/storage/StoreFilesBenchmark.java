@@ -24,7 +24,7 @@ public final class StoreFilesBenchmark {
         try (StoreFiles files =
             StoreFiles.create(directory, KeyWrapper.fromSecret(() -> new byte[32]))) {
           RecordStore store =
-              RecordStore.create(files.getStorage(), 128_000_000, NodeListener.NONE);
+              RecordStore.create(files.getStorage(), 128_000_000, 0, NodeListener.NONE);
           if (watermarked) {
             files.renewMarker();
           }

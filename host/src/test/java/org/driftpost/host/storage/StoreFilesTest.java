@@ -53,7 +53,7 @@ class StoreFilesTest {
   @BeforeEach
   void createStore() throws IOException {
     try (StoreFiles files = StoreFiles.create(directory, wrapper)) {
-      RecordStore store = RecordStore.create(files.getStorage(), 32_000, NodeListener.NONE);
+      RecordStore store = RecordStore.create(files.getStorage(), 32_000, 0, NodeListener.NONE);
       for (int i = 0; i < RECORD_COUNT; i++) {
         store.insert(RecordType.INBOX, new byte[100], 0, 100, 0);
         store.commit();

@@ -1,8 +1,8 @@
 package org.driftpost.replay.engine;
 
 import java.io.IOException;
+import org.driftpost.core.platform.ForwardingStorage;
 import org.driftpost.core.platform.Storage;
-import org.driftpost.core.store.ForwardingStorage;
 
 /** Counts what a node writes to its disk. Not thread-safe. */
 final class MeteredStorage extends ForwardingStorage {

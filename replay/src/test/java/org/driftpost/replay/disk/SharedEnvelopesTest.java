@@ -94,7 +94,7 @@ class SharedEnvelopesTest {
 
   private static SimulatedDisk fillStore(ChunkPool pool, int firstSeed) {
     SimulatedDisk disk = new SimulatedDisk(pool);
-    RecordStore store = RecordStore.create(disk, 8_000_000, new NodeListener() {});
+    RecordStore store = RecordStore.create(disk, 8_000_000, 0, new NodeListener() {});
     for (int index = 0; index < STORED_ENVELOPE_COUNT; index++) {
       byte[] envelope = createEnvelope(firstSeed + index);
       store.insert(RecordType.ENVELOPE, envelope, 0, envelope.length, 0);

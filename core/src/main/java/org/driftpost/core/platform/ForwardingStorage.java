@@ -1,11 +1,10 @@
-package org.driftpost.core.store;
+package org.driftpost.core.platform;
 
 import java.io.IOException;
 import java.util.List;
-import org.driftpost.core.platform.Storage;
 
-/** The base of a storage decorator. It keeps the watermark and key rotation of its delegate. */
-public abstract class ForwardingStorage implements ManagedStorage {
+/** The base of a storage decorator. */
+public abstract class ForwardingStorage implements Storage {
   protected final Storage delegate;
 
   protected ForwardingStorage(Storage delegate) {
@@ -60,20 +59,16 @@ public abstract class ForwardingStorage implements ManagedStorage {
 
   @Override
   public Watermark readWatermark() {
-    return LogWriter.readWatermark(delegate);
+    return delegate.readWatermark();
   }
 
   @Override
   public void writeWatermark(Watermark watermark) {
-    if (delegate instanceof ManagedStorage managed) {
-      managed.writeWatermark(watermark);
-    }
+    delegate.writeWatermark(watermark);
   }
 
   @Override
   public void rotateKey() throws IOException {
-    if (delegate instanceof ManagedStorage managed) {
-      managed.rotateKey();
-    }
+    delegate.rotateKey();
   }
 }

@@ -1,4 +1,4 @@
-package org.driftpost.core.store;
+package org.driftpost.core.platform;
 
 /**
  * Lower bounds on the durable length of the log, as log positions. The log alone cannot tell a lost
@@ -9,9 +9,4 @@ package org.driftpost.core.store;
  */
 public record Watermark(long commitEnd, long protectedEnd) {
   public static final Watermark NONE = new Watermark(0, 0);
-
-  /** Returns the log position of a byte offset in {@code segment}. */
-  static long toPosition(Segment segment, int offset) {
-    return segment.sequence << RecordIndex.OFFSET_BITS | offset;
-  }
 }
