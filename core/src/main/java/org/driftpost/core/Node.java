@@ -79,7 +79,13 @@ public final class Node implements AutoCloseable {
   private void load(SharedStorage storage, RecordStore records, boolean create) {
     LoadedNode node = new LoadedNode(platform, storage, records, counters, create);
     loaded = node;
-    enroller = new Enroller(records, node.keyring, node.clock::getNowSeconds, platform.random());
+    enroller =
+        new Enroller(
+            records,
+            node.keyring,
+            node.clock::getNowSeconds,
+            platform.random(),
+            node::reserveSpace);
     // With a reload pending, an installation would close the encounter that is making it.
     node.setExtensions(
         List.of(
@@ -90,10 +96,7 @@ public final class Node implements AutoCloseable {
                 platform.random(),
                 update -> runUnlessUpdated(() -> updateNetwork(update))),
             new EnrollmentTransfer(
-                enroller,
-                node::reserveSpace,
-                node::commit,
-                code -> runUnlessUpdated(() -> enroll(code)))));
+                enroller, node::commit, code -> runUnlessUpdated(() -> enroll(code)))));
   }
 
   private void runUnlessUpdated(Runnable action) {
@@ -200,7 +203,8 @@ public final class Node implements AutoCloseable {
     // Those copies may have been handed on since.
     node.copies.removeAll(RemovalReason.RESTORED);
     node.endpoint.handleRestore();
-    enroller.handleRestore();
+    // An old copy of the store does not know which one-time codes were claimed.
+    enroller.issuer.removeTickets();
     node.commit();
   }
 
@@ -227,7 +231,7 @@ public final class Node implements AutoCloseable {
   /** Installs a newer file of the same network. The node's next call ends its open encounters. */
   public void updateNetwork(NetworkFile update) {
     LoadedNode node = refreshNode();
-    enroller.stageUpdate(update, node::reserveSpace);
+    enroller.stageUpdate(update);
     node.commit();
     networkUpdated = true;
   }
@@ -239,7 +243,7 @@ public final class Node implements AutoCloseable {
    */
   public void enroll(EnrollmentCode code) {
     LoadedNode node = refreshNode();
-    enroller.stageCode(code, node::reserveSpace);
+    enroller.stageCode(code);
     if (!code.isOneTime()) {
       node.movement.clearHome();
     }
@@ -250,7 +254,7 @@ public final class Node implements AutoCloseable {
   /** Returns a code with which one phone can enroll in this phone's village, within an hour. */
   public EnrollmentCode createOneTimeCode() {
     LoadedNode node = refreshNode();
-    EnrollmentCode code = enroller.issueOneTimeCode(node::reserveSpace);
+    EnrollmentCode code = enroller.issuer.issueCode();
     node.commit();
     return code;
   }

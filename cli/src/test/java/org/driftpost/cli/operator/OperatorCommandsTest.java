@@ -195,7 +195,7 @@ class OperatorCommandsTest {
     for (int index = 1; index < 8; index++) {
       assertThat(operator.tryRun("network", "revoke", "Ford").out()).contains(switchLine);
     }
-    assertThat(operator.readNetwork().getKeySchedule().getGenerations()).hasSize(2);
+    assertThat(operator.readNetwork().getKeySchedule().generations()).hasSize(2);
     assertThat(operator.readNetwork().getEncodedLength()).isLessThan(firstLength + 8 * 10);
   }
 

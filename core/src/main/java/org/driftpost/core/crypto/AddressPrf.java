@@ -81,12 +81,7 @@ public final class AddressPrf {
           cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
           loadedPrf = prf;
         }
-        cipher.update(
-            input.array(),
-            input.arrayOffset(),
-            blockCount * BLOCK_BYTES,
-            output.array(),
-            output.arrayOffset());
+        cipher.update(input.array(), 0, blockCount * BLOCK_BYTES, output.array(), 0);
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("AES failed to encrypt " + blockCount + " blocks", e);
       }

@@ -1,8 +1,10 @@
 package org.driftpost.core.crypto;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
 import java.security.spec.AlgorithmParameterSpec;
+import java.util.Objects;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -26,53 +28,41 @@ enum Aead {
 
   /** Returns the ciphertext and tag of the first {@code length} bytes of {@code input}. */
   byte[] seal(byte[] key, byte[] nonce, byte[] associatedData, byte[] input, int length) {
-    try {
-      return process(true, key, nonce, associatedData, input, 0, length);
-    } catch (GeneralSecurityException | InvalidCipherTextException e) {
-      throw new IllegalStateException(this + " failed to encrypt " + length + " bytes", e);
-    }
+    return Objects.requireNonNull(
+        process(true, key, nonce, associatedData, ByteBuffer.wrap(input, 0, length)));
   }
 
   /** Returns the plaintext, or null if the input is not authentic. */
-  byte @Nullable [] open(
-      byte[] key, byte[] nonce, byte[] associatedData, byte[] input, int offset, int length) {
-    if (length < TAG_BYTES) {
-      return null;
-    }
-    try {
-      return process(false, key, nonce, associatedData, input, offset, length);
-    } catch (BadPaddingException | InvalidCipherTextException e) {
-      return null;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(this + " failed to decrypt " + length + " bytes", e);
-    }
+  byte @Nullable [] open(byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input) {
+    return input.remaining() < TAG_BYTES ? null : process(false, key, nonce, associatedData, input);
   }
 
-  private byte[] process(
-      boolean encrypt,
-      byte[] key,
-      byte[] nonce,
-      byte[] associatedData,
-      byte[] input,
-      int offset,
-      int length)
-      throws GeneralSecurityException, InvalidCipherTextException {
+  private byte @Nullable [] process(
+      boolean encrypt, byte[] key, byte[] nonce, byte[] associatedData, ByteBuffer input) {
     Keys.checkLength("key", key);
+    int length = input.remaining();
     byte[] output = new byte[encrypt ? length + TAG_BYTES : length - TAG_BYTES];
-    Cipher cipher = initializeProviderCipher(encrypt, key, nonce);
-    if (cipher != null) {
-      if (associatedData.length > 0) {
-        cipher.updateAAD(associatedData);
+    try {
+      Cipher cipher = initializeProviderCipher(encrypt, key, nonce);
+      if (cipher != null) {
+        if (associatedData.length > 0) {
+          cipher.updateAAD(associatedData);
+        }
+        cipher.doFinal(input.array(), input.position(), length, output, 0);
+        return output;
       }
-      cipher.doFinal(input, offset, length, output, 0);
+      AEADCipher portable = this == AES_GCM_SIV ? new GCMSIVBlockCipher() : new ChaCha20Poly1305();
+      portable.init(
+          encrypt,
+          new AEADParameters(new KeyParameter(key), TAG_BYTES * Byte.SIZE, nonce, associatedData));
+      portable.doFinal(
+          output, portable.processBytes(input.array(), input.position(), length, output, 0));
       return output;
+    } catch (BadPaddingException | InvalidCipherTextException notAuthentic) {
+      return null;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(this + " failed on " + length + " bytes", e);
     }
-    AEADCipher portable = this == AES_GCM_SIV ? new GCMSIVBlockCipher() : new ChaCha20Poly1305();
-    portable.init(
-        encrypt,
-        new AEADParameters(new KeyParameter(key), TAG_BYTES * Byte.SIZE, nonce, associatedData));
-    portable.doFinal(output, portable.processBytes(input, offset, length, output, 0));
-    return output;
   }
 
   private @Nullable Cipher initializeProviderCipher(boolean encrypt, byte[] key, byte[] nonce)

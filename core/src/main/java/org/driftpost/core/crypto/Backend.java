@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One thread's objects from the host's JCA provider. They are cached, because creating one costs
  * more than using it. Every result equals BouncyCastle's, so nodes may differ in their backends.
  */
-final class Backend {
+public final class Backend {
   private static volatile @Nullable ThreadLocal<Backend> instances;
 
   final KeyFactory keyFactory;
@@ -31,7 +31,11 @@ final class Backend {
     }
   }
 
-  static void setProvider(@Nullable Provider provider) {
+  /**
+   * Makes this process use {@code provider} (Conscrypt) for {@link X25519}, {@link Siv} and {@link
+   * ChaChaPoly}. Null selects BouncyCastle, the default. Only the speed changes.
+   */
+  public static void useProvider(@Nullable Provider provider) {
     if (provider == null) {
       instances = null;
       return;

@@ -1,5 +1,6 @@
 package org.driftpost.core.crypto;
 
+import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class ChaChaPoly {
   public static byte @Nullable [] open(
       byte[] key, long nonce, byte[] associatedData, byte[] buffer, int offset, int length) {
     return Aead.CHACHA20_POLY1305.open(
-        key, encodeNonce(nonce), associatedData, buffer, offset, length);
+        key, encodeNonce(nonce), associatedData, ByteBuffer.wrap(buffer, offset, length));
   }
 
   private static byte[] encodeNonce(long nonce) {

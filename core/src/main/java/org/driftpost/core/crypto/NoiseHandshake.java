@@ -2,10 +2,9 @@ package org.driftpost.core.crypto;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import org.bouncycastle.util.Arrays;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,38 +14,23 @@ import org.jspecify.annotations.Nullable;
  * message 1 again. Never write two different payloads with one ephemeral key. Not thread-safe.
  */
 public final class NoiseHandshake {
-  private enum Token {
-    E,
-    S,
-    EE,
-    ES,
-    SE,
-    SS,
-    PSK
-  }
 
-  /** The supported handshake patterns. */
+  /** The supported handshake patterns, with the tokens of their two messages. */
   public enum Pattern {
-    NN("NN", "E", "E EE"),
-    NN_PSK0("NNpsk0", "PSK E", "E EE"),
-    IK("IK", "E ES S SS", "E EE SE"),
-    IK_PSK1("IKpsk1", "E ES S SS PSK", "E EE SE"),
-    IK_PSK2("IKpsk2", "E ES S SS", "E EE SE PSK");
+    NN("NN", "e", "e ee"),
+    NN_PSK0("NNpsk0", "psk e", "e ee"),
+    IK("IK", "e es s ss", "e ee se"),
+    IK_PSK1("IKpsk1", "e es s ss psk", "e ee se"),
+    IK_PSK2("IKpsk2", "e es s ss", "e ee se psk");
 
     private final String protocolName;
 
-    @SuppressWarnings("ImmutableEnumChecker") // Private, and never modified after construction.
-    private final List<List<Token>> messages = new ArrayList<>();
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<List<String>> messages;
 
-    Pattern(String name, String... messagePatterns) {
+    Pattern(String name, String first, String second) {
       protocolName = "Noise_" + name + "_25519_ChaChaPoly_SHA256";
-      for (String messagePattern : messagePatterns) {
-        List<Token> tokens = new ArrayList<>();
-        for (String token : messagePattern.split(" ", -1)) {
-          tokens.add(Token.valueOf(token));
-        }
-        messages.add(tokens);
-      }
+      messages = List.of(List.of(first.split(" ")), List.of(second.split(" ")));
     }
 
     public String getProtocolName() {
@@ -90,7 +74,7 @@ public final class NoiseHandshake {
     this.presharedKey = presharedKey;
     state = new SymmetricState(pattern.protocolName.getBytes(US_ASCII));
     state.mixHash(prologue);
-    if (pattern.messages.get(0).contains(Token.ES)) {
+    if (pattern.messages.get(0).contains("es")) {
       state.mixHash(initiator ? getRemoteStaticKey() : generateStaticPublicKey());
     }
   }
@@ -101,21 +85,21 @@ public final class NoiseHandshake {
    * @throws MalformedDataException if a key of the peer has low order
    */
   public byte[] writeMessage(byte[] payload) {
-    ByteArrayOutputStream message = new ByteArrayOutputStream();
-    for (Token token : getTokens(true)) {
-      if (token == Token.E) {
+    byte[] message = {};
+    for (String token : getTokens(true)) {
+      if (token.equals("e")) {
         byte[] publicKey = X25519.generatePublicKey(ephemeralPrivateKey);
         mixEphemeralKey(publicKey);
-        append(message, publicKey);
-      } else if (token == Token.S) {
-        append(message, state.encryptAndHash(generateStaticPublicKey()));
+        message = Arrays.concatenate(message, publicKey);
+      } else if (token.equals("s")) {
+        message = Arrays.concatenate(message, state.encryptAndHash(generateStaticPublicKey()));
       } else {
         mixSecret(token);
       }
     }
-    append(message, state.encryptAndHash(payload));
+    message = Arrays.concatenate(message, state.encryptAndHash(payload));
     messageIndex++;
-    return message.toByteArray();
+    return message;
   }
 
   /**
@@ -127,11 +111,11 @@ public final class NoiseHandshake {
     byte[] savedStaticKey = remoteStaticKey;
     ByteBuffer input = ByteBuffer.wrap(message);
     try {
-      for (Token token : getTokens(false)) {
-        if (token == Token.E) {
+      for (String token : getTokens(false)) {
+        if (token.equals("e")) {
           remoteEphemeralKey = readBytes(input, X25519.KEY_BYTES);
           mixEphemeralKey(remoteEphemeralKey);
-        } else if (token == Token.S) {
+        } else if (token.equals("s")) {
           remoteStaticKey =
               state.decryptAndHash(readBytes(input, X25519.KEY_BYTES + ChaChaPoly.TAG_BYTES));
         } else {
@@ -157,9 +141,7 @@ public final class NoiseHandshake {
     return requireKey("remoteStaticKey", remoteStaticKey).clone();
   }
 
-  /**
-   * Returns two transport keys: the one that this side sends with, then the one it receives with.
-   */
+  /** Returns the two transport keys of this side: for sending, then for receiving. */
   public byte[][] splitKeys() {
     if (messageIndex < pattern.messages.size()) {
       throw new IllegalStateException("the handshake is incomplete at message " + messageIndex);
@@ -168,7 +150,7 @@ public final class NoiseHandshake {
     return initiator ? keys : new byte[][] {keys[1], keys[0]};
   }
 
-  private List<Token> getTokens(boolean writing) {
+  private List<String> getTokens(boolean writing) {
     if (messageIndex != (writing == initiator ? 0 : 1)) {
       throw new IllegalStateException(
           "cannot " + (writing ? "write" : "read") + " at messageIndex " + messageIndex);
@@ -183,14 +165,14 @@ public final class NoiseHandshake {
     }
   }
 
-  private void mixSecret(Token token) {
-    if (token == Token.PSK) {
+  private void mixSecret(String token) {
+    if (token.equals("psk")) {
       state.mixKeyAndHash(requireKey("presharedKey", presharedKey));
       return;
     }
     // The first letter of a token names the initiator's key, the second the responder's.
-    boolean localIsStatic = token == Token.SS || token == (initiator ? Token.SE : Token.ES);
-    boolean remoteIsStatic = token == Token.SS || token == (initiator ? Token.ES : Token.SE);
+    boolean localIsStatic = token.charAt(initiator ? 0 : 1) == 's';
+    boolean remoteIsStatic = token.charAt(initiator ? 1 : 0) == 's';
     state.mixKey(
         X25519.agree(
             requireKey("the private key", localIsStatic ? staticPrivateKey : ephemeralPrivateKey),
@@ -216,9 +198,5 @@ public final class NoiseHandshake {
     byte[] bytes = new byte[length];
     input.get(bytes);
     return bytes;
-  }
-
-  private static void append(ByteArrayOutputStream output, byte[] bytes) {
-    output.write(bytes, 0, bytes.length);
   }
 }

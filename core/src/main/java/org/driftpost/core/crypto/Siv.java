@@ -1,5 +1,6 @@
 package org.driftpost.core.crypto;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,6 @@ public final class Siv {
 
   /** Returns the plaintext, or null if {@code ciphertext} is not authentic. */
   public static byte @Nullable [] open(byte[] key, byte[] associatedData, byte[] ciphertext) {
-    return Aead.AES_GCM_SIV.open(key, NONCE, associatedData, ciphertext, 0, ciphertext.length);
+    return Aead.AES_GCM_SIV.open(key, NONCE, associatedData, ByteBuffer.wrap(ciphertext));
   }
 }

@@ -1,7 +1,6 @@
 package org.driftpost.core.crypto;
 
 import java.security.GeneralSecurityException;
-import java.security.Provider;
 import java.security.spec.EncodedKeySpec;
 import org.bouncycastle.util.Arrays;
 import org.driftpost.core.model.MalformedDataException;
@@ -24,14 +23,6 @@ public final class X25519 {
   }
 
   private X25519() {}
-
-  /**
-   * Makes this process use {@code provider} (Conscrypt) for this class, {@link Siv} and {@link
-   * ChaChaPoly}. Null selects BouncyCastle, the default. Only the speed changes.
-   */
-  public static void useProvider(@Nullable Provider provider) {
-    Backend.setProvider(provider);
-  }
 
   public static byte[] generatePublicKey(byte[] privateKey) {
     Keys.checkLength("privateKey", privateKey);

@@ -6,7 +6,6 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.driftpost.core.encounter.Extension;
 import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
@@ -26,18 +25,13 @@ public final class EnrollmentTransfer implements Extension.Factory {
   private static final int CHUNK_BYTES = 208;
 
   private final Enroller enroller;
-  private final IntPredicate reserveSpace;
   private final Runnable committer;
   private final Consumer<EnrollmentCode> installer;
 
   /** {@code installer} receives the code that redeems this node's one-time code. */
   public EnrollmentTransfer(
-      Enroller enroller,
-      IntPredicate reserveSpace,
-      Runnable committer,
-      Consumer<EnrollmentCode> installer) {
+      Enroller enroller, Runnable committer, Consumer<EnrollmentCode> installer) {
     this.enroller = enroller;
-    this.reserveSpace = reserveSpace;
     this.committer = committer;
     this.installer = installer;
   }
@@ -101,7 +95,7 @@ public final class EnrollmentTransfer implements Extension.Factory {
 
     private void answerClaim(byte[] claim) {
       try {
-        reply = enroller.answerClaim(handshakeHash, claim, reserveSpace);
+        reply = enroller.issuer.answerClaim(handshakeHash, claim);
       } catch (RefusedException storeFull) {
         // A code that cannot be recorded as claimed could enroll a second phone.
         return;

@@ -311,7 +311,7 @@ public final class NetworkTransfer implements Extension.Factory {
           && sentRequestCount == 0
           && !network.isAdHoc()
           // The issuer's reply has the file too, and an installation would end the encounter.
-          && keyring.getStatus(nowSeconds.getAsLong()).state() != State.PENDING) {
+          && keyring.getState(nowSeconds.getAsLong()) != State.PENDING) {
         download = resumeDownload(offer);
         requestRecord = request;
         requestSymbols(fileLength);

@@ -1,9 +1,9 @@
 package org.driftpost.core.keys;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.driftpost.core.crypto.Siv;
@@ -23,30 +23,37 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks and stages a node's enrollment and network file, and redeems its one-time code. It never
- * commits. A {@code reserveSpace} argument frees the given bytes of the store, or returns false.
+ * commits.
  */
 public final class Enroller {
   private static final int CLAIM_BYTES = X25519.KEY_BYTES + Siv.OVERHEAD_BYTES;
+
+  public final TicketIssuer issuer;
 
   private final RecordStore records;
   private final Keyring keyring;
   private final LongSupplier nowSeconds;
   private final RandomSource random;
-  private final TicketIssuer issuer;
+  private final IntPredicate reserveSpace;
 
+  /** {@code reserveSpace} frees the given bytes of the store, or returns false. */
   public Enroller(
-      RecordStore records, Keyring keyring, LongSupplier nowSeconds, RandomSource random) {
+      RecordStore records,
+      Keyring keyring,
+      LongSupplier nowSeconds,
+      RandomSource random,
+      IntPredicate reserveSpace) {
     this.records = records;
     this.keyring = keyring;
     this.nowSeconds = nowSeconds;
     this.random = random;
-    issuer = new TicketIssuer(records, keyring, nowSeconds, random);
+    this.reserveSpace = reserveSpace;
+    Consumer<byte[]> putTickets = body -> putTicketRecord(RecordType.ISSUED_TICKETS, body);
+    issuer = new TicketIssuer(records, keyring, nowSeconds, random, putTickets);
   }
 
-  /**
-   * Stages {@code code} and any newer file in it. This object and its keyring are then outdated.
-   */
-  public void stageCode(EnrollmentCode code, IntPredicate reserveSpace) {
+  /** Stages {@code code} and any newer file in it, which outdates this object and its keyring. */
+  public void stageCode(EnrollmentCode code) {
     if (code.getRole() != keyring.getRole()) {
       throw refuseCode(
           keyring.getRole() == Role.RELAY
@@ -54,7 +61,7 @@ public final class Enroller {
               : "is for a relay, and this node is a phone");
     }
     if (code.ticket != null) {
-      stageTicket(code.ticket, reserveSpace);
+      stageTicket(code.ticket);
       return;
     }
     checkSigner(code.getNetwork().getSignerKey());
@@ -68,9 +75,9 @@ public final class Enroller {
     // The record is mirrored.
     int enrollmentBytes = 2 * RecordStore.getRecordBytes(body.length);
     if (newer) {
-      stageNetwork(code.getNetwork(), bytes -> reserveSpace.test(bytes + enrollmentBytes));
+      stageNetwork(code.getNetwork(), enrollmentBytes);
     }
-    requireSpace(reserveSpace, enrollmentBytes, "the enrollment");
+    requireSpace(enrollmentBytes, "the enrollment");
     records.putSingle(RecordType.ENROLLMENT, body);
     issuer.removeTickets();
     if (keyring.getPendingTicket(nowSeconds.getAsLong()) != null) {
@@ -81,37 +88,32 @@ public final class Enroller {
   }
 
   /** Stages a newer file of the node's network. This object and its keyring are then outdated. */
-  public void stageUpdate(NetworkFile update, IntPredicate reserveSpace) {
+  public void stageUpdate(NetworkFile update) {
     if (!keyring.getNetwork().isSupersededBy(update)) {
       throw new RefusedException(
-          "network file "
-              + update.getSerialNumber()
-              + " is not a later version of the installed file "
-              + keyring.getNetwork().getSerialNumber()
-              + " from the same operator");
+          String.format(
+              "network file %s is not a later version of the installed file %s from the same operator",
+              update.getSerialNumber(), keyring.getNetwork().getSerialNumber()));
     }
-    stageNetwork(update, reserveSpace);
+    stageNetwork(update, 0);
   }
 
   /** The file has no replaced generation, so the node keeps those that it may still need. */
-  private void stageNetwork(NetworkFile update, IntPredicate reserveSpace) {
+  private void stageNetwork(NetworkFile update, int enrollmentBytes) {
     if (update.isRelayEdition() && keyring.getRole() != Role.RELAY) {
       throw new RefusedException("the network file is a relay's edition, and has no phone's keys");
     }
-    List<byte[]> replacedKeys = new ArrayList<>();
-    keyring
-        .listReplacedKeys(update, nowSeconds.getAsLong())
-        .forEach(keys -> replacedKeys.add(keys.encode()));
+    List<byte[]> replacedKeys = keyring.encodeReplacedKeys(update, nowSeconds.getAsLong());
     int keyBytes =
         replacedKeys.stream().mapToInt(keys -> RecordStore.getRecordBytes(keys.length)).sum();
     requireSpace(
-        reserveSpace, keyBytes + StoredNetwork.getRequiredBytes(update), "the network file");
+        enrollmentBytes + keyBytes + StoredNetwork.getRequiredBytes(update), "the network file");
     StoredNetwork.stage(records, update);
     records.removeAll(RecordType.REPLACED_KEYS);
     replacedKeys.forEach(keys -> records.tryPut(-1, RecordType.REPLACED_KEYS, keys));
   }
 
-  private void stageTicket(Ticket ticket, IntPredicate reserveSpace) {
+  private void stageTicket(Ticket ticket) {
     checkSigner(ticket.signerKey());
     long now = nowSeconds.getAsLong();
     if (ticket.hasExpired(now)) {
@@ -122,11 +124,11 @@ public final class Enroller {
     if (issuer.hasIssued(ticket)) {
       throw refuseCode("was created by this phone");
     }
-    HeldTicket held = keyring.getHeldTicket();
+    HeldTicket held = keyring.heldTicket;
     if (held == null || !Arrays.equals(held.ticket().secret(), ticket.secret())) {
       byte[] claimKey = random.nextBytes(X25519.KEY_BYTES);
       byte[] body = new HeldTicket(ticket, claimKey, CodeState.WAITING).encode();
-      putRecord(records, RecordType.HELD_TICKET, body, reserveSpace);
+      putTicketRecord(RecordType.HELD_TICKET, body);
     } else if (held.state() != CodeState.WAITING) {
       // A second scan of a waiting code keeps the key to which the issuer may have bound it.
       throw new RefusedException(
@@ -135,12 +137,12 @@ public final class Enroller {
   }
 
   private void stageTicketState(CodeState state) {
-    HeldTicket old = Objects.requireNonNull(keyring.getHeldTicket());
+    HeldTicket old = Objects.requireNonNull(keyring.heldTicket);
     HeldTicket changed = new HeldTicket(old.ticket(), old.claimKey(), state);
     for (int id : records.listIds(RecordType.HELD_TICKET)) {
       records.tryPut(id, RecordType.HELD_TICKET, changed.encode());
     }
-    keyring.setHeldTicket(changed);
+    keyring.heldTicket = changed;
   }
 
   private void checkSigner(byte[] signerKey) {
@@ -150,27 +152,8 @@ public final class Enroller {
     }
   }
 
-  /** Stages a ticket for this phone's own enrollment, and returns its code. */
-  public EnrollmentCode issueOneTimeCode(IntPredicate reserveSpace) {
-    return issuer.issueCode(reserveSpace);
-  }
-
-  /** Invalidates the issued codes: an old copy of the store does not know which were claimed. */
-  public void handleRestore() {
-    issuer.removeTickets();
-  }
-
   public EnrollmentStatus getStatus() {
     return keyring.getStatus(nowSeconds.getAsLong(), issuer.getNewestState());
-  }
-
-  /**
-   * Returns this phone's code, sealed to the claimant; a refusal; or null if {@code claim} is for
-   * no valid code. What this stages must be durable before the result leaves.
-   */
-  public byte @Nullable [] answerClaim(
-      byte[] handshakeHash, byte[] claim, IntPredicate reserveSpace) {
-    return issuer.answerClaim(handshakeHash, claim, reserveSpace);
   }
 
   /**
@@ -179,7 +162,7 @@ public final class Enroller {
    * and the phone has none.
    */
   public byte @Nullable [] createClaim(byte[] handshakeHash) {
-    HeldTicket held = keyring.getHeldTicket();
+    HeldTicket held = keyring.heldTicket;
     if (held == null || held.ticket().hasExpired(nowSeconds.getAsLong())) {
       return keyring.isDerivedFromNetworkKey() ? null : random.nextBytes(CLAIM_BYTES);
     }
@@ -214,13 +197,12 @@ public final class Enroller {
     return code;
   }
 
-  static void putRecord(
-      RecordStore records, RecordType type, byte[] body, IntPredicate reserveSpace) {
-    requireSpace(reserveSpace, RecordStore.getRecordBytes(body.length), "a one-time code");
+  private void putTicketRecord(RecordType type, byte[] body) {
+    requireSpace(records.getChargedBytes(type, body.length), "a one-time code");
     records.putSingle(type, body);
   }
 
-  private static void requireSpace(IntPredicate reserveSpace, int recordBytes, String purpose) {
+  private void requireSpace(int recordBytes, String purpose) {
     if (!reserveSpace.test(recordBytes)) {
       throw new RefusedException(
           "store_full", "the store lacks " + recordBytes + " free bytes for " + purpose);

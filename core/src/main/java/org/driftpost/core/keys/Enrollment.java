@@ -27,7 +27,7 @@ record Enrollment(
       return recorded;
     }
     return keySets.stream()
-        .filter(keys -> keys.generation() == generation.getNumber())
+        .filter(keys -> keys.generation() == generation.number())
         .findFirst()
         .orElse(null);
   }
@@ -37,7 +37,7 @@ record Enrollment(
     if (kind == KeyHolder.Kind.RELAY) {
       return network.isRevoked(holderNumber);
     }
-    List<KeyGeneration> generations = network.getKeySchedule().getGenerations();
+    List<KeyGeneration> generations = network.getKeySchedule().generations();
     return !generations.isEmpty() && findKeySet(generations.get(generations.size() - 1)) == null;
   }
 

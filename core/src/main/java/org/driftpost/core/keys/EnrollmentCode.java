@@ -100,9 +100,7 @@ public final class EnrollmentCode {
     return writer.toByteArray();
   }
 
-  /**
-   * Returns whether the keys and the network file follow in an encounter with the code's issuer.
-   */
+  /** Returns whether the keys and the network file follow in an encounter with the issuer. */
   public boolean isOneTime() {
     return ticket != null;
   }

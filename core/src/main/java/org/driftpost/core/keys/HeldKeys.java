@@ -13,13 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 record HeldKeys(KeyGeneration generation, @Nullable KeySet secrets) {
   byte[] encode() {
-    FieldWriter writer = new FieldWriter();
     // A phone only decrypts with a replaced generation, and a relay only verifies.
-    (secrets == null
-            ? generation.removeRecords()
-            : new KeyGeneration(generation.getNumber(), generation.getStartSeconds()))
-        .encode(writer);
-    return writer.writeBytes(secrets == null ? new byte[0] : secrets.encode()).toByteArray();
+    if (secrets == null) {
+      return generation.removeRecords().encode(new FieldWriter()).toByteArray();
+    }
+    KeyGeneration header = new KeyGeneration(generation.number(), generation.startSeconds());
+    return header.encode(new FieldWriter()).writeBytes(secrets.encode()).toByteArray();
   }
 
   static HeldKeys decode(byte[] bytes) {

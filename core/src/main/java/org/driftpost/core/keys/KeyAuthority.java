@@ -26,16 +26,15 @@ public final class KeyAuthority {
   public EnrollmentCode issueCode(KeyHolder holder) {
     ZoneMap map = network.getZoneMap();
     List<KeySet> keySets = new ArrayList<>();
-    for (KeyGeneration generation : network.getKeySchedule().getGenerations()) {
+    for (KeyGeneration generation : network.getKeySchedule().generations()) {
       if (holder.kind() != KeyHolder.Kind.RELAY) {
         keySets.add(secrets.deriveKeySet(holder, generation, map));
       }
     }
     Position home = map.findSitePosition(holder.positions().get(0));
+    byte[] key = secrets.deriveHolderKey(holder);
     return new EnrollmentCode(
-        new Enrollment(
-            holder.kind(), holder.number(), secrets.deriveHolderKey(holder), home, keySets),
-        network);
+        new Enrollment(holder.kind(), holder.number(), key, home, keySets), network);
   }
 
   /** Returns the code of the village nearest to {@code home}, with its site ID as holder number. */
@@ -48,14 +47,8 @@ public final class KeyAuthority {
   public EnrollmentCode issueCourierCode(int holderNumber, int... zones) {
     List<Position> stops = new ArrayList<>();
     for (int zone : zones) {
-      stops.add(getFirstSite(zone));
+      stops.add(network.getZoneMap().getFirstSite(zone));
     }
     return issueCode(new KeyHolder(holderNumber, KeyHolder.Kind.COURIER, stops));
-  }
-
-  private Position getFirstSite(int zone) {
-    ZoneMap map = network.getZoneMap();
-    List<Position> sites = map.getSites(map.resolveZone(zone));
-    return sites.isEmpty() ? new Position(0, 0) : sites.get(0);
   }
 }

@@ -3,7 +3,6 @@ package org.driftpost.core.keys;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,13 +49,9 @@ public final class Keyring {
   private final SortedMap<Integer, byte[]> workerKeys = new TreeMap<>();
 
   private final @Nullable Enrollment enrollment;
-  private @Nullable HeldTicket heldTicket;
+  @Nullable HeldTicket heldTicket;
 
-  /** For a simulated peer, which does not recognize a link to itself. */
-  public Keyring(RecordStore records, NetworkFile network, Role role) {
-    this(records, network, role, null);
-  }
-
+  /** {@code random} is null for a simulated peer, which does not recognize a link to itself. */
   public Keyring(
       RecordStore records, NetworkFile network, Role role, @Nullable RandomSource random) {
     instanceKey = random == null ? null : random.nextBytes(KeySet.SECRET_BYTES);
@@ -70,7 +65,7 @@ public final class Keyring {
     if (worker != null) {
       worker.keySets().forEach(this::addWorkerKey);
     }
-    for (KeyGeneration generation : network.getKeySchedule().getGenerations()) {
+    for (KeyGeneration generation : network.getKeySchedule().generations()) {
       addHeldKeys(new HeldKeys(generation, worker == null ? null : worker.findKeySet(generation)));
     }
     heldSchedule =
@@ -78,7 +73,7 @@ public final class Keyring {
   }
 
   private void addHeldKeys(HeldKeys held) {
-    heldKeys.put(held.generation().getNumber(), held);
+    heldKeys.put(held.generation().number(), held);
     KeySet secrets = held.secrets();
     if (secrets != null) {
       addWorkerKey(secrets);
@@ -128,7 +123,7 @@ public final class Keyring {
 
   private List<byte[]> getEnrolledWorkerKeys(long nowSeconds) {
     return collectKeys(
-        network.getKeySchedule().getValidGenerations(nowSeconds, KeySchedule.GRACE_SECONDS),
+        network.getKeySchedule().getValidNumbers(nowSeconds, KeySchedule.GRACE_SECONDS),
         secrets -> workerKeys.get(secrets.generation()));
   }
 
@@ -151,9 +146,8 @@ public final class Keyring {
       return deriveZoneKeys(zone, nowSeconds);
     }
     // The current generation is the file's, also if the clock is before its start.
-    Set<KeyGeneration> generations =
-        new LinkedHashSet<>(network.getKeySchedule().getValidGenerations(nowSeconds, 0));
-    generations.addAll(heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS));
+    Set<Integer> generations = network.getKeySchedule().getValidNumbers(nowSeconds, 0);
+    generations.addAll(heldSchedule.getValidNumbers(nowSeconds, KeySchedule.UNWRAP_SECONDS));
     return collectKeys(
         generations,
         secrets -> {
@@ -176,9 +170,7 @@ public final class Keyring {
     return enrollment != null && enrollment.kind() == KeyHolder.Kind.COURIER;
   }
 
-  /**
-   * Returns whether private travel could protect the owner. A courier has agreed to be followed.
-   */
+  /** Returns whether private travel could protect the owner. A courier agreed to be followed. */
   public boolean offersPrivateTravel() {
     return role == Role.PHONE && !isCourier() && !isDerivedFromNetworkKey();
   }
@@ -195,13 +187,9 @@ public final class Keyring {
     return enrollment == null ? null : enrollment.home();
   }
 
-  public EnrollmentStatus getStatus(long nowSeconds) {
-    return getStatus(nowSeconds, null);
-  }
-
   EnrollmentStatus getStatus(long nowSeconds, @Nullable CodeState issuedCode) {
     KeySchedule schedule = network.getKeySchedule();
-    int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).getNumber();
+    int generation = schedule.isEmpty() ? 0 : schedule.getCurrentGeneration(nowSeconds).number();
     Village village =
         enrollment == null ? null : network.getZoneMap().findVillage(enrollment.home());
     return new EnrollmentStatus(
@@ -215,7 +203,7 @@ public final class Keyring {
         network.getInt(Setting.PROTOCOL_VERSION) > Link.PROTOCOL_VERSION);
   }
 
-  private State getState(long nowSeconds) {
+  public State getState(long nowSeconds) {
     if (getPendingTicket(nowSeconds) != null) {
       return State.PENDING;
     }
@@ -228,14 +216,6 @@ public final class Keyring {
     return enrollment.isRevokedIn(network) ? State.REVOKED : State.ENROLLED;
   }
 
-  @Nullable HeldTicket getHeldTicket() {
-    return heldTicket;
-  }
-
-  void setHeldTicket(HeldTicket ticket) {
-    heldTicket = ticket;
-  }
-
   /** Returns the held ticket until it is redeemed, is refused or expires. */
   @Nullable HeldTicket getPendingTicket(long nowSeconds) {
     return heldTicket != null && heldTicket.getState(nowSeconds) == CodeState.WAITING
@@ -243,19 +223,14 @@ public final class Keyring {
         : null;
   }
 
-  /**
-   * Returns the generations that have been in use and still decrypt, and that {@code update} lacks.
-   */
-  List<HeldKeys> listReplacedKeys(NetworkFile update, long nowSeconds) {
-    SortedMap<Integer, HeldKeys> replaced = new TreeMap<>();
-    for (KeyGeneration old :
-        heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS)) {
-      if (old.getStartSeconds() <= nowSeconds) {
-        replaced.put(old.getNumber(), heldKeys.get(old.getNumber()));
-      }
-    }
-    update.getKeySchedule().getGenerations().forEach(kept -> replaced.remove(kept.getNumber()));
-    return new ArrayList<>(replaced.values());
+  /** Encodes the generations that have been in use and still decrypt, and {@code update} lacks. */
+  List<byte[]> encodeReplacedKeys(NetworkFile update, long nowSeconds) {
+    List<KeyGeneration> kept = update.getKeySchedule().generations();
+    return heldSchedule.getValidGenerations(nowSeconds, KeySchedule.UNWRAP_SECONDS).stream()
+        .filter(old -> old.startSeconds() <= nowSeconds)
+        .filter(old -> kept.stream().noneMatch(generation -> generation.number() == old.number()))
+        .map(old -> Objects.requireNonNull(heldKeys.get(old.number())).encode())
+        .collect(toList());
   }
 
   /** Returns the code with which this phone was enrolled, with the current network file. */
@@ -264,11 +239,10 @@ public final class Keyring {
   }
 
   /** Returns the selected key of each generation, or none if the first lacks it. */
-  private <T> List<T> collectKeys(
-      Collection<KeyGeneration> generations, Function<KeySet, @Nullable T> selector) {
+  private <T> List<T> collectKeys(Set<Integer> numbers, Function<KeySet, @Nullable T> selector) {
     List<T> keys = new ArrayList<>(2);
-    for (KeyGeneration generation : generations) {
-      KeySet secrets = Objects.requireNonNull(heldKeys.get(generation.getNumber())).secrets();
+    for (int number : numbers) {
+      KeySet secrets = Objects.requireNonNull(heldKeys.get(number)).secrets();
       T key = secrets == null ? null : selector.apply(secrets);
       if (key != null) {
         keys.add(key);

@@ -3,7 +3,7 @@ package org.driftpost.core.keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.driftpost.core.crypto.Siv;
 import org.driftpost.core.crypto.X25519;
@@ -18,7 +18,7 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /** Issues one-time codes, and answers the first claim of each with this phone's enrollment. */
-final class TicketIssuer {
+public final class TicketIssuer {
   private static final int TICKET_LIFETIME_SECONDS = 3600;
 
   /** Bounds the work per claim. A further ticket replaces the oldest. */
@@ -34,21 +34,22 @@ final class TicketIssuer {
   private final Keyring keyring;
   private final LongSupplier nowSeconds;
   private final RandomSource random;
-  private List<IssuedTicket> issuedTickets = new ArrayList<>();
+  private final Consumer<byte[]> putRecord;
+  private List<IssuedTicket> issuedTickets;
 
-  TicketIssuer(RecordStore records, Keyring keyring, LongSupplier nowSeconds, RandomSource random) {
+  TicketIssuer(
+      RecordStore records,
+      Keyring keyring,
+      LongSupplier nowSeconds,
+      RandomSource random,
+      Consumer<byte[]> putRecord) {
     this.records = records;
     this.keyring = keyring;
     this.nowSeconds = nowSeconds;
     this.random = random;
-    records.forEach(
-        RecordType.ISSUED_TICKETS,
-        (id, buffer, offset, length) -> {
-          FieldReader reader = new FieldReader("issued tickets", buffer, offset, length);
-          while (reader.hasRemaining()) {
-            issuedTickets.add(new IssuedTicket(Ticket.decode(reader), reader.readLengthPrefixed()));
-          }
-        });
+    this.putRecord = putRecord;
+    issuedTickets =
+        records.readSingle(RecordType.ISSUED_TICKETS, TicketIssuer::decode).orElse(List.of());
   }
 
   boolean hasIssued(Ticket ticket) {
@@ -56,9 +57,10 @@ final class TicketIssuer {
         .anyMatch(own -> Arrays.equals(own.ticket.secret(), ticket.secret()));
   }
 
-  EnrollmentCode issueCode(IntPredicate reserveSpace) {
+  /** Stages a ticket for this phone's own enrollment, and returns its code. */
+  public EnrollmentCode issueCode() {
     long now = nowSeconds.getAsLong();
-    if (!keyring.getStatus(now).canEnrollOthers()) {
+    if (!keyring.getStatus(now, null).canEnrollOthers()) {
       throw new RefusedException(
           "not_enrolled",
           "only a phone with a village's valid enrollment code can enroll another phone");
@@ -75,7 +77,7 @@ final class TicketIssuer {
       tickets.remove(0);
     }
     tickets.add(new IssuedTicket(ticket, UNCLAIMED));
-    stageTickets(tickets, reserveSpace);
+    stageTickets(tickets);
     return new EnrollmentCode(ticket);
   }
 
@@ -94,8 +96,11 @@ final class TicketIssuer {
     return newest.claimantKey.length == 0 ? CodeState.WAITING : CodeState.CLAIMED;
   }
 
-  /** See {@link Enroller#answerClaim}. */
-  byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim, IntPredicate reserveSpace) {
+  /**
+   * Returns this phone's code, sealed to the claimant; a refusal; or null if {@code claim} is for
+   * no valid code. What this stages must be durable before the result leaves.
+   */
+  public byte @Nullable [] answerClaim(byte[] handshakeHash, byte[] claim) {
     for (IssuedTicket issued : issuedTickets) {
       Ticket ticket = issued.ticket;
       if (ticket.hasExpired(nowSeconds.getAsLong())) {
@@ -107,34 +112,39 @@ final class TicketIssuer {
           return ticket.sealMessage(Message.REFUSAL, handshakeHash, key);
         }
         byte[] reply = sealReply(ticket, key);
-        bindTicket(issued, key, reserveSpace);
+        bindTicket(issued, key);
         return reply;
       }
       if (Arrays.equals(
           issued.claimantKey, ticket.openMessage(Message.CONFIRMATION, handshakeHash, claim))) {
-        bindTicket(issued, CONFIRMED, reserveSpace);
+        bindTicket(issued, CONFIRMED);
         break;
       }
     }
     return null;
   }
 
-  private void bindTicket(IssuedTicket issued, byte[] claimantKey, IntPredicate reserveSpace) {
+  private void bindTicket(IssuedTicket issued, byte[] claimantKey) {
     List<IssuedTicket> tickets = new ArrayList<>(issuedTickets);
     tickets.set(tickets.indexOf(issued), new IssuedTicket(issued.ticket, claimantKey));
-    stageTickets(tickets, reserveSpace);
+    stageTickets(tickets);
   }
 
-  private void stageTickets(List<IssuedTicket> tickets, IntPredicate reserveSpace) {
+  private void stageTickets(List<IssuedTicket> tickets) {
     FieldWriter writer = new FieldWriter();
     tickets.forEach(issued -> issued.ticket.encode(writer).writeLengthPrefixed(issued.claimantKey));
-    Enroller.putRecord(records, RecordType.ISSUED_TICKETS, writer.toByteArray(), reserveSpace);
+    putRecord.accept(writer.toByteArray());
     issuedTickets = tickets;
   }
 
-  void removeTickets() {
+  private static List<IssuedTicket> decode(byte[] body) {
+    return new FieldReader("issued tickets", body)
+        .readAll(reader -> new IssuedTicket(Ticket.decode(reader), reader.readLengthPrefixed()));
+  }
+
+  public void removeTickets() {
     records.removeAll(RecordType.ISSUED_TICKETS);
-    issuedTickets.clear();
+    issuedTickets = List.of();
   }
 
   private byte[] sealReply(Ticket ticket, byte[] claimantKey) {

@@ -5,20 +5,8 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.network.KeySet;
 
 /** One generation of one zone's secret. Immutable. */
-public final class ZoneKey {
+public record ZoneKey(int generation, byte[] secret) {
   public static final int SIGNATURE_BYTES = Ed25519.SIGNATURE_BYTES;
-
-  private final int generation;
-  private final byte[] secret;
-
-  ZoneKey(int generation, byte[] secret) {
-    this.generation = generation;
-    this.secret = secret;
-  }
-
-  public int getGeneration() {
-    return generation;
-  }
 
   /** Returns 32 bytes that every holder of this key derives for {@code label} and {@code parts}. */
   public byte[] deriveKey(String label, byte[]... parts) {

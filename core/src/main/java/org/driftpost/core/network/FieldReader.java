@@ -13,22 +13,15 @@ import org.driftpost.core.model.Position;
 public final class FieldReader {
   private final String formatName;
   private final byte[] buffer;
-  private final int end;
   private int offset;
 
   public FieldReader(String formatName, byte[] buffer) {
-    this(formatName, buffer, 0, buffer.length);
-  }
-
-  public FieldReader(String formatName, byte[] buffer, int offset, int length) {
     this.formatName = formatName;
     this.buffer = buffer;
-    this.offset = offset;
-    this.end = offset + length;
   }
 
   public boolean hasRemaining() {
-    return offset < end;
+    return offset < buffer.length;
   }
 
   public void expectVersion(int expectedVersion) {
@@ -63,7 +56,7 @@ public final class FieldReader {
 
   /** Reads the length of a list whose items take at least one byte each. */
   public int readCount(String fieldName) {
-    return readUnsigned(fieldName, end - offset);
+    return readUnsigned(fieldName, buffer.length - offset);
   }
 
   public byte[] readBytes(int length) {
@@ -73,7 +66,7 @@ public final class FieldReader {
   }
 
   public byte[] readRemaining() {
-    return readBytes(end - offset);
+    return readBytes(buffer.length - offset);
   }
 
   /** Reads items up to the end of the data. */
@@ -119,7 +112,7 @@ public final class FieldReader {
   }
 
   private void requireBytes(int length) {
-    if (length > end - offset) {
+    if (length > buffer.length - offset) {
       throw createError("the data is truncated");
     }
   }

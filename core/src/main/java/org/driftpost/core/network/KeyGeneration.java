@@ -10,42 +10,23 @@ import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Siv;
 import org.jspecify.annotations.Nullable;
 
-/** The public part of one generation of the worker and zone keys. Immutable. */
-public final class KeyGeneration {
+/**
+ * The public part of one generation of the worker and zone keys. Immutable.
+ *
+ * @param startSeconds the Unix time from which nodes prove, sign and wrap with this generation
+ * @param zonePublicKeys the Ed25519 public keys, concatenated in the order of zone IDs
+ * @param records sealed {@link KeySet}s, by holder number
+ */
+public record KeyGeneration(
+    int number, long startSeconds, byte[] zonePublicKeys, SortedMap<Integer, byte[]> records) {
   /** The record under this number is for every worker: see {@link #openCatchUpRecord}. */
   static final int CATCH_UP_HOLDER = Integer.MAX_VALUE;
 
   private static final String RECORD_LABEL = "key record";
 
-  private final int number;
-  private final long startSeconds;
-
-  /** The Ed25519 public keys, concatenated in the order of zone IDs. */
-  private final byte[] zonePublicKeys;
-
-  /** Sealed {@link KeySet}s, by holder number. */
-  final SortedMap<Integer, byte[]> records;
-
   /** Creates a generation without public keys and records. */
   public KeyGeneration(int number, long startSeconds) {
     this(number, startSeconds, new byte[0], new TreeMap<>());
-  }
-
-  KeyGeneration(
-      int number, long startSeconds, byte[] zonePublicKeys, SortedMap<Integer, byte[]> records) {
-    this.number = number;
-    this.startSeconds = startSeconds;
-    this.zonePublicKeys = zonePublicKeys;
-    this.records = records;
-  }
-
-  public int getNumber() {
-    return number;
-  }
-
-  /** Returns the Unix time from which nodes prove, sign and wrap with this generation. */
-  public long getStartSeconds() {
-    return startSeconds;
   }
 
   /** Returns whether a file has published this generation. */

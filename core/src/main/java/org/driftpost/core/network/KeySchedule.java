@@ -2,10 +2,12 @@ package org.driftpost.core.network;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The key generations of a network file in ascending order, and when each is valid. Immutable. */
-public final class KeySchedule {
+public record KeySchedule(List<KeyGeneration> generations) {
   /** How long a replaced generation still authenticates, for nodes whose clock is behind. */
   public static final int GRACE_SECONDS = 24 * 3600;
 
@@ -14,23 +16,17 @@ public final class KeySchedule {
 
   static final KeySchedule EMPTY = new KeySchedule(new ArrayList<>());
 
-  private final List<KeyGeneration> generations;
-
-  public KeySchedule(List<KeyGeneration> generations) {
-    this.generations = Collections.unmodifiableList(generations);
+  public KeySchedule {
+    generations = List.copyOf(generations);
   }
 
   public boolean isEmpty() {
     return generations.isEmpty();
   }
 
-  public List<KeyGeneration> getGenerations() {
-    return generations;
-  }
-
   /** Returns the number of the last generation; above 0 once the keys have been rotated. */
   public int getNewestNumber() {
-    return isEmpty() ? 0 : generations.get(generations.size() - 1).getNumber();
+    return isEmpty() ? 0 : generations.get(generations.size() - 1).number();
   }
 
   /**
@@ -45,14 +41,21 @@ public final class KeySchedule {
     boolean currentFound = false;
     for (int index = generations.size() - 1; index >= 0; index--) {
       KeyGeneration generation = generations.get(index);
-      boolean current = !currentFound && (generation.getStartSeconds() <= nowSeconds || index == 0);
+      boolean current = !currentFound && (generation.startSeconds() <= nowSeconds || index == 0);
       valid.add(current ? 0 : valid.size(), generation);
       currentFound |= current;
-      if (generation.getStartSeconds() <= nowSeconds - retentionSeconds) {
+      if (generation.startSeconds() <= nowSeconds - retentionSeconds) {
         break;
       }
     }
     return valid;
+  }
+
+  /** Returns the numbers of {@link #getValidGenerations}, in that order. */
+  public Set<Integer> getValidNumbers(long nowSeconds, int retentionSeconds) {
+    Set<Integer> numbers = new LinkedHashSet<>();
+    getValidGenerations(nowSeconds, retentionSeconds).forEach(valid -> numbers.add(valid.number()));
+    return numbers;
   }
 
   /** Returns the generation in use at {@code nowSeconds}. The schedule must not be empty. */
@@ -80,12 +83,11 @@ public final class KeySchedule {
     List<KeyGeneration> remaining = new ArrayList<>(getValidGenerations(nowSeconds, 0));
     if (remaining.size() > 2) {
       List<KeyGeneration> future = remaining.subList(1, remaining.size());
-      long startSeconds =
-          future.stream().mapToLong(KeyGeneration::getStartSeconds).min().getAsLong();
+      long startSeconds = future.stream().mapToLong(KeyGeneration::startSeconds).min().getAsLong();
       KeyGeneration newest = future.get(0);
       future.clear();
       // The secrets depend on the start, and a published number must keep its secrets.
-      int number = newest.getNumber() + (newest.isIssued() ? 1 : 0);
+      int number = newest.number() + (newest.isIssued() ? 1 : 0);
       remaining.add(new KeyGeneration(number, startSeconds));
     }
     return new KeySchedule(remaining);

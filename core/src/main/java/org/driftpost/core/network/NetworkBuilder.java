@@ -10,6 +10,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.bouncycastle.util.Pack;
+import org.driftpost.core.crypto.Ed25519;
+import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,12 @@ public final class NetworkBuilder {
   private byte[] keySection;
   private Design design = Design.ZONED;
   private Projection projection = new Projection(0, 0);
-  private ZoneMapBuilder zones = new ZoneMapBuilder(null);
   private KeySchedule keySchedule = KeySchedule.EMPTY;
   private final List<KeyHolder> keyHolders = new ArrayList<>();
+  private final List<Zone> zones = new ArrayList<>();
+  private final List<RelaySite> relays = new ArrayList<>();
+  private final List<Integer> relayZones = new ArrayList<>();
+  private long population;
 
   /** Starts a new network. {@code signingKey} is an Ed25519 seed; both keys have 32 bytes. */
   public NetworkBuilder(byte[] signingKey, byte[] networkKey) {
@@ -51,7 +56,7 @@ public final class NetworkBuilder {
 
     NetworkBuilder builder = new NetworkBuilder(signingKey, previous.getNetworkKeys(0).get(0));
     builder.previous = previous;
-    builder.zones = new ZoneMapBuilder(previous.getZoneMap());
+    builder.zones.addAll(Zone.createZones(previous.getZoneMap().getZoneCount()));
     builder.keySection = previous.sections.open(Sections.KEYS).readRemaining();
     builder.keySchedule = previous.getKeySchedule();
     builder.design = previous.getDesign();
@@ -63,7 +68,7 @@ public final class NetworkBuilder {
 
   /** Returns the lowest zone ID that neither the previous file nor an added relay has. */
   public int getNextZone() {
-    return zones.getNextZone();
+    return zones.size();
   }
 
   /** Adds a relay in a new zone of its own. Relays are indexed from 0 in the order of addition. */
@@ -73,19 +78,50 @@ public final class NetworkBuilder {
 
   /** Adds a relay in {@code zone}. Each new zone ID below the highest must get a relay. */
   public NetworkBuilder addRelay(RelaySite site, int zone) {
-    zones.addRelay(site, zone);
+    checkRelay(site);
+    if (zone >= ZoneMap.MAX_ZONE_COUNT) {
+      throw new RefusedException("a network has at most " + ZoneMap.MAX_ZONE_COUNT + " zone IDs");
+    }
+    zones.addAll(Zone.createZones(zone + 1 - zones.size()));
+    zones.get(zone).population += site.workerCount();
+    population += site.workerCount();
+    relays.add(site);
+    relayZones.add(zone);
     return this;
+  }
+
+  private void checkRelay(RelaySite site) {
+    if (relays.size() == MAX_RELAY_COUNT) {
+      throw new RefusedException("a network has at most " + relays.size() + " relays");
+    }
+    if (site.workerCount() < 0 || population + site.workerCount() > MAX_POPULATION) {
+      throw new RefusedException(
+          String.format(
+              "relay %s: worker count %s is negative or brings the total above %s",
+              site.name(), site.workerCount(), MAX_POPULATION));
+    }
+    Position position = site.position();
+    if (Math.hypot(position.xMetres(), position.yMetres()) > ZoneMap.MAX_COORDINATE_METRES) {
+      throw new RefusedException(
+          String.format(
+              "relay %s is more than %s m from the origin",
+              site.name(), ZoneMap.MAX_COORDINATE_METRES));
+    }
   }
 
   /** Makes the zones of two added relays adjoin. Trips of repeated routes add up. */
   public NetworkBuilder addRoute(int relayIndexA, int relayIndexB, int dailyTrips) {
-    zones.addRoute(relayIndexA, relayIndexB, dailyTrips);
+    int first = relayZones.get(relayIndexA);
+    int second = relayZones.get(relayIndexB);
+    if (first != second) {
+      Zone.connectZones(zones, first, second, Math.max(1, dailyTrips));
+    }
     return this;
   }
 
   /** States that a courier at the added relay {@code relayIndex} has a link to other gateways. */
   public NetworkBuilder addGateway(int relayIndex) {
-    zones.addGateway(relayIndex);
+    zones.get(relayZones.get(relayIndex)).hasGateway = true;
     return this;
   }
 
@@ -133,7 +169,7 @@ public final class NetworkBuilder {
   }
 
   public NetworkFile build() {
-    ZoneMap zoneMap = zones.build();
+    ZoneMap zoneMap = buildZoneMap();
     Sections sections = encodeSections();
     zoneMap.encode(sections);
     long delaySeconds = Math.round(getSetting(Setting.PRIVACY_DELAY_SECONDS));
@@ -144,13 +180,43 @@ public final class NetworkBuilder {
           new OperatorSecrets(signingKey).issueSchedule(schedule, previous, zoneMap, keyHolders);
     }
     FieldWriter generations = new FieldWriter();
-    schedule.getGenerations().forEach(generation -> generation.encode(generations));
+    schedule.generations().forEach(generation -> generation.encode(generations));
     sections.put(Sections.KEY_SCHEDULE, generations);
     int serialNumber = previous == null ? 1 : previous.getSerialNumber() + 1;
     if (!derived) {
       RelayEditions.addEntries(signingKey, serialNumber, sections, schedule, previous);
     }
-    return NetworkFile.signContent(signingKey, serialNumber, sections);
+    byte[] signature = NetworkFile.signContent(signingKey, serialNumber, sections);
+    return NetworkFile.assemble(
+        Ed25519.generatePublicKey(signingKey), serialNumber, sections, signature);
+  }
+
+  /** Returns the previous map if no relay was added, and otherwise retires the zones left empty. */
+  private ZoneMap buildZoneMap() {
+    if (relays.isEmpty()) {
+      return previous == null ? new ZoneMap(Zone.createZones(1)) : previous.getZoneMap();
+    }
+    List<Position> sites = new ArrayList<>();
+    for (Zone zone : zones) {
+      zone.sites.clear();
+      zone.siteNames.clear();
+    }
+    for (int relay = 0; relay < relays.size(); relay++) {
+      sites.add(SiteGrid.roundPosition(relays.get(relay).position(), relays));
+      Zone zone = zones.get(relayZones.get(relay));
+      zone.sites.add(sites.get(relay));
+      zone.siteNames.add(relays.get(relay).name());
+    }
+    if (previous != null) {
+      SiteTree siteTree = new SiteTree(sites);
+      for (int id = 0; id < previous.getZoneMap().getZoneCount(); id++) {
+        if (zones.get(id).sites.isEmpty() && zones.get(id).dailyTripsByNeighbor.isEmpty()) {
+          int successor = siteTree.findIndex(previous.getZoneMap().getFirstSite(id));
+          Zone.connectZones(zones, id, relayZones.get(successor), 1);
+        }
+      }
+    }
+    return new ZoneMap(zones);
   }
 
   private Sections encodeSections() {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -19,7 +18,6 @@ import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
-import org.jspecify.annotations.Nullable;
 
 /** The operator's signed description of a network. Immutable, and shared between nodes. */
 public final class NetworkFile {
@@ -38,13 +36,12 @@ public final class NetworkFile {
   final Sections sections;
   final SortedMap<String, Double> settings = new TreeMap<>();
   final SortedSet<Integer> revokedCertificates = new TreeSet<>();
-  private final byte[] networkKey;
 
   /**
    * Releases up to 0.2.0 could replace the network key. The old one stays valid, so that its
    * holders catch up.
    */
-  private final byte @Nullable [] oldNetworkKey;
+  private final List<byte[]> networkKeys;
 
   private final long keySwitchSeconds;
   private final Design design;
@@ -52,7 +49,7 @@ public final class NetworkFile {
   private final ZoneMap zoneMap;
   private final KeySchedule keySchedule;
   private final double[] settingValues;
-  private final Map<KeyGeneration, NetworkFile> relayEditions = new ConcurrentHashMap<>();
+  private final Map<Integer, NetworkFile> relayEditions = new ConcurrentHashMap<>();
 
   /** Holds the ad hoc network, so that it is built on first use. Both of its keys are public. */
   private static final class AdHoc {
@@ -81,21 +78,21 @@ public final class NetworkFile {
     if (signedLength < MAGIC.length || !Arrays.equals(Arrays.copyOf(bytes, MAGIC.length), MAGIC)) {
       throw new MalformedDataException("the data is not a Driftpost network file");
     }
-    FieldReader reader =
-        new FieldReader("network file", bytes, MAGIC.length, signedLength - MAGIC.length);
+    byte[] content = Arrays.copyOf(bytes, signedLength);
+    FieldReader reader = new FieldReader("network file", content);
+    reader.readBytes(MAGIC.length);
     reader.expectVersion(VERSION);
     signerKey = reader.readBytes(Ed25519.KEY_BYTES);
     byte[] signature = Arrays.copyOfRange(bytes, signedLength, bytes.length);
-    if (!SignaturePurpose.NETWORK_FILE.verify(
-        signerKey, Arrays.copyOf(bytes, signedLength), signature)) {
+    if (!SignaturePurpose.NETWORK_FILE.verify(signerKey, content, signature)) {
       throw reader.createError("the signature does not match; the file is damaged or altered");
     }
     serialNumber = reader.readUnsigned("serial number", Integer.MAX_VALUE);
     sections = Sections.decode(reader);
     FieldReader keys = sections.open(Sections.KEYS);
-    networkKey = keys.readBytes(NetworkBuilder.NETWORK_KEY_BYTES);
-    oldNetworkKey = keys.hasRemaining() ? keys.readBytes(networkKey.length) : null;
-    keySwitchSeconds = oldNetworkKey == null ? 0 : keys.readLong();
+    byte[] key = keys.readBytes(NetworkBuilder.NETWORK_KEY_BYTES);
+    networkKeys = keys.hasRemaining() ? List.of(key, keys.readBytes(key.length)) : List.of(key);
+    keySwitchSeconds = networkKeys.size() == 1 ? Long.MIN_VALUE : keys.readLong();
     design = sections.open(Sections.DESIGN).readEnum("design", Design.values());
     FieldReader origin = sections.open(Sections.ORIGIN);
     int latitude = origin.readSigned("latitude", 0, 90_000_000);
@@ -149,16 +146,20 @@ public final class NetworkFile {
     }
   }
 
-  static NetworkFile signContent(byte[] signingKey, int serialNumber, Sections sections) {
-    FieldWriter writer =
-        encodeSignedPart(Ed25519.generatePublicKey(signingKey), serialNumber, sections);
-    writer.writeBytes(SignaturePurpose.NETWORK_FILE.sign(signingKey, writer.toByteArray()));
-    return decode(writer.toByteArray());
+  static byte[] signContent(byte[] signingKey, int serialNumber, Sections sections) {
+    byte[] signerKey = Ed25519.generatePublicKey(signingKey);
+    byte[] content = encodeSignedPart(signerKey, serialNumber, sections).toByteArray();
+    return SignaturePurpose.NETWORK_FILE.sign(signingKey, content);
   }
 
-  static FieldWriter encodeSignedPart(byte[] signerKey, int serialNumber, Sections sections) {
+  static NetworkFile assemble(byte[] signerKey, int serial, Sections sections, byte[] signature) {
+    FieldWriter writer = encodeSignedPart(signerKey, serial, sections);
+    return decode(writer.writeBytes(signature).toByteArray());
+  }
+
+  private static FieldWriter encodeSignedPart(byte[] signerKey, int serial, Sections sections) {
     FieldWriter writer = new FieldWriter().writeBytes(MAGIC).writeUnsigned(VERSION);
-    return sections.encode(writer.writeBytes(signerKey).writeUnsigned(serialNumber));
+    return sections.encode(writer.writeBytes(signerKey).writeUnsigned(serial));
   }
 
   public byte[] encode() {
@@ -221,21 +222,18 @@ public final class NetworkFile {
    * with one current generation, zone map and set of settings.
    */
   public NetworkFile getRelayEdition(long nowSeconds) {
-    return getKeySchedule().isEmpty()
-        ? this
-        : relayEditions.computeIfAbsent(
-            getKeySchedule().getCurrentGeneration(nowSeconds),
-            generation -> RelayEditions.rebuildEdition(this, generation));
+    if (keySchedule.isEmpty()) {
+      return this;
+    }
+    KeyGeneration current = keySchedule.getCurrentGeneration(nowSeconds);
+    return relayEditions.computeIfAbsent(
+        current.number(), number -> RelayEditions.rebuildEdition(this, current));
   }
 
   /** Returns the keys that hide frames; the first starts handshakes. */
   public List<byte[]> getNetworkKeys(long nowSeconds) {
-    if (oldNetworkKey == null) {
-      return Collections.singletonList(networkKey);
-    }
-    return nowSeconds < keySwitchSeconds
-        ? Arrays.asList(oldNetworkKey, networkKey)
-        : Arrays.asList(networkKey, oldNetworkKey);
+    boolean switched = nowSeconds >= keySwitchSeconds;
+    return switched ? networkKeys : List.of(networkKeys.get(1), networkKeys.get(0));
   }
 
   /** Returns the generations of worker and zone keys. It is empty in a file of release 0.1.0. */

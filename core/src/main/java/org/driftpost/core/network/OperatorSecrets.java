@@ -31,7 +31,7 @@ public final class OperatorSecrets {
 
   private KeySet deriveWorkerKeySet(KeyGeneration generation) {
     byte[] secret = KeySet.deriveSecret(deriveGenerationKey(generation), "worker secret");
-    return new KeySet(generation.getNumber(), secret, new TreeMap<>());
+    return new KeySet(generation.number(), secret, new TreeMap<>());
   }
 
   /**
@@ -45,8 +45,8 @@ public final class OperatorSecrets {
         KeySet.encodeAll(
             listCatchUpSecrets(previous == null ? KeySchedule.EMPTY : previous.getKeySchedule()));
     List<KeyGeneration> generations = new ArrayList<>();
-    for (KeyGeneration generation : schedule.addFirstGeneration().getGenerations()) {
-      SortedMap<Integer, byte[]> records = new TreeMap<>(generation.records);
+    for (KeyGeneration generation : schedule.addFirstGeneration().generations()) {
+      SortedMap<Integer, byte[]> records = new TreeMap<>(generation.records());
       records.put(
           KeyGeneration.CATCH_UP_HOLDER,
           KeyGeneration.sealRecord(deriveWorkerKeySet(generation).workerSecret(), catchUpSecrets));
@@ -57,7 +57,7 @@ public final class OperatorSecrets {
           continue;
         }
         // Every code holds generation 0, so the file stays small until the first rotation.
-        if (generation.getNumber() > 0
+        if (generation.number() > 0
             || records.containsKey(holder.number())
             || !holder.findZones(previousMap).equals(holder.findZones(map))) {
           byte[] keys = deriveKeySet(holder, generation, map).encode();
@@ -71,10 +71,7 @@ public final class OperatorSecrets {
       }
       generations.add(
           new KeyGeneration(
-              generation.getNumber(),
-              generation.getStartSeconds(),
-              publicKeys.toByteArray(),
-              records));
+              generation.number(), generation.startSeconds(), publicKeys.toByteArray(), records));
     }
     return new KeySchedule(generations);
   }
@@ -83,12 +80,12 @@ public final class OperatorSecrets {
   private List<KeySet> listCatchUpSecrets(KeySchedule previous) {
     SortedMap<Integer, KeySet> secrets = new TreeMap<>();
     secrets.put(0, deriveWorkerKeySet(new KeyGeneration(0, 0)));
-    for (KeyGeneration generation : previous.getGenerations()) {
+    for (KeyGeneration generation : previous.generations()) {
       KeySet keys = deriveWorkerKeySet(generation);
-      if (generation.records.containsKey(KeyGeneration.CATCH_UP_HOLDER)) {
+      if (generation.records().containsKey(KeyGeneration.CATCH_UP_HOLDER)) {
         return generation.openCatchUpRecord(keys.workerSecret());
       }
-      secrets.put(generation.getNumber(), keys);
+      secrets.put(generation.number(), keys);
     }
     return new ArrayList<>(secrets.values());
   }
@@ -103,7 +100,7 @@ public final class OperatorSecrets {
     return Kdf.derive(
         rootKey,
         "generation key",
-        Pack.intToBigEndian(generation.getNumber()),
-        Pack.longToBigEndian(generation.getStartSeconds()));
+        Pack.intToBigEndian(generation.number()),
+        Pack.longToBigEndian(generation.startSeconds()));
   }
 }

@@ -23,14 +23,14 @@ final class RelayEditions {
       KeySchedule schedule,
       @Nullable NetworkFile previous) {
     SortedMap<Integer, byte[]> entries = new TreeMap<>();
-    for (KeyGeneration generation : schedule.getGenerations()) {
+    for (KeyGeneration generation : schedule.generations()) {
       Sections edition = sections.toRelayEdition(generation);
       byte[] old = previous == null ? null : findEntry(previous, generation);
       // Ed25519 is deterministic, so an equal signature means equal content.
       boolean unchanged =
           old != null && Arrays.equals(old, signEdition(signingKey, readSerial(old), edition));
       entries.put(
-          generation.getNumber(), unchanged ? old : signEdition(signingKey, serialNumber, edition));
+          generation.number(), unchanged ? old : signEdition(signingKey, serialNumber, edition));
     }
     sections.put(Sections.EDITIONS, new FieldWriter().writeMap(entries));
   }
@@ -43,22 +43,18 @@ final class RelayEditions {
     }
     Sections edition = file.sections.toRelayEdition(generation);
     int signatureOffset = Math.max(0, entry.length - Ed25519.SIGNATURE_BYTES);
-    return NetworkFile.decode(
-        NetworkFile.encodeSignedPart(file.getSignerKey(), readSerial(entry), edition)
-            .writeBytes(Arrays.copyOfRange(entry, signatureOffset, entry.length))
-            .toByteArray());
+    byte[] signature = Arrays.copyOfRange(entry, signatureOffset, entry.length);
+    return NetworkFile.assemble(file.getSignerKey(), readSerial(entry), edition, signature);
   }
 
   private static byte[] signEdition(byte[] signingKey, int serialNumber, Sections edition) {
-    byte[] signerKey = Ed25519.generatePublicKey(signingKey);
-    byte[] message = NetworkFile.encodeSignedPart(signerKey, serialNumber, edition).toByteArray();
-    byte[] signature = SignaturePurpose.NETWORK_FILE.sign(signingKey, message);
+    byte[] signature = NetworkFile.signContent(signingKey, serialNumber, edition);
     return new FieldWriter().writeUnsigned(serialNumber).writeBytes(signature).toByteArray();
   }
 
   private static byte @Nullable [] findEntry(NetworkFile file, KeyGeneration generation) {
     FieldReader reader = file.sections.open(Sections.EDITIONS);
-    return reader.hasRemaining() ? reader.readMap("generation").get(generation.getNumber()) : null;
+    return reader.hasRemaining() ? reader.readMap("generation").get(generation.number()) : null;
   }
 
   private static int readSerial(byte[] entry) {

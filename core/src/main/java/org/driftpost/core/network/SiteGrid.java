@@ -1,6 +1,5 @@
 package org.driftpost.core.network;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.model.Position;
 
@@ -16,23 +15,11 @@ final class SiteGrid {
 
   private SiteGrid() {}
 
-  static List<Position> roundPositions(List<Position> positions) {
-    List<Position> rounded = new ArrayList<>();
-    for (Position position : positions) {
-      int cellMetres = chooseCellMetres(position, positions);
-      rounded.add(
-          new Position(
-              roundToMultiple(position.xMetres(), cellMetres),
-              roundToMultiple(position.yMetres(), cellMetres)));
-    }
-    return rounded;
-  }
-
-  private static int chooseCellMetres(Position position, List<Position> positions) {
+  static Position roundPosition(Position position, List<RelaySite> relays) {
     long minSquare = Long.MAX_VALUE;
-    for (Position other : positions) {
-      long x = (long) other.xMetres() - position.xMetres();
-      long y = (long) other.yMetres() - position.yMetres();
+    for (RelaySite other : relays) {
+      long x = (long) other.position().xMetres() - position.xMetres();
+      long y = (long) other.position().yMetres() - position.yMetres();
       if (x != 0 || y != 0) {
         minSquare = Math.min(minSquare, x * x + y * y);
       }
@@ -41,7 +28,8 @@ final class SiteGrid {
     while (cellMetres > 1 && Math.sqrt((double) minSquare) < MIN_SPACING_CELLS * cellMetres) {
       cellMetres /= 2;
     }
-    return cellMetres;
+    int xMetres = roundToMultiple(position.xMetres(), cellMetres);
+    return new Position(xMetres, roundToMultiple(position.yMetres(), cellMetres));
   }
 
   private static int roundToMultiple(int metres, int cellMetres) {

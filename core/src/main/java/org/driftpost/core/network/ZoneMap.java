@@ -110,6 +110,12 @@ public final class ZoneMap {
     return Collections.unmodifiableList(Arrays.asList(sites[zone]));
   }
 
+  /** Returns the first site of {@code zone} or of its successor, or the origin without sites. */
+  public Position getFirstSite(int zone) {
+    Position[] candidates = sites[resolveZone(zone)];
+    return candidates.length == 0 ? new Position(0, 0) : candidates[0];
+  }
+
   /** Returns the named sites in zone order. A file of release 0.1.0 has none. */
   public List<Village> getVillages() {
     return Collections.unmodifiableList(villages);

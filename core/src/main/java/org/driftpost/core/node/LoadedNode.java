@@ -61,7 +61,6 @@ public final class LoadedNode implements EncounterHost {
   public final PeerClocks peerClocks = new PeerClocks();
 
   private final Platform platform;
-  private final Counters counters;
   private final Committer committer;
   private final UsageMeter usage;
   private final RoutingPolicy policy;
@@ -87,7 +86,6 @@ public final class LoadedNode implements EncounterHost {
     this.platform = platform;
     this.storage = storage;
     this.records = records;
-    this.counters = counters;
     enforceCapacity(storage, records);
     role = NodeRecords.readRole(records);
     network = StoredNetwork.read(records);

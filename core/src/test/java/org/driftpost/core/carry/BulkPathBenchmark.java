@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.conscrypt.Conscrypt;
 import org.driftpost.core.crypto.AddressPrf;
+import org.driftpost.core.crypto.Backend;
 import org.driftpost.core.crypto.ChaChaPoly;
 import org.driftpost.core.crypto.Siv;
-import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;
@@ -35,7 +35,7 @@ public final class BulkPathBenchmark {
   private BulkPathBenchmark() {}
 
   public static void main(String[] arguments) {
-    X25519.useProvider(Conscrypt.newProvider());
+    Backend.useProvider(Conscrypt.newProvider());
     measureEncounter(Role.RELAY);
     measureEncounter(Role.PHONE);
     measurePrimitives();

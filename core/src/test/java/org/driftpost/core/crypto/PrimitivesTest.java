@@ -21,14 +21,14 @@ class PrimitivesTest {
 
   @AfterEach
   void restoreDefaultProvider() {
-    X25519.useProvider(null);
+    Backend.useProvider(null);
   }
 
   @Test
   void conscryptGivesTheResultsOfBouncyCastle() {
     assumeTrue(Conscrypt.isAvailable(), "Conscrypt has no native library for this platform");
     List<byte[]> expected = checkPrimitives();
-    X25519.useProvider(Conscrypt.newProvider());
+    Backend.useProvider(Conscrypt.newProvider());
     assertThat(checkPrimitives()).containsExactlyElementsOf(expected);
     assertThat(X25519.agreeWithBackend(key, key)).as("no silent fallback").isNotNull();
   }
@@ -60,7 +60,7 @@ class PrimitivesTest {
 
   @Test
   void refusesAProviderWithoutTheAlgorithms() {
-    assertThatThrownBy(() -> X25519.useProvider(Security.getProvider("SUN")))
+    assertThatThrownBy(() -> Backend.useProvider(Security.getProvider("SUN")))
         .hasMessageContaining("provider SUN lacks");
   }
 

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.conscrypt.Conscrypt;
 import org.driftpost.core.channel.api.ReceivedMessage;
-import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.crypto.Backend;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.Setting;
@@ -74,7 +74,7 @@ public final class AnnouncementBenchmark {
   }
 
   public static void main(String[] args) {
-    X25519.useProvider(Conscrypt.newProvider());
+    Backend.useProvider(Conscrypt.newProvider());
     new AnnouncementBenchmark(args.length > 0 ? Long.parseLong(args[0]) : 1).run();
   }
 

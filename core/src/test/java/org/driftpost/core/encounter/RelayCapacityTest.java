@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.conscrypt.Conscrypt;
 import org.driftpost.core.Node;
-import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.crypto.Backend;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
@@ -93,7 +93,7 @@ class RelayCapacityTest {
     private BusyRelay() {}
 
     public static void main(String[] arguments) {
-      X25519.useProvider(Conscrypt.isAvailable() ? Conscrypt.newProvider() : null);
+      Backend.useProvider(Conscrypt.isAvailable() ? Conscrypt.newProvider() : null);
       TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
       TestDevice relay = network.addDevice(Role.RELAY, 0, CAPACITY_BYTES, NodeListener.NONE);
       for (int i = 0; i < 40; i++) {

@@ -56,12 +56,12 @@ class KeyRotationTest {
       }
       KeyHolder old = holders.set(1 + index, createHolder(2000 + index, Kind.VILLAGE, 1 + index));
       publishRotation(startUpdate().revokeCertificate(old.number()), 14 * DAY_SECONDS);
-      assertThat(file.getKeySchedule().getGenerations()).hasSize(2);
+      assertThat(file.getKeySchedule().generations()).hasSize(2);
       assertThat(file.getEncodedLength()).isLessThan(90_000);
       network.clock.advanceSeconds(30 * DAY_SECONDS / 100);
     }
 
-    assertThat(file.getKeySchedule().getCurrentGeneration(getNowSeconds()).getNumber())
+    assertThat(file.getKeySchedule().getCurrentGeneration(getNowSeconds()).number())
         .as("frequent revocations do not postpone the switches")
         .isGreaterThan(90);
     network.clock.advanceSeconds(DAY_SECONDS);
@@ -108,18 +108,15 @@ class KeyRotationTest {
     network.meet(phone, relay);
     network.meet(phone, relay);
 
-    assertThat(file.getKeySchedule().getGenerations())
-        .map(KeyGeneration::getNumber)
-        .containsExactly(3);
+    assertThat(file.getKeySchedule().generations()).map(KeyGeneration::number).containsExactly(3);
     assertThat(phone.receiveTexts()).containsExactly(text);
     Keyring keyring = TestEnrollment.loadKeyring(phone);
     long endSeconds =
-        file.getKeySchedule().getGenerations().get(0).getStartSeconds()
-            + KeySchedule.UNWRAP_SECONDS;
+        file.getKeySchedule().generations().get(0).startSeconds() + KeySchedule.UNWRAP_SECONDS;
     assertThat(keyring.getZoneKeys(0, endSeconds - 60))
-        .map(ZoneKey::getGeneration)
+        .map(ZoneKey::generation)
         .containsExactly(3, 2, 1, 0);
-    assertThat(keyring.getZoneKeys(0, endSeconds)).map(ZoneKey::getGeneration).containsExactly(3);
+    assertThat(keyring.getZoneKeys(0, endSeconds)).map(ZoneKey::generation).containsExactly(3);
   }
 
   @Test
@@ -160,7 +157,7 @@ class KeyRotationTest {
     EnrollmentCode rotated = readCode("rotated-village");
     EnrollmentCode pending = readCode("pending-village");
     file = pending.getNetwork();
-    assertThat(file.getKeySchedule().getGenerations()).hasSize(4);
+    assertThat(file.getKeySchedule().generations()).hasSize(4);
     TestDevice phone = createDevice(rotated);
     TestDevice relay = createDevice(readCode("rotated-relay"));
     TestDevice current = createDevice(pending);
@@ -171,8 +168,8 @@ class KeyRotationTest {
     assertThat(tryDeliver(phone, current, relay)).isTrue();
 
     file = startUpdate().removeExpiredKeyGenerations(getNowSeconds()).build();
-    assertThat(file.getKeySchedule().getGenerations())
-        .map(KeyGeneration::getNumber)
+    assertThat(file.getKeySchedule().generations())
+        .map(KeyGeneration::number)
         .containsExactly(2, 5);
     for (int rotation = 0; rotation < 3; rotation++) {
       network.clock.advanceSeconds(10 * DAY_SECONDS);

@@ -53,7 +53,7 @@ class KeyringTest {
   void courierHoldsItsRouteOnly() {
     Keyring keyring = loadKeyring(network, authority.issueCourierCode(7, 4, 0), Role.PHONE);
     assertThat(listZones(keyring, NOW)).containsExactly(0, 4);
-    assertThat(keyring.getStatus(NOW))
+    assertThat(keyring.getStatus(NOW, null))
         .isEqualTo(new EnrollmentStatus(State.ENROLLED, true, 4, 0, "site4", null, null, false));
   }
 
@@ -98,10 +98,10 @@ class KeyringTest {
     Keyring relay = loadKeyring(update, authority.issueCode(RELAY), Role.RELAY);
     Keyring leaked = loadKeyring(update, authority.issueCode(LEAKED_VILLAGE), Role.PHONE);
     Keyring stolen = loadKeyring(update, authority.issueCode(STOLEN_RELAY), Role.RELAY);
-    assertThat(leaked.getStatus(NOW).state()).isEqualTo(State.REVOKED);
+    assertThat(leaked.getState(NOW)).isEqualTo(State.REVOKED);
     assertThat(phone.getWorkerKeys(NOW).get(0)).isEqualTo(leaked.getWorkerKeys(NOW).get(0));
-    assertThat(stolen.getStatus(NOW).state()).isEqualTo(State.REVOKED);
-    assertThat(relay.getStatus(NOW).state()).isEqualTo(State.ENROLLED);
+    assertThat(stolen.getState(NOW)).isEqualTo(State.REVOKED);
+    assertThat(relay.getState(NOW)).isEqualTo(State.ENROLLED);
 
     long later = SWITCH + KeySchedule.GRACE_SECONDS;
     assertThat(phone.getNetworkKeys(later)).containsExactlyElementsOf(network.getNetworkKeys(NOW));
@@ -112,11 +112,9 @@ class KeyringTest {
     assertThat(relay.verifyZoneSignature(1, MESSAGE, oldSignature, later)).isFalse();
 
     long unwrapEnd = SWITCH + KeySchedule.UNWRAP_SECONDS;
-    assertThat(phone.getZoneKeys(1, NOW)).map(ZoneKey::getGeneration).containsExactly(0, 1);
-    assertThat(phone.getZoneKeys(1, unwrapEnd - 1))
-        .map(ZoneKey::getGeneration)
-        .containsExactly(1, 0);
-    assertThat(phone.getZoneKeys(1, unwrapEnd)).map(ZoneKey::getGeneration).containsExactly(1);
+    assertThat(phone.getZoneKeys(1, NOW)).map(ZoneKey::generation).containsExactly(0, 1);
+    assertThat(phone.getZoneKeys(1, unwrapEnd - 1)).map(ZoneKey::generation).containsExactly(1, 0);
+    assertThat(phone.getZoneKeys(1, unwrapEnd)).map(ZoneKey::generation).containsExactly(1);
   }
 
   @Test

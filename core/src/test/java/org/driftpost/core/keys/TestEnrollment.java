@@ -30,14 +30,14 @@ public final class TestEnrollment {
       records.insert(RecordType.ENROLLMENT, body, 0, body.length, 0);
     }
     records.commit();
-    return new Keyring(records, network, role);
+    return new Keyring(records, network, role, null);
   }
 
   /** Returns the keyring in a copy of the disk of {@code phone}. */
   public static Keyring loadKeyring(TestDevice phone) {
     RecordStore records =
         new SharedStorage(phone.storage.copy()).openRecordStore(NodeListener.NONE);
-    return new Keyring(records, phone.node.getNetwork(), Role.PHONE);
+    return new Keyring(records, phone.node.getNetwork(), Role.PHONE, null);
   }
 
   /** Gives {@code phone} the code of the village at {@code site}, and returns it. */

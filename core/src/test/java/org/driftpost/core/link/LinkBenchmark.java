@@ -1,7 +1,7 @@
 package org.driftpost.core.link;
 
 import org.conscrypt.Conscrypt;
-import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.crypto.Backend;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
@@ -24,7 +24,7 @@ public class LinkBenchmark {
 
   @Setup
   public void selectProvider() {
-    X25519.useProvider(conscrypt ? Conscrypt.newProvider() : null);
+    Backend.useProvider(conscrypt ? Conscrypt.newProvider() : null);
   }
 
   @Benchmark

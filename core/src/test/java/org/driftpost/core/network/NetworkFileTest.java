@@ -56,8 +56,9 @@ class NetworkFileTest {
     sections.put(Sections.SETTINGS, settings);
     sections.put(99, new FieldWriter().writeBytes(new byte[5]));
 
-    assertThat(NetworkFile.signContent(SIGNING_KEY, 1, sections).getInt(Setting.INITIAL_COPIES))
-        .isEqualTo(8);
+    byte[] signature = NetworkFile.signContent(SIGNING_KEY, 1, sections);
+    NetworkFile later = NetworkFile.assemble(file.getSignerKey(), 1, sections, signature);
+    assertThat(later.getInt(Setting.INITIAL_COPIES)).isEqualTo(8);
   }
 
   @Test

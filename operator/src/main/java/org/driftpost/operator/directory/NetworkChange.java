@@ -111,8 +111,8 @@ public record NetworkChange(
 
   /** Returns the start of the newest key generation. The file must have one. */
   public Instant getKeySwitchTime() {
-    List<KeyGeneration> generations = next.network().getKeySchedule().getGenerations();
-    return Instant.ofEpochSecond(generations.get(generations.size() - 1).getStartSeconds());
+    List<KeyGeneration> generations = next.network().getKeySchedule().generations();
+    return Instant.ofEpochSecond(generations.get(generations.size() - 1).startSeconds());
   }
 
   List<Provision> listRevokedProvisions() {

@@ -48,7 +48,7 @@ public enum AdversaryKeys {
         node.enroll(issueCode(scenario, network));
       }
       node.close();
-      return new Keyring(RecordStore.open(disk, NodeListener.NONE), network, role);
+      return new Keyring(RecordStore.open(disk, NodeListener.NONE), network, role, null);
     }
   }
 

@@ -1,7 +1,7 @@
 package org.driftpost.replay.engine;
 
 import org.conscrypt.Conscrypt;
-import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.crypto.Backend;
 
 /** Selects the fastest cryptography that loads. Results are the same with every provider. */
 public final class NativeCrypto {
@@ -9,7 +9,7 @@ public final class NativeCrypto {
 
   public static void install() {
     if (Conscrypt.isAvailable()) {
-      X25519.useProvider(Conscrypt.newProvider());
+      Backend.useProvider(Conscrypt.newProvider());
     }
   }
 }

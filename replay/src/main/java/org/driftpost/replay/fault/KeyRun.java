@@ -126,7 +126,7 @@ final class KeyRun {
     // The first update has records of one generation, and no file needs more than two.
     maxFileBytes =
         maxFileBytes == 0 ? 2 * network.getEncodedLength() : maxFileBytes + BYTES_PER_REVOCATION;
-    int generationCount = network.getKeySchedule().getGenerations().size();
+    int generationCount = network.getKeySchedule().generations().size();
     int fileBytes = network.getEncodedLength();
     failIf(generationCount > 2, "keys", "the network file has %s generations", generationCount);
     if (fileBytes > maxFileBytes) {
