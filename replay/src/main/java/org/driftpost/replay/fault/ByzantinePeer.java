@@ -50,10 +50,9 @@ final class ByzantinePeer implements Device.Observer {
     Role role = isRelay ? Role.RELAY : Role.PHONE;
     device = new Device(context, topology, "byzantine", role, CAPACITY_BYTES, target.site);
     if (!floods && role == Role.PHONE && context.drawChance(0.4)) {
+      int siteCount = population.siteCount;
       device.code =
-          context.drawChance(0.6)
-              ? null
-              : topology.findCode(context.random.nextInt(population.siteCount));
+          context.drawChance(0.6) ? null : topology.findCode(context.random.nextInt(siteCount));
     }
     expectsWorkerRecords =
         topology.network.areKeysDerived() || target.role == Role.RELAY || device.code != null;
@@ -128,13 +127,9 @@ final class ByzantinePeer implements Device.Observer {
     return altered;
   }
 
-  /** Returns a record whose vaccine has a real envelope's address in place of its secret. */
   private byte[] forgeVaccine() {
-    CacheChecker.Sealed envelope =
-        history.envelopes.isEmpty()
-            ? new CacheChecker.Sealed(0, 0, 0)
-            : context.drawElement(history.envelopes);
-    return RecordKind.createRecord(
-        RecordKind.VACCINES, Vaccine.create(envelope.address(), envelope.zone(), envelope.epoch()));
+    List<byte[]> vaccines = history.forgedVaccines;
+    byte[] vaccine = vaccines.isEmpty() ? Vaccine.create(0, 0, 0) : context.drawElement(vaccines);
+    return RecordKind.createRecord(RecordKind.VACCINES, vaccine);
   }
 }

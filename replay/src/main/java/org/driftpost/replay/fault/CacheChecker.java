@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.wire.RecordKind;
+import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.RemovalReason;
 
 /**
@@ -19,11 +20,11 @@ import org.driftpost.core.model.RemovalReason;
  * what private travel erased stays erased.
  */
 final class CacheChecker implements Device.Observer {
-  record Sealed(long address, int zone, int epoch) {}
-
   /** What the devices of one run have sealed, sent and delivered. */
   static final class History {
-    final List<Sealed> envelopes = new ArrayList<>();
+    /** Each has a real envelope's address in place of its secret. */
+    final List<byte[]> forgedVaccines = new ArrayList<>();
+
     final List<byte[]> sentRecords = new ArrayList<>();
 
     /** The envelopes of Byzantine peers, whose vaccines nobody knows. */
@@ -64,7 +65,7 @@ final class CacheChecker implements Device.Observer {
   public void onEnvelopeCreated(long messageId, long address, int destinationZone) {
     stagedMessageIds.put(address, messageId);
     int epoch = (int) (device.clock.getWallMillis() / SimulationContext.DAY_MILLIS);
-    history.envelopes.add(new Sealed(address, destinationZone, epoch));
+    history.forgedVaccines.add(Vaccine.create(address, destinationZone, epoch));
   }
 
   @Override
@@ -135,10 +136,7 @@ final class CacheChecker implements Device.Observer {
   @Override
   public void checkRecoveredNode(Node node) {
     node.forEachEnvelope(
-        (address, zone, count) -> {
-          if (erasedAddresses.contains(address)) {
-            throw new Violation("P6", "%s keeps %s after private travel", device, address);
-          }
-        });
+        (address, zone, count) ->
+            failIf(erasedAddresses.contains(address), "P6", "%s keeps erased %s", device, address));
   }
 }

@@ -17,7 +17,6 @@ import org.driftpost.core.channel.api.SentMessage;
 /** What must hold at every moment of a {@link ConversationRun}: who is shown what, and where. */
 record ConversationChecker(
     SimulationContext context, List<Phone> phones, Map<String, Post> postsByText) {
-
   void checkChangedPhones() {
     List<Phone> changed = phones.stream().filter(phone -> phone.changed).toList();
     changed.forEach(this::checkInbox);
@@ -71,12 +70,9 @@ record ConversationChecker(
       if (phone.distrusted.contains(post.author)) {
         throw new Violation("block", "%s shows %s after cutting that device off", phone, post);
       }
-      context.count(
-          post.group == null
-              ? Statistic.DELIVERIES
-              : post.group.announceOnly
-                  ? Statistic.LIST_MESSAGES_SHOWN
-                  : Statistic.TEAM_MESSAGES_SHOWN);
+      boolean isList = post.group != null && post.group.announceOnly;
+      Statistic shown = isList ? Statistic.LIST_MESSAGES_SHOWN : Statistic.TEAM_MESSAGES_SHOWN;
+      context.count(post.group == null ? Statistic.DELIVERIES : shown);
     }
     phone.inbox = inbox;
   }

@@ -195,9 +195,7 @@ final class ConversationRun {
     }
   }
 
-  /**
-   * Sends to every group and on every channel. The rosters have converged, so audiences are exact.
-   */
+  /** Sends to every group and on every channel. With converged rosters, audiences are exact. */
   private void sendProbes() {
     for (GroupModel group : owners.groups) {
       List<Phone> members = convergence.listMembers(group);

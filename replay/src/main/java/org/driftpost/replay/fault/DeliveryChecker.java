@@ -33,7 +33,6 @@ final class DeliveryChecker implements Device.Observer {
 
   @Override
   public void onMessageDelivered(long messageId) {
-
     long wallMillis = device.clock.getWallMillis();
     // A damaged clock record leaves the node only its build date to compare with.
     long earliestMillis =

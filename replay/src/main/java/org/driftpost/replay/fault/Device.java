@@ -92,10 +92,8 @@ final class Device {
   int generation;
 
   private final Topology topology;
-
   private @Nullable Node node;
   private final boolean travelsPrivately;
-
   private boolean restorePending;
 
   Device(
@@ -109,7 +107,6 @@ final class Device {
     this.topology = topology;
     this.name = name;
     this.role = role;
-
     this.site = site;
     homeSite = site;
     code = role == Role.PHONE ? topology.findCode(site) : null;

@@ -24,7 +24,6 @@ final class FaultyStorage implements Storage {
 
   final long capacityBytes;
   private final SimulationContext context;
-
   private final boolean canRunOutOfSpace;
   private TreeMap<String, FaultyFile> files = new TreeMap<>();
   private TreeMap<String, FaultyFile> durableFiles = new TreeMap<>();

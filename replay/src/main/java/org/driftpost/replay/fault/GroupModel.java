@@ -9,7 +9,6 @@ import java.util.TreeMap;
 final class GroupModel {
   /** The latest change of one worker's membership. */
   static final class Entry {
-
     final String owner;
     boolean member;
 

@@ -3,7 +3,6 @@ package org.driftpost.replay.fault;
 import static org.driftpost.replay.fault.Violation.failIf;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,13 +18,8 @@ final class HandoffChecker {
   /** A change of one node's count. */
   record Step(long handoffId, long address, HandoffStep kind, int givenCount, int change) {}
 
-  private static final class Handoff {
-    final Set<HandoffStep> steps = EnumSet.noneOf(HandoffStep.class);
-    int totalChange;
-  }
-
   private final List<DiskCountChecker> disks = new ArrayList<>();
-  private final Map<Long, Handoff> handoffs = new HashMap<>();
+  private final Map<Long, Map<HandoffStep, Integer>> changesByHandoff = new HashMap<>();
 
   /** Envelopes that may lose copies for a reason other than a handoff between honest nodes. */
   private final Set<Long> exemptAddresses = new HashSet<>();
@@ -47,17 +41,16 @@ final class HandoffChecker {
     if (step.kind == HandoffStep.CAP) {
       return;
     }
-    Handoff handoff = handoffs.computeIfAbsent(step.handoffId, unused -> new Handoff());
-    failIf(!handoff.steps.add(step.kind), "P2", "%s is applied twice", step);
+    Map<HandoffStep, Integer> changes =
+        changesByHandoff.computeIfAbsent(step.handoffId, unused -> new HashMap<>());
+    failIf(changes.put(step.kind, step.change) != null, "P2", "%s is applied twice", step);
     HandoffStep previous =
         step.kind == HandoffStep.SUBTRACT ? HandoffStep.PROVISIONAL_ADD : HandoffStep.SUBTRACT;
-    if (step.kind != HandoffStep.PROVISIONAL_ADD && !handoff.steps.contains(previous)) {
+    if (step.kind != HandoffStep.PROVISIONAL_ADD && !changes.containsKey(previous)) {
       throw new Violation("P2", "%s is on disk, but its %s is not", step, previous);
     }
-    handoff.totalChange += step.change;
-    if (Math.abs(handoff.totalChange) > (step.givenCount + 1) / 2) {
-      throw new Violation("P2", "%s brings the total change to %s", step, handoff.totalChange);
-    }
+    int total = changes.values().stream().mapToInt(Integer::intValue).sum();
+    failIf(Math.abs(total) > (step.givenCount + 1) / 2, "P2", "%s sums to %s", step, total);
   }
 
   void checkCopyRemains(long address) {
@@ -68,10 +61,10 @@ final class HandoffChecker {
   }
 
   void countHandoffs(SimulationContext context) {
-    for (Handoff handoff : handoffs.values()) {
+    for (Map<HandoffStep, Integer> changes : changesByHandoff.values()) {
       context.count(Statistic.HANDOFFS);
       context.countIf(
-          !handoff.steps.contains(HandoffStep.FINAL_ADD), Statistic.HANDOFFS_WITHOUT_FINAL_STEP);
+          !changes.containsKey(HandoffStep.FINAL_ADD), Statistic.HANDOFFS_WITHOUT_FINAL_STEP);
     }
   }
 }

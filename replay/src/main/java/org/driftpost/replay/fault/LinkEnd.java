@@ -1,6 +1,8 @@
 package org.driftpost.replay.fault;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
@@ -8,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A device's side of a link: one encounter, which a restart of the device ends. */
 final class LinkEnd {
+  private static final int MAX_FRAMES_IN_FLIGHT = 8;
+
   private final Device device;
   private final LinkProperties properties;
   private final byte[] frameBuffer;
+  private final List<byte[]> frames = new ArrayList<>();
   private int generation;
   private @Nullable Encounter encounter;
   private int frameLength;
@@ -25,10 +30,18 @@ final class LinkEnd {
     }
   }
 
-  byte @Nullable [] pollFrame() {
-    frameLength = 0;
-    callEncounter(open -> frameLength = open.pollTransmit(frameBuffer));
-    return frameLength == 0 ? null : Arrays.copyOf(frameBuffer, frameLength);
+  /** Takes some frames from the encounter, and returns all that are in flight to the other end. */
+  List<byte[]> sendFrames() {
+    while (frames.isEmpty()
+        || (frames.size() < MAX_FRAMES_IN_FLIGHT && device.context.random.nextBoolean())) {
+      frameLength = 0;
+      callEncounter(open -> frameLength = open.pollTransmit(frameBuffer));
+      if (frameLength == 0) {
+        break;
+      }
+      frames.add(Arrays.copyOf(frameBuffer, frameLength));
+    }
+    return frames;
   }
 
   void handleFrame(byte[] frame) {
@@ -49,8 +62,10 @@ final class LinkEnd {
         : open.getDeadlineMillis() - device.clock.getMonotonicMillis();
   }
 
-  void handleTimeout() {
-    callEncounter(Encounter::handleTimeout);
+  void handleTimeoutIfDue() {
+    if (getRemainingMillis() <= 0) {
+      callEncounter(Encounter::handleTimeout);
+    }
   }
 
   boolean isIdle() {

@@ -5,11 +5,10 @@ import java.util.List;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.link.LinkProperties;
 
-/** Links that are open at the same time. Their frames interleave in a random order. */
-record LinkGroup(SimulationContext context, Conditions conditions, List<Direction> directions) {
+/** Links that are open at once, as pairs of ends. Their frames interleave in a random order. */
+record LinkGroup(SimulationContext context, Conditions conditions, List<LinkEnd> ends) {
   /** The probability per frame of each fault, and the frame count after which all links vanish. */
   record Conditions(double loss, double repetition, double reordering, int maxFrameCount) {
-
     static Conditions draw(SimulationContext context) {
       boolean noisy = context.drawChance(0.4);
       return new Conditions(
@@ -20,9 +19,6 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<Directio
     }
   }
 
-  /** The frames on their way from one end to the other. */
-  record Direction(LinkEnd source, LinkEnd target, List<byte[]> frames) {}
-
   static final Conditions PERFECT = new Conditions(0, 0, 0, 20_000);
   static final LinkProperties FAST_LINK = new LinkProperties(LinkKind.WIFI, 1400, 100_000);
   static final LinkProperties GATEWAY_LINK = new LinkProperties(LinkKind.GATEWAY, 4096, 100_000);
@@ -30,7 +26,6 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<Directio
       List.of(new LinkProperties(LinkKind.RADIO, 254, 2500), FAST_LINK);
 
   private static final int MAX_TIMEOUT_COUNT = 12;
-  private static final int MAX_FRAMES_IN_FLIGHT = 8;
 
   LinkGroup(SimulationContext context, Conditions conditions) {
     this(context, conditions, new ArrayList<>());
@@ -47,12 +42,9 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<Directio
   }
 
   LinkGroup addLink(Device initiator, Device responder, LinkProperties properties) {
-    context.log("%s meets %s", initiator, responder);
-    LinkEnd first = new LinkEnd(initiator, properties, true);
-    LinkEnd second = new LinkEnd(responder, properties, false);
-    context.count(Statistic.ENCOUNTERS);
-    directions.add(new Direction(first, second, new ArrayList<>()));
-    directions.add(new Direction(second, first, new ArrayList<>()));
+    context.recordEvent(Statistic.ENCOUNTERS, "%s meets %s", initiator, responder);
+    ends.add(new LinkEnd(initiator, properties, true));
+    ends.add(new LinkEnd(responder, properties, false));
     return this;
   }
 
@@ -69,39 +61,27 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<Directio
       } else if (timeoutCount++ == MAX_TIMEOUT_COUNT || !waitForTimeout()) {
         break;
       }
-      for (Direction direction : directions) {
-        if (direction.source.getRemainingMillis() <= 0) {
-          direction.source.handleTimeout();
-        }
-      }
+      ends.forEach(LinkEnd::handleTimeoutIfDue);
     }
     context.countIf(frameCount == conditions.maxFrameCount, Statistic.CUT_ENCOUNTERS);
-    directions.forEach(direction -> direction.source.close());
+    ends.forEach(LinkEnd::close);
   }
 
   /** Takes one frame off a random direction. Returns false if no direction has one. */
   private boolean transferFrame() {
-    int firstIndex = context.random.nextInt(directions.size());
-    for (int i = 0; i < directions.size(); i++) {
-      Direction direction = directions.get((firstIndex + i) % directions.size());
-      while (direction.frames.isEmpty()
-          || (direction.frames.size() < MAX_FRAMES_IN_FLIGHT && context.random.nextBoolean())) {
-        byte[] frame = direction.source.pollFrame();
-        if (frame == null) {
-          break;
-        }
-        direction.frames.add(frame);
-      }
-      if (!direction.frames.isEmpty()) {
-        deliverFrame(direction);
+    int firstIndex = context.random.nextInt(ends.size());
+    for (int i = 0; i < ends.size(); i++) {
+      int index = (firstIndex + i) % ends.size();
+      List<byte[]> frames = ends.get(index).sendFrames();
+      if (!frames.isEmpty()) {
+        deliverFrame(frames, ends.get(index % 2 == 0 ? index + 1 : index - 1));
         return true;
       }
     }
     return false;
   }
 
-  private void deliverFrame(Direction direction) {
-    List<byte[]> frames = direction.frames;
+  private void deliverFrame(List<byte[]> frames, LinkEnd target) {
     boolean reordered =
         frames.size() > 1 && drawFault(conditions.reordering, Statistic.REORDERED_FRAMES);
     byte[] frame = frames.remove(reordered ? context.random.nextInt(1, frames.size()) : 0);
@@ -109,7 +89,7 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<Directio
       frames.add(frame.clone());
     }
     if (!drawFault(conditions.loss, Statistic.LOST_FRAMES)) {
-      direction.target.handleFrame(frame);
+      target.handleFrame(frame);
     }
   }
 
@@ -119,13 +99,8 @@ record LinkGroup(SimulationContext context, Conditions conditions, List<Directio
 
   /** Advances time to the next deadline. Returns false if every end is idle. */
   private boolean waitForTimeout() {
-    long remainingMillis = Long.MAX_VALUE;
-    boolean idle = true;
-    for (Direction direction : directions) {
-      idle &= direction.source.isIdle();
-      remainingMillis = Math.min(remainingMillis, direction.source.getRemainingMillis());
-    }
-    if (idle || remainingMillis == Long.MAX_VALUE) {
+    long remainingMillis = ends.stream().mapToLong(LinkEnd::getRemainingMillis).min().orElseThrow();
+    if (ends.stream().allMatch(LinkEnd::isIdle) || remainingMillis == Long.MAX_VALUE) {
       return false;
     }
     context.nowMillis += Math.max(0, remainingMillis);

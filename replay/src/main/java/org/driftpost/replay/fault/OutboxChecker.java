@@ -11,7 +11,6 @@ import org.driftpost.core.channel.api.SentMessage;
 /** P1: after any restart, the outbox holds each acknowledged message until delivery or expiry. */
 record OutboxChecker(Device device, Map<String, Message> messagesByText)
     implements Device.Observer {
-
   @Override
   public void handleDataLoss(Device.DataLoss loss) {
     messagesByText.values().stream()

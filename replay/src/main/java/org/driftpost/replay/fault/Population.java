@@ -15,7 +15,6 @@ final class Population {
 
   final int siteCount;
   final Topology topology;
-
   final List<Device> devices = new ArrayList<>();
   final List<Device> phones = new ArrayList<>();
   final HandoffChecker handoffChecker = new HandoffChecker();
@@ -29,7 +28,6 @@ final class Population {
     this.context = context;
     siteCount = context.drawElement(List.of(1, 1, 2, 2, 3, 6));
     topology = Topology.draw(context, siteCount);
-
     for (int i = context.random.nextInt(2, 4); i > 0; i--) {
       phones.add(addDevice("phone" + phones.size(), Role.PHONE));
     }
@@ -48,7 +46,6 @@ final class Population {
     Device device =
         new Device(context, topology, name, role, capacityBytes, context.random.nextInt(siteCount));
     DeliveryChecker deliveryChecker = new DeliveryChecker(device, messagesByText);
-
     context.frameChecks.add(() -> device.callNode(deliveryChecker::checkInboxIfChanged));
 
     device.observers.add(deliveryChecker);

@@ -71,15 +71,11 @@ final class Topology {
   }
 
   static Topology draw(SimulationContext context, int siteCount) {
-    return get(
-        context,
-        new Variant(
-            context.drawChance(0.25) ? Design.BASELINE : Design.ZONED,
-            siteCount,
-            context.drawElement(List.of(0, 600, 600, 4 * 3600, 4 * 3600)),
-            context.drawElement(List.of(1, 2, 3, 16, 255)),
-            context.drawElement(List.of(0.25, 1.0)),
-            false));
+    Design design = context.drawChance(0.25) ? Design.BASELINE : Design.ZONED;
+    int delaySeconds = context.drawElement(List.of(0, 600, 600, 4 * 3600, 4 * 3600));
+    int copyCount = context.drawElement(List.of(1, 2, 3, 16, 255));
+    double adjustment = context.drawElement(List.of(0.25, 1.0));
+    return get(context, new Variant(design, siteCount, delaySeconds, copyCount, adjustment, false));
   }
 
   /** Returns a network with enrolled phones and a delay of {@link #SHORT_DELAY_SECONDS}. */
