@@ -94,6 +94,7 @@ class BlockTest extends GroupFixture {
       inFlight.clear();
     }
     restore(restored, backup);
+    restored.fetch(inFlight);
     exchangeAll(6);
     ben.send("cai", "question");
     cai.send("ben", "answer");

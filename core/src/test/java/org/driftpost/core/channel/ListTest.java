@@ -283,15 +283,16 @@ class ListTest extends GroupFixture {
   void removalSurvivesABackupFromBeforeTheMemberConnected() {
     TestEndpoint eli = createEndpoint();
     eli.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("eli"));
-    alice.getMessenger().createGroup("group", List.of("ben", "eli"), true);
+    alice.getMessenger().createGroup("group", List.of("eli"), true);
     var backup = alice.storage.copy();
     inFlight.addAll(eli.takeEnvelopes());
     setMembers("ben");
     alice.fetch(inFlight);
     inFlight.addAll(alice.takeEnvelopes());
     restore(alice, backup);
+    alice.send("group", "creates a key");
     exchangeAll(RECEIPT_HOURS);
-    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(listMemberNames(alice)).isEmpty();
   }
 
   @ParameterizedTest
