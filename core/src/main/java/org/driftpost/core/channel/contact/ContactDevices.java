@@ -44,7 +44,7 @@ public record ContactDevices(ChannelContext context) implements ChannelService {
     byte[] key = channel.session.peerStaticKey;
     Invitation introduction = Referrals.findInvitation(channel);
     int zone =
-        ContactManager.isIntroduced(channel) && introduction != null
+        channel.isIntroduced() && introduction != null
             ? introduction.zone()
             : Zones.getHome(channel.zones.peer);
     return new DeviceRestriction(kind, sourceId, key == null ? new byte[0] : key, zone);

@@ -11,6 +11,7 @@ import org.driftpost.core.channel.protocol.ResetHandler;
 import org.driftpost.core.channel.protocol.Scheduler;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
+import org.driftpost.core.channel.state.DeviceRestriction.Kind;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
@@ -99,13 +100,12 @@ public record ContactManager(
     }
     channel.pendingMessages.clear();
     context.drafts().saveDraft(channel, new byte[0]);
-    DeviceRestriction block =
-        ContactDevices.createRestriction(channel, DeviceRestriction.Kind.BLOCKED, 0);
+    DeviceRestriction block = ContactDevices.createRestriction(channel, Kind.BLOCKED, 0);
     boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
     channels().remove(channel, blocks && hasDevice ? block : null);
     devices.stopLists(channel);
     for (Channel other : new ArrayList<>(channels().getAll())) {
-      if (isIntroduced(other) && other.introducerId == channel.id && other.group == null) {
+      if (other.isIntroduced() && other.introducerId == channel.id && other.group == null) {
         store().commitIfStagingIsFull();
         remove(other, false);
       }
@@ -185,12 +185,11 @@ public record ContactManager(
 
     if (channel.referral != null) {
       acceptReferral(channel, channel.referral);
-    } else if (channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED)) {
+    } else if (channel.hasRestriction(Kind.UNCONFIRMED)) {
       channel.setRestriction(null);
       channels().markRekeyed(channel);
       channels().requestResendScan(channel);
-    } else if (channel.restriction != null
-        && channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_REQUESTED)) {
+    } else if (channel.restriction != null && channel.hasRestriction(Kind.RECONNECT_REQUESTED)) {
       pairs.connect(channel, channel.restriction.staticKey(), channel.restriction.zone());
     } else if (session.state == Session.State.SUPERSEDED) {
       handshaker.startGeneration(session);
@@ -204,13 +203,13 @@ public record ContactManager(
   }
 
   void decline(Channel channel) {
-    if (isIntroduced(channel)) {
+    if (channel.isIntroduced()) {
       remove(channel, false);
       return;
     }
     if (channel.referral == null
         && channel.restriction != null
-        && !channel.hasRestriction(DeviceRestriction.Kind.RECONNECT_DECLINED)) {
+        && !channel.hasRestriction(Kind.RECONNECT_DECLINED)) {
       declineDevice(channel, channel.restriction);
       return;
     }
@@ -228,11 +227,6 @@ public record ContactManager(
     channels().save(channel);
   }
 
-  /** Returns whether the contact exists only as a pending introduction. */
-  static boolean isIntroduced(Channel channel) {
-    return channel.referral != null && channel.session.state == Session.State.NONE;
-  }
-
   private void acceptReferral(Channel channel, Referral referral) {
     Notice notice = Notice.decode(referral.introduction());
     Invitation invitation = notice == null ? null : notice.invitation();
@@ -243,7 +237,7 @@ public record ContactManager(
               + channel.name
               + "' is reported as replaced, but nobody has introduced the new one yet");
     }
-    if (Arrays.equals(channel.session.peerStaticKey, invitation.staticKey())) {
+    if (channel.hasDevice(invitation.staticKey())) {
       // A repeated introduction of one device does not replace that device.
       channel.session.setPeerStaticKey(null);
     }
@@ -267,16 +261,14 @@ public record ContactManager(
   /** Ignores a request for a new channel, or returns from an unconfirmed device to the earlier. */
   private void declineDevice(Channel channel, DeviceRestriction restriction) {
     prepareHandshake();
-    if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED
-        && restriction.zone() != Zones.NONE) {
+    if (restriction.kind() == Kind.UNCONFIRMED && restriction.zone() != Zones.NONE) {
       devices.forgetDevice(channel);
       reconnect(channel, restriction);
-    } else if (restriction.kind() == DeviceRestriction.Kind.UNCONFIRMED) {
+    } else if (restriction.kind() == Kind.UNCONFIRMED) {
       remove(channel, true);
     } else {
       channel.setRestriction(
-          new DeviceRestriction(
-              DeviceRestriction.Kind.RECONNECT_DECLINED, restriction.sourceId(), new byte[0], 0));
+          new DeviceRestriction(Kind.RECONNECT_DECLINED, restriction.sourceId(), new byte[0], 0));
     }
     channels().markChanged(channel);
     saveAndSend(channel);

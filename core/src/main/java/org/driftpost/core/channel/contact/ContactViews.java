@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.State;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
@@ -32,7 +33,7 @@ public record ContactViews(ChannelContext context) implements ChannelService {
   }
 
   Contact describe(Channel channel) {
-    Referral replacement = ContactManager.isIntroduced(channel) ? null : channel.referral;
+    Referral replacement = channel.isIntroduced() ? null : channel.referral;
     DeviceRestriction unconfirmed =
         channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;
     long reporterId =
@@ -96,21 +97,21 @@ public record ContactViews(ChannelContext context) implements ChannelService {
     return channel == null || channel.name.isEmpty() ? fallbackName : channel.name;
   }
 
-  private static Contact.State getState(Channel channel) {
+  private static State getState(Channel channel) {
     return switch (channel.session.state) {
       case NONE ->
           channel.removed
-              ? Contact.State.REMOVED
-              : channel.referral != null ? Contact.State.INTRODUCED : Contact.State.ESTABLISHED;
-      case INVITED -> Contact.State.INVITED;
-      case ANSWERED, ESTABLISHED -> Contact.State.ESTABLISHED;
-      case INITIATED, STALE, SUPERSEDED, REJECTED -> Contact.State.CONNECTING;
+              ? State.REMOVED
+              : channel.referral != null ? State.INTRODUCED : State.ESTABLISHED;
+      case INVITED -> State.INVITED;
+      case ANSWERED, ESTABLISHED -> State.ESTABLISHED;
+      case INITIATED, STALE, SUPERSEDED, REJECTED -> State.CONNECTING;
     };
   }
 
   private Contact.@Nullable Problem findProblem(Channel channel) {
     Session session = channel.session;
-    if (channel.referral != null && !ContactManager.isIntroduced(channel)) {
+    if (channel.referral != null && !channel.isIntroduced()) {
       return channel.referral.hasIntroduction()
           ? Contact.Problem.REPLACEMENT_OFFERED
           : Contact.Problem.REPLACEMENT_REPORTED;

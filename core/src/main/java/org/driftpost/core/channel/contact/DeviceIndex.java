@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.contact;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
-import java.util.Arrays;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.wire.Fields;
@@ -39,7 +38,7 @@ final class DeviceIndex {
     Channel other = key == null ? null : find(key);
     if (key != null
         && (other == null
-            || !Arrays.equals(other.session.peerStaticKey, key)
+            || !other.hasDevice(key)
             || other.zones.peerSeconds <= channel.zones.peerSeconds)) {
       contacts.put(Fields.hash64(key), channel);
     }

@@ -143,7 +143,7 @@ public record GroupManager(
     Group group = channel.getGroup();
     endMembership(channel);
     for (GroupMember member : group.members) {
-      if (channel.isTeam() && member.contactId != GroupMember.SELF_ID) {
+      if (channel.isTeam() && !member.isSelf()) {
         member.setEntry(null);
         member.deviceHash = 0;
       }

@@ -3,7 +3,8 @@ package org.driftpost.core.channel.contact;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.Recipient;
+import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageComposer;
@@ -50,8 +51,7 @@ public record GroupSender(
     Channel channel = channels().get(original.channel.id);
     OutboxEntry entry =
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
-    if (original.getState(clock().getWallSeconds()) == SentMessage.State.CANCELLED
-        && !original.repeat) {
+    if (original.getState(clock().getWallSeconds()) == State.CANCELLED && !original.repeat) {
       // A restore can undo the cancellation, and the position then detects the duplicate.
       entry.getProgress().orderKey = original.getProgress().orderKey;
       entry.repeatMessage(original);
@@ -146,12 +146,12 @@ public record GroupSender(
   }
 
   /** Returns the members' states of a message, or the one of a direct message. */
-  List<SentMessage.Recipient> listRecipients(OutboxEntry entry) {
-    SentMessage.State state = entry.getState(clock().getWallSeconds());
+  List<Recipient> listRecipients(OutboxEntry entry) {
+    State state = entry.getState(clock().getWallSeconds());
     Group group = entry.channel.group;
-    List<SentMessage.Recipient> recipients = new ArrayList<>();
+    List<Recipient> recipients = new ArrayList<>();
     if (entry.progress == null || group == null) {
-      recipients.add(new SentMessage.Recipient(entry.channel.id, entry.channel.name, state));
+      recipients.add(new Recipient(entry.channel.id, entry.channel.name, state));
       return recipients;
     }
 
@@ -159,7 +159,7 @@ public record GroupSender(
       long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
       Channel contact = channels().find(contactId);
       recipients.add(
-          new SentMessage.Recipient(
+          new Recipient(
               contactId,
               contact == null ? "" : contact.name,
               entry.progress.getState(index, state)));
@@ -174,7 +174,7 @@ public record GroupSender(
       entry.getProgress().uncover(index, entry.hasAnyFlag(OutboxEntry.LEFT));
       OutboxEntry copy = entry.createCopy(contact);
       // The copy must not claim to be new to a restored member that an earlier one has reached.
-      if (entry.getProgress().getState(index, SentMessage.State.SENT) == SentMessage.State.SENT
+      if (entry.getProgress().getState(index, State.SENT) == State.SENT
           || (entry.getTransmission().loaded && entry.hasAnyFlag(OutboxEntry.LEFT))) {
         copy.addInitialFlags(OutboxEntry.SENT);
       }
@@ -210,9 +210,7 @@ public record GroupSender(
 
   private boolean isRecipient(GroupMember member) {
     Channel contact = channels().find(member.contactId);
-    return member.isCurrent()
-        && member.contactId != GroupMember.SELF_ID
-        && (contact == null || !contact.removed);
+    return member.isCurrent() && !member.isSelf() && (contact == null || !contact.removed);
   }
 
   /** A member takes a writer's second message at one position for a resend, and hides it. */

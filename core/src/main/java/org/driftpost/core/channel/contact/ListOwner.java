@@ -1,5 +1,10 @@
 package org.driftpost.core.channel.contact;
 
+import static org.driftpost.core.channel.contact.GroupNotices.HEADER_REQUEST;
+import static org.driftpost.core.channel.contact.GroupNotices.INVITATION;
+import static org.driftpost.core.channel.contact.GroupNotices.LIST_KEY;
+import static org.driftpost.core.channel.contact.GroupNotices.LIST_STATUS;
+
 import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -71,9 +76,9 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
         repeatNotices(list, member);
         outbox().forgetCancellations(channel);
       }
-      if (list.takeQuestion(member, GroupNotices.INVITATION, clock().getNowSeconds())) {
+      if (list.takeQuestion(member, INVITATION, clock().getNowSeconds())) {
         // A notice without a key is answered with a status.
-        notices.repeat(list, member, GroupNotices.INVITATION);
+        notices.repeat(list, member, INVITATION);
       }
       if (contact != null && member.zones != contact.zones.peer) {
         if (member.zones != Zones.UNKNOWN && !Zones.coversAll(member.zones, contact.zones.peer)) {
@@ -104,11 +109,10 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
 
   byte[] encodeItem(Channel channel, GroupMember member, int item) {
     Group list = channel.getGroup();
-    if (item == GroupNotices.LIST_STATUS) {
+    if (item == LIST_STATUS) {
       return ListSubscriber.encodeStatus(list, member.term, true);
     }
-    ByteBuffer output =
-        GroupNotices.startNotice(GroupNotices.LIST_KEY, list.id).putLong(member.term);
+    ByteBuffer output = GroupNotices.startNotice(LIST_KEY, list.id).putLong(member.term);
     GroupNotices.putName(output, channel.name);
     output.put(Ed25519.generatePublicKey(list.signatureKey));
     output.putLong(channel.sendOrder.stream).putInt(channel.sendOrder.lastSequence);
@@ -124,31 +128,29 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     return Fields.toArray(output);
   }
 
-  void handleHeaderRequest(Channel sender, Group list) {
-    int index = list.findIndex(sender.id);
-    if (index >= 0 && list.members.get(index).getDueItems().length == 0) {
-      repeatNotices(list, list.members.get(index));
+  void handleNotice(Channel sender, Channel channel, int code, ByteBuffer input) {
+    GroupMember member = channel.getGroup().findByDevice(sender);
+    if (code == LIST_STATUS) {
+      handleStatus(sender, channel, member, input);
+    } else if (code == HEADER_REQUEST && member != null && member.getDueItems().length == 0) {
+      repeatNotices(channel.getGroup(), member);
     }
   }
 
   /** Applies a member's leave, and what it remembers of removals that a restore has undone. */
-  void handleStatus(Channel sender, Channel channel, ByteBuffer input) {
+  private void handleStatus(
+      Channel sender, Channel channel, @Nullable GroupMember reporter, ByteBuffer input) {
     Group list = channel.getGroup();
     long term = input.getLong();
     boolean ended = input.get() != 0;
     LongHashSet endedTerms = LongHashSet.from(Fields.getLongList(input));
-    int index = list.findIndex(sender.id);
-    if (index < 0) {
+    if (reporter == null) {
       if (!ended) {
         notices.send(
-            sender,
-            list.id,
-            GroupNotices.LIST_STATUS,
-            () -> ListSubscriber.encodeStatus(list, term, true));
+            sender, list.id, LIST_STATUS, () -> ListSubscriber.encodeStatus(list, term, true));
       }
       return;
     }
-    GroupMember reporter = list.members.get(index);
     for (GroupMember member : list.members) {
       if (!reporter.answered && member.isActive() && endedTerms.contains(member.term)) {
         remove(member);
@@ -170,7 +172,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     member.setActive(true);
     member.term = Math.max(member.term + 1, list.takeVersion(clock().getNowSeconds(), random()));
     member.removeDueItems(item -> true);
-    notices.repeat(list, member, GroupNotices.INVITATION);
+    notices.repeat(list, member, INVITATION);
     SendChain chain = list.sendChain;
     if (chain != null) {
       // Today's key would open today's earlier messages. Until tomorrow it gets copies instead.
@@ -182,16 +184,14 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
   private void remove(GroupMember member) {
     member.setActive(false);
     member.removeDueItems(item -> true);
-    member.addDueItem(GroupNotices.LIST_STATUS);
+    member.addDueItem(LIST_STATUS);
   }
 
   private void repeatNotices(Group list, GroupMember member) {
     notices.repeat(
         list,
         member,
-        !member.isActive()
-            ? GroupNotices.LIST_STATUS
-            : member.deviceHash != 0 ? list.getKeyItem() : GroupNotices.INVITATION);
+        !member.isActive() ? LIST_STATUS : member.deviceHash != 0 ? list.getKeyItem() : INVITATION);
   }
 
   /** The record must name each device before that device can have the key. */
@@ -224,7 +224,7 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       if (contact != null && member.isDue(list.getKeyItem())) {
         member.removeDueItems(item -> item < 0);
         if (notices.findPending(contact, list.id, list.getKeyItem()) == null) {
-          member.addDueItem(GroupNotices.INVITATION);
+          member.addDueItem(INVITATION);
           uncover(channel, member);
         }
       }

@@ -1,5 +1,11 @@
 package org.driftpost.core.channel.contact;
 
+import static org.driftpost.core.channel.contact.GroupNotices.ENTRY;
+import static org.driftpost.core.channel.contact.GroupNotices.HEADER_REQUEST;
+import static org.driftpost.core.channel.contact.GroupNotices.INVENTORY;
+import static org.driftpost.core.channel.contact.GroupNotices.LIST_KEY;
+import static org.driftpost.core.channel.contact.GroupNotices.LIST_STATUS;
+
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
@@ -63,10 +69,10 @@ public record MessageRouter(
       notices.send(
           sender,
           groupId,
-          GroupNotices.HEADER_REQUEST,
-          () -> Fields.toArray(GroupNotices.startNotice(GroupNotices.HEADER_REQUEST, groupId)));
+          HEADER_REQUEST,
+          () -> Fields.toArray(GroupNotices.startNotice(HEADER_REQUEST, groupId)));
     } else if (channel != null && !channel.isTeam() && !channel.getGroup().isOwned()) {
-      channel.getGroup().members.get(0).addDueItem(GroupNotices.LIST_STATUS);
+      channel.getGroup().members.get(0).addDueItem(LIST_STATUS);
       groups().requestScan();
     }
     return Outcome.REFUSED;
@@ -141,11 +147,11 @@ public record MessageRouter(
   private @Nullable Outcome routeGroupNotice(
       Channel sender, @Nullable Channel known, Packet packet) {
     int code = packet.body[0];
-    boolean isListNotice = code == GroupNotices.LIST_KEY || code == GroupNotices.LIST_STATUS;
-    if ((code == GroupNotices.ENTRY && (known == null || known.getGroup().signatureKey.length == 0))
-        || (code == GroupNotices.INVENTORY
+    boolean isListNotice = code == LIST_KEY || code == LIST_STATUS;
+    if ((code == ENTRY && (known == null || known.getGroup().signatureKey.length == 0))
+        || (code == INVENTORY
             && (known == null || TeamSync.mayBecomePeer(known.getGroup(), sender)))
-        || (code == GroupNotices.LIST_STATUS && known == null)
+        || (code == LIST_STATUS && known == null)
         || (isListNotice && sender.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED))) {
       return null;
     }
@@ -158,9 +164,13 @@ public record MessageRouter(
       ByteBuffer input = ByteBuffer.wrap(packet.body, 1, packet.body.length - 1);
       long id = input.getLong();
       if (known == null ? !isListNotice : known.isTeam()) {
-        applyTeamNotice(sender, known, code, id, input);
-      } else {
-        applyListNotice(sender, known, code, id, input);
+        teams.handleNotice(sender, known, code, id, input);
+      } else if (known != null && known.getGroup().isOwned()) {
+        listOwner.handleNotice(sender, known, code, input);
+      } else if (code == LIST_KEY) {
+        subscriber.handleKey(sender, known, id, input);
+      } else if (known != null && code == LIST_STATUS) {
+        subscriber.handleStatus(sender, known, input);
       }
     } catch (BufferUnderflowException malformed) {
       context.counters().add(Counter.PROTOCOL_ERRORS, 1);
@@ -170,36 +180,6 @@ public record MessageRouter(
     return channel == null || channel.getGroup().save(store(), channel)
         ? messages.deliver(sender, null, packet)
         : Outcome.DEFERRED;
-  }
-
-  private void applyTeamNotice(
-      Channel sender, @Nullable Channel channel, int code, long id, ByteBuffer input) {
-    if (code == GroupNotices.INVITATION || code == GroupNotices.HEADER) {
-      teams.handleHeader(sender, channel, id, code == GroupNotices.INVITATION, input);
-    } else if (channel != null && code == GroupNotices.ENTRY) {
-      teams.handleEntry(sender, channel, input);
-
-    } else if (channel != null && code == GroupNotices.HEADER_REQUEST) {
-      teams.handleHeaderRequest(sender, channel.getGroup());
-    } else if (channel != null
-        && (code == GroupNotices.INVENTORY || code == GroupNotices.INVENTORY_REPLY)) {
-      teams.handleInventory(
-          sender, channel.getGroup(), code == GroupNotices.INVENTORY_REPLY, input);
-    }
-  }
-
-  private void applyListNotice(
-      Channel sender, @Nullable Channel channel, int code, long id, ByteBuffer input) {
-    boolean owned = channel != null && channel.getGroup().isOwned();
-    if (code == GroupNotices.LIST_KEY && !owned) {
-      subscriber.handleKey(sender, channel, id, input);
-    } else if (channel != null && code == GroupNotices.LIST_STATUS && !owned) {
-      subscriber.handleStatus(sender, channel, input);
-    } else if (channel != null && code == GroupNotices.LIST_STATUS) {
-      listOwner.handleStatus(sender, channel, input);
-    } else if (channel != null && code == GroupNotices.HEADER_REQUEST && owned) {
-      listOwner.handleHeaderRequest(sender, channel.getGroup());
-    }
   }
 
   /** What a member wrote before this node learned that it has left is still shown. */
@@ -225,7 +205,7 @@ public record MessageRouter(
   }
 
   private static boolean isListStatus(Packet packet) {
-    return GroupNotices.isGroupNotice(packet) && packet.body[0] == GroupNotices.LIST_STATUS;
+    return GroupNotices.isGroupNotice(packet) && packet.body[0] == LIST_STATUS;
   }
 
   /** Returns 0 unless the packet is for a group. */

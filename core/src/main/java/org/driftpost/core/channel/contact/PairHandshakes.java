@@ -12,6 +12,7 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.ReceiveChain.Kind;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
@@ -54,7 +55,7 @@ public record PairHandshakes(
     channel.zones.ignorePacketsBefore(staleSeconds);
     channel.zones.startWithZones(zones().getOwnZones());
     handshaker.acceptInvitation(channel.session, createInvitation(staticKey, zone));
-    channel.session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.REJECTION);
+    channel.session.receiveChains.removeIf(chain -> chain.kind == Kind.REJECTION);
     listen(channel);
   }
 
@@ -65,8 +66,7 @@ public record PairHandshakes(
       if (key == null || !channel.isOpen()) {
         continue;
       }
-      if (needsProbe(channel)
-          || channel.session.findReceiveChain(ReceiveChain.Kind.PAIR, 0) == null) {
+      if (needsProbe(channel) || channel.session.findReceiveChain(Kind.PAIR, 0) == null) {
         store().commitIfStagingIsFull();
         if (!store().reserveSpace(0)) {
           return;
@@ -86,19 +86,18 @@ public record PairHandshakes(
     long limitSeconds = clock().getNowSeconds() - PROBE_DELAY_SECONDS;
     // A reset's serial is the time of its start.
     boolean timedOut =
-        session.findHandshake(ReceiveChain.Kind.REPLY) != null
+        session.findHandshake(Kind.REPLY) != null
             ? session.usedInvitation == null && channel.zones.peerSeconds <= limitSeconds
-            : session.findHandshake(ReceiveChain.Kind.RECOVERY) != null
+            : session.findHandshake(Kind.RECOVERY) != null
                 && session.recovery.ownId.serial() <= limitSeconds;
-    return timedOut && session.findHandshake(ReceiveChain.Kind.PAIR) == null;
+    return timedOut && session.findHandshake(Kind.PAIR) == null;
   }
 
   /** Tells a contact which root key this node has, until the pending handshake ends. */
   private void queueProbe(Session session, byte[] key) {
     SendChain chain = new SendChain(createInvitation(key, 0).createKeyChain());
     handshaker.queueHandshake(
-        session,
-        new PendingHandshake(ReceiveChain.Kind.PAIR, 0, chain, createProbe(session), new byte[0]));
+        session, new PendingHandshake(Kind.PAIR, 0, chain, createProbe(session), new byte[0]));
   }
 
   private static byte[] createProbe(Session session) {
@@ -120,12 +119,12 @@ public record PairHandshakes(
     }
     byte[] key = Objects.requireNonNull(session.peerStaticKey);
     long sessionId = HandshakeKeys.getSessionId(packet.body);
-    PendingHandshake reply = session.findHandshake(ReceiveChain.Kind.REPLY);
-    PendingHandshake own = session.findHandshake(ReceiveChain.Kind.INVITATION);
+    PendingHandshake reply = session.findHandshake(Kind.REPLY);
+    PendingHandshake own = session.findHandshake(Kind.INVITATION);
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
     } else if (packet.sealedSeconds <= channel.zones.peerSeconds
-        || session.findReceiveChain(ReceiveChain.Kind.EARLY, sessionId) != null) {
+        || session.findReceiveChain(Kind.EARLY, sessionId) != null) {
       // The device has used this channel since, by its own clock.
       return Outcome.REFUSED;
     } else if (own != null
@@ -169,9 +168,8 @@ public record PairHandshakes(
     session.recovery.markOriginal();
     Outcome outcome =
         handshakes.handlePacket(
-            Objects.requireNonNull(session.findReceiveChain(ReceiveChain.Kind.INVITATION, 0)),
-            packet);
-    session.receiveChains.removeIf(chain -> chain.kind == ReceiveChain.Kind.INVITATION);
+            Objects.requireNonNull(session.findReceiveChain(Kind.INVITATION, 0)), packet);
+    session.receiveChains.removeIf(chain -> chain.kind == Kind.INVITATION);
     session.forgetInvitation();
     listen(channel);
     return outcome;
@@ -179,8 +177,7 @@ public record PairHandshakes(
 
   private void listen(Channel channel) {
     byte[] key = Objects.requireNonNull(channel.session.peerStaticKey);
-    channel.session.addReceiveChain(
-        ReceiveChain.Kind.PAIR, 0, createInvitation(key, 0, key).createKeyChain());
+    channel.session.addReceiveChain(Kind.PAIR, 0, createInvitation(key, 0, key).createKeyChain());
     channels().markRekeyed(channel);
   }
 

@@ -45,7 +45,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
       if (invitation != null) {
         devices.updateBlock(subject, invitation.staticKey(), invitation.zone(), notice.name());
       }
-    } else if (known != null && invitation != null && !ContactManager.isIntroduced(known)) {
+    } else if (known != null && invitation != null && !known.isIntroduced()) {
       repeatIntroduction(known, invitation);
     } else if (invitation != null || !isOvertaken(notice, subject)) {
       Referral pending = subject.referral;
@@ -53,8 +53,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
       if (pending == null
           || !pending.hasIntroduction()
           || getIntroducerId(subject) == sender.id
-          || (invitation != null
-              && Arrays.equals(invitation.staticKey(), subject.session.peerStaticKey))) {
+          || (invitation != null && subject.hasDevice(invitation.staticKey()))) {
         subject.setReferral(new Referral(sender.id, encodeOffer(notice, pending)));
         outbox().withdrawEnvelopes(subject);
         channels().markRekeyed(subject);
@@ -119,7 +118,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
 
   /** Returns the contact that made the pending offer, itself or by offering a team. */
   static long getIntroducerId(Channel channel) {
-    return channel.referral == null || ContactManager.isIntroduced(channel)
+    return channel.referral == null || channel.isIntroduced()
         ? channel.introducerId
         : channel.referral.introducerId();
   }
@@ -132,7 +131,9 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
   }
 
   private @Nullable Channel createPending(Channel introducer, String name, Referral referral) {
-    if (countIntroduced(introducer) >= MAX_PER_INTRODUCER) {
+    long introducedCount =
+        channels().getAll().stream().filter(other -> other.introducerId == introducer.id).count();
+    if (introducedCount >= MAX_PER_INTRODUCER) {
       return null;
     }
     Channel channel = channels().create(channels().selectUnusedName(name));
@@ -144,7 +145,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
   /** The owner has accepted this device, which never took up the earlier introduction. */
   private void repeatIntroduction(Channel channel, Invitation invitation) {
     Session session = channel.session;
-    if (Arrays.equals(session.peerStaticKey, invitation.staticKey())
+    if (channel.hasDevice(invitation.staticKey())
         && channel.introducerId != 0
         && channel.isOpen()
         && (session.rootKey == null
@@ -205,11 +206,5 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
         .filter(channel -> channel != null && channel.removed)
         .findFirst()
         .orElse(null);
-  }
-
-  private long countIntroduced(Channel introducer) {
-    return channels().getAll().stream()
-        .filter(channel -> channel.introducerId == introducer.id)
-        .count();
   }
 }

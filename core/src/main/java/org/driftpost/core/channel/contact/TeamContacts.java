@@ -26,15 +26,12 @@ public record TeamContacts(
     Group team = channel.getGroup();
     for (GroupMember member : team.members) {
       RosterEntry entry = member.getEntry();
-      if (entry != null && member.contactId != GroupMember.SELF_ID) {
+      if (entry != null && !member.isSelf()) {
         store().commitIfStagingIsFull();
         updateContact(channel, member, entry, index);
       }
       Channel contact = channels().find(member.contactId);
-      if (contact != null
-          && isAccepted(channel)
-          && member.isActive()
-          && ContactManager.isIntroduced(contact)) {
+      if (contact != null && isAccepted(channel) && member.isActive() && contact.isIntroduced()) {
         contacts.connectIntroduced(contact);
       }
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.bouncycastle.util.Pack;
-import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.Membership;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -78,7 +78,7 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     for (GroupMember member : team.members) {
       if (member.getEntry() != null
           && member.isCurrent()
-          && member.contactId != GroupMember.SELF_ID
+          && !member.isSelf()
           && !contacts.contains(channels().find(member.contactId))) {
         revoke(team, member, Kind.REMOVED);
       }
@@ -134,7 +134,7 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     if (previous != null && !entry.supersedes(previous)) {
       return member;
     }
-    if (isOwn || member.contactId == GroupMember.SELF_ID) {
+    if (isOwn || member.isSelf()) {
       member.contactId = isOwn ? GroupMember.SELF_ID : 0;
     }
     setEntry(team, member, entry);
@@ -161,12 +161,12 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
   }
 
   /** Signs a pending leave if this node's entry is known, and returns the resulting membership. */
-  Contact.Membership updateMembership(Group team) {
-    GroupMember own = team.findMember(member -> member.contactId == GroupMember.SELF_ID);
+  Membership updateMembership(Group team) {
+    GroupMember own = team.findMember(GroupMember::isSelf);
     RosterEntry entry = own == null ? null : own.getEntry();
     if (own == null || entry == null) {
       boolean replaced = team.expectedEntryCount > 0 && team.isRosterComplete() && team.isActive();
-      return replaced ? Contact.Membership.REMOVED : team.membership;
+      return replaced ? Membership.REMOVED : team.membership;
     }
     if (team.leavePending && entry.isActive()) {
       setEntry(
@@ -176,10 +176,10 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     }
     team.leavePending = false;
     return own.isActive()
-        ? Contact.Membership.ACTIVE
-        : entry.isLeave() || team.membership == Contact.Membership.LEFT
-            ? Contact.Membership.LEFT
-            : Contact.Membership.REMOVED;
+        ? Membership.ACTIVE
+        : entry.isLeave() || team.membership == Membership.LEFT
+            ? Membership.LEFT
+            : Membership.REMOVED;
   }
 
   /** An entry that the creator does not know predates its restore, whatever the clocks said. */
@@ -196,7 +196,7 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
 
   private boolean isUnsigned(GroupMember member, RosterEntry entry) {
     Channel contact = member.getEntry() == null ? channels().find(member.contactId) : null;
-    return contact != null && Arrays.equals(contact.session.peerStaticKey, entry.staticKey());
+    return contact != null && contact.hasDevice(entry.staticKey());
   }
 
   private void admit(Group team, GroupMember member, Channel contact) {

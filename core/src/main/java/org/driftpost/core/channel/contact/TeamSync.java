@@ -1,5 +1,12 @@
 package org.driftpost.core.channel.contact;
 
+import static org.driftpost.core.channel.contact.GroupNotices.ENTRY;
+import static org.driftpost.core.channel.contact.GroupNotices.HEADER;
+import static org.driftpost.core.channel.contact.GroupNotices.HEADER_REQUEST;
+import static org.driftpost.core.channel.contact.GroupNotices.INVENTORY;
+import static org.driftpost.core.channel.contact.GroupNotices.INVENTORY_REPLY;
+import static org.driftpost.core.channel.contact.GroupNotices.INVITATION;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,10 +51,10 @@ public record TeamSync(
           && member.detectDataLoss(contact.session)
           && member.isActive()
           && team.isActive()) {
-        notices.repeat(team, member, GroupNotices.HEADER);
+        notices.repeat(team, member, HEADER);
       }
-      if (team.takeQuestion(member, GroupNotices.INVENTORY, clock().getNowSeconds())) {
-        notices.repeat(team, member, GroupNotices.INVENTORY);
+      if (team.takeQuestion(member, INVENTORY, clock().getNowSeconds())) {
+        notices.repeat(team, member, INVENTORY);
       }
     }
   }
@@ -61,12 +68,12 @@ public record TeamSync(
       }
       return subject == null ? null : encodeEntry(team, subject);
     }
-    if (item == GroupNotices.INVENTORY_REPLY
+    if (item == INVENTORY_REPLY
         && (hasDueEntry(member) || !takePull(team, channels().find(member.contactId)))) {
       // The reply tells a restored node that it has all of this node's entries.
       return null;
     }
-    if (item == GroupNotices.INVENTORY || item == GroupNotices.INVENTORY_REPLY) {
+    if (item == INVENTORY || item == INVENTORY_REPLY) {
       return encodeInventory(team, item);
     }
     ByteBuffer output = GroupNotices.startNotice(item, team.id).putInt(team.tag);
@@ -85,8 +92,21 @@ public record TeamSync(
     return Fields.toArray(output);
   }
 
-  /** Applies an invitation or a header. {@code known} is null if the team is new to this node. */
-  void handleHeader(
+  /** {@code known} is null if the team is new to this node. */
+  void handleNotice(Channel sender, @Nullable Channel known, int code, long id, ByteBuffer input) {
+    GroupMember peer = known == null ? null : findPeer(known.getGroup(), sender);
+    if (code == INVITATION || code == HEADER) {
+      handleHeader(sender, known, id, code == INVITATION, input);
+    } else if (known != null && code == ENTRY) {
+      handleEntry(sender, known, input);
+    } else if (known != null && (code == INVENTORY || code == INVENTORY_REPLY)) {
+      handleInventory(sender, known.getGroup(), code == INVENTORY_REPLY, input);
+    } else if (peer != null && code == HEADER_REQUEST && !peer.isDue(INVITATION)) {
+      peer.addDueItem(HEADER);
+    }
+  }
+
+  private void handleHeader(
       Channel sender, @Nullable Channel known, long id, boolean invites, ByteBuffer input) {
     int tag = input.getInt();
     byte[] signatureKey = Fields.getVariable(input);
@@ -96,7 +116,7 @@ public record TeamSync(
     long version = input.getLong();
     String name = GroupNotices.toValidName(Fields.getString(input), "team");
     String creatorName = input.hasRemaining() ? Fields.getString(input) : "";
-    boolean fromCreator = Arrays.equals(creatorKey, sender.session.peerStaticKey);
+    boolean fromCreator = sender.hasDevice(creatorKey);
     if (signatureKey.length != Ed25519.KEY_BYTES
         || !Invitation.isValidKey(creatorKey)
         || sender.session.peerStaticKey == null
@@ -132,7 +152,7 @@ public record TeamSync(
     }
   }
 
-  void handleEntry(Channel sender, Channel channel, ByteBuffer input) {
+  private void handleEntry(Channel sender, Channel channel, ByteBuffer input) {
     Group team = channel.getGroup();
     RosterEntry entry = RosterEntry.decode(input);
     boolean isOwn = Arrays.equals(entry.staticKey(), identity().getPublicKey());
@@ -151,11 +171,11 @@ public record TeamSync(
     if (peer != null
         && team.computeDigest() != previousDigest
         && mayHaveLost(sender, team, entry)) {
-      notices.repeat(team, peer, GroupNotices.HEADER);
+      notices.repeat(team, peer, HEADER);
     }
   }
 
-  void handleInventory(Channel sender, Group team, boolean isReply, ByteBuffer input) {
+  private void handleInventory(Channel sender, Group team, boolean isReply, ByteBuffer input) {
     int digest = input.getInt();
     int salt = input.getInt();
     byte[] filter = Fields.getVariable(input);
@@ -177,19 +197,12 @@ public record TeamSync(
     }
     boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
-      peer.addDueItem(GroupNotices.INVENTORY_REPLY);
+      peer.addDueItem(INVENTORY_REPLY);
     } else if (!differs || peerLacksEntry || !canMerge) {
       peer.answered = true;
     } else {
       // The filter hid an entry, or the peer relied on a receipt for one that this node dropped.
-      notices.repeat(team, peer, GroupNotices.INVENTORY);
-    }
-  }
-
-  void handleHeaderRequest(Channel sender, Group team) {
-    GroupMember peer = findPeer(team, sender);
-    if (peer != null && !peer.isDue(GroupNotices.INVITATION)) {
-      peer.addDueItem(GroupNotices.HEADER);
+      notices.repeat(team, peer, INVENTORY);
     }
   }
 
@@ -205,18 +218,14 @@ public record TeamSync(
       return;
     }
     if (peer != null && takePull(team, sender)) {
-      peer.addDueItem(GroupNotices.INVENTORY);
+      peer.addDueItem(INVENTORY);
     } else if ((team.leavePending || team.findByDevice(sender) == null) && takePull(team, sender)) {
-      notices.send(
-          sender,
-          team.id,
-          GroupNotices.INVENTORY,
-          () -> encodeInventory(team, GroupNotices.INVENTORY));
+      notices.send(sender, team.id, INVENTORY, () -> encodeInventory(team, INVENTORY));
     }
   }
 
   /** Returns the sender's member if both it and this node are in the team, or null. */
-  static @Nullable GroupMember findPeer(Group team, Channel sender) {
+  private static @Nullable GroupMember findPeer(Group team, Channel sender) {
     GroupMember member = team.findByDevice(sender);
     return team.isActive() && member != null && member.isActive() ? member : null;
   }
@@ -230,7 +239,7 @@ public record TeamSync(
    */
   private void sendMemberships(Group team, Channel contact) {
     for (GroupMember member : team.members) {
-      if (member.contactId == GroupMember.SELF_ID
+      if (member.isSelf()
           ? !member.isActive() || team.findByDevice(contact) == null
           : !member.isActive() && member.matches(contact)) {
         sendEntry(team, contact, member);
@@ -246,8 +255,7 @@ public record TeamSync(
   /** Returns whether an inventory may go to {@code contact}: always to and from the creator. */
   private boolean takePull(Group team, @Nullable Channel contact) {
     boolean involvesCreator =
-        team.isOwned()
-            || (contact != null && Arrays.equals(team.creatorKey, contact.session.peerStaticKey));
+        team.isOwned() || (contact != null && contact.hasDevice(team.creatorKey));
     if (!involvesCreator
         && !team.isRosterComplete()
         && clock().getNowSeconds() < team.nextPullSeconds) {
@@ -260,7 +268,7 @@ public record TeamSync(
   /** Returns whether {@code sender} signed the entry, and has restored a backup since. */
   private static boolean mayHaveLost(Channel sender, Group team, RosterEntry entry) {
     Recovery recovery = sender.session.recovery;
-    return Arrays.equals(team.creatorKey, sender.session.peerStaticKey)
+    return sender.hasDevice(team.creatorKey)
         && recovery.peerInstance != 0
         && Group.getVersionSeconds(entry.version()) <= recovery.peerRestoreSeconds;
   }
@@ -274,7 +282,7 @@ public record TeamSync(
     if (entry == null) {
       return null;
     }
-    ByteBuffer output = GroupNotices.startNotice(GroupNotices.ENTRY, team.id);
+    ByteBuffer output = GroupNotices.startNotice(ENTRY, team.id);
     entry.encode(output);
     return Fields.toArray(output);
   }

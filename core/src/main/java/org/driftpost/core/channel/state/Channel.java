@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.wire.Epochs;
@@ -113,6 +114,15 @@ public final class Channel {
 
   public boolean hasRestriction(DeviceRestriction.Kind kind) {
     return restriction != null && restriction.kind() == kind;
+  }
+
+  /** Returns whether the contact exists only as a pending introduction. */
+  public boolean isIntroduced() {
+    return referral != null && session.state == Session.State.NONE;
+  }
+
+  public boolean hasDevice(byte[] staticKey) {
+    return Arrays.equals(session.peerStaticKey, staticKey);
   }
 
   public boolean isTeam() {

@@ -130,7 +130,7 @@ public final class Group {
         .orElse(null);
   }
 
-  /** Returns the member that has the current device of {@code contact}, or null. */
+  /** Returns the member that {@code contact} is with its current device, or null. */
   public @Nullable GroupMember findByDevice(Channel contact) {
     return findMember(member -> member.matches(contact));
   }

@@ -86,16 +86,18 @@ public final class GroupMember {
     return entry == null ? !ended : !entry.isEnded();
   }
 
+  public boolean isSelf() {
+    return contactId == SELF_ID;
+  }
+
   /** Returns whether it is an active member other than this node. */
   public boolean isPeer() {
-    return !ended && contactId != SELF_ID;
+    return !ended && !isSelf();
   }
 
   /** Returns whether {@code contact}, with its current device, is this member. */
   public boolean matches(Channel contact) {
-    return entry == null
-        ? contactId == contact.id
-        : Arrays.equals(entry.staticKey(), contact.session.peerStaticKey);
+    return entry == null ? contactId == contact.id : contact.hasDevice(entry.staticKey());
   }
 
   /** Returns whether the contact has restored a backup or reconnected since the last call. */
@@ -118,7 +120,7 @@ public final class GroupMember {
   }
 
   public void addDueItem(int item) {
-    if (!isDue(item) && contactId != SELF_ID) {
+    if (!isDue(item) && !isSelf()) {
       dueItems = org.bouncycastle.util.Arrays.append(dueItems, item);
     }
   }
