@@ -17,7 +17,10 @@ final class SharedEnvelopes {
   static final int NOT_SHARED = -1;
 
   private static final int STRIPE_COUNT = 256;
-  private static final int SLOT_BITS = 7;
+
+  /** Leaves 26 bits for the chunk. The last slot is unused, so that no reference is -1. */
+  private static final int SLOT_BITS = 6;
+
   private static final int SIZE_CLASS_BITS = 3;
   private static final int COUNT_BYTES = Integer.BYTES;
 
@@ -96,7 +99,8 @@ final class SharedEnvelopes {
     IntStack freeReferences = stripe.freeReferencesBySizeClass[sizeClass];
     if (freeReferences.isEmpty()) {
       int firstReference = memory.allocateChunk() << SLOT_BITS;
-      for (int slot = 0; slot < CHUNK_BYTES / getSlotBytes(sizeClass); slot++) {
+      int slotCount = Math.min(CHUNK_BYTES / getSlotBytes(sizeClass), (1 << SLOT_BITS) - 1);
+      for (int slot = 0; slot < slotCount; slot++) {
         freeReferences.push(firstReference + slot);
       }
     }

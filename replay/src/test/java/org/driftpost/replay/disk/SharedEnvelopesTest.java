@@ -13,6 +13,7 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,29 @@ class SharedEnvelopesTest {
   void concurrentDisksReadWhatTheyAppendedAfterAnyTruncation(long memoryBytes) throws IOException {
     try (ChunkPool pool = new ChunkPool(memoryBytes, directory)) {
       IntStream.range(0, 8).parallel().forEach(seed -> compareWithArray(pool, new Random(seed)));
+    }
+  }
+
+  @Test
+  void envelopeAbove128GibibytesDoesNotOverwriteALowerChunk() throws IOException {
+    try (ChunkPool pool = new ChunkPool(Long.MAX_VALUE, directory)) {
+      try {
+        // These chunks are never written, so they take only address space.
+        while (pool.memory.getUsedBytes() < 128L << 30) {
+          pool.memory.allocateChunk();
+        }
+      } catch (UncheckedIOException e) {
+        Assumptions.abort("cannot map 128 GiB: " + e.getMessage());
+      }
+      byte[] envelope = new byte[Envelope.getSizeClassBytes(0)];
+      Arrays.fill(envelope, (byte) 7);
+
+      int reference = pool.envelopes.acquire(0, envelope, 0);
+
+      byte[] copy = new byte[envelope.length];
+      pool.envelopes.read(reference, 0, 0, copy, 0, copy.length);
+      assertThat(copy).isEqualTo(envelope);
+      assertThat(pool.memory.sliceChunk(0)).isEqualTo(ByteBuffer.allocate(ChunkPool.CHUNK_BYTES));
     }
   }
 
