@@ -1,6 +1,5 @@
 package org.driftpost.cli.replay;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,13 +25,11 @@ final class ConditionOptions {
   private static final int MAX_CLOCK_SKEW_SECONDS = 86_400;
 
   @Spec(Spec.Target.MIXEE)
-  @SuppressWarnings("NullAway.Init") // picocli sets it.
   private CommandSpec spec;
 
   @Option(
       names = "--hardware",
       paramLabel = "scenario|android",
-      defaultValue = "scenario",
       description =
           "Links, phones and fixes as in the scenario, or as with the app (default: ${DEFAULT-VALUE}). Other options override its values.")
   private Hardware hardware = Hardware.SCENARIO;
@@ -123,11 +120,10 @@ final class ConditionOptions {
   @Option(
       names = "--gateway-bytes",
       paramLabel = "SIZE",
-      defaultValue = "" + Scenario.GATEWAY_DAILY_BYTES,
       converter = ResourceOptions.SizeConverter.class,
       description =
           "The most that a gateway exchanges with the others in a day (default: ${DEFAULT-VALUE}).")
-  private long gatewayDailyBytes;
+  private long gatewayDailyBytes = Scenario.GATEWAY_DAILY_BYTES;
 
   /** Accepts a fraction from 0 to 1, or a percentage. */
   static final class ShareConverter implements ITypeConverter<Double> {
@@ -144,17 +140,12 @@ final class ConditionOptions {
   }
 
   Scenario applyLinks(Scenario scenario) {
-    Scenario changed = hardware.applyLinks(scenario);
-    if (radio != null) {
-      // The preset takes its loss from the scenario's own radio.
-      changed = scenario.withRadio(radio).withWifi(changed.getWifiUse());
+    if (relayWifi && hardware != Hardware.ANDROID) {
+      throw new ParameterException(spec.commandLine(), "--relay-wifi needs --hardware android");
     }
-    if (relayWifi) {
-      if (hardware != Hardware.ANDROID) {
-        throw new ParameterException(spec.commandLine(), "--relay-wifi needs --hardware android");
-      }
-      changed = changed.withWifi(WifiUse.WITH_RELAYS);
-    }
+    WifiUse wifiUse = hardware == Hardware.ANDROID ? WifiUse.NONE : WifiUse.ALL;
+    Scenario changed =
+        scenario.withLinks(hardware.selectRadio(radio), relayWifi ? WifiUse.WITH_RELAYS : wifiUse);
     if (!gateways) {
       return changed;
     }
@@ -189,15 +180,11 @@ final class ConditionOptions {
         1);
   }
 
-  /** Returns the options for report.json. */
-  Map<String, Object> describe(Design design) {
-    Map<String, Object> fields = new LinkedHashMap<>();
+  void addReportFields(Map<String, Object> fields) {
     fields.put("hardware", hardware.toString());
-    fields.put("links", Objects.toString(radio, hardware == Hardware.ANDROID ? "ble" : "scenario"));
+    fields.put("links", Objects.toString(hardware.selectRadio(radio), "scenario"));
     fields.put("relay_wifi", relayWifi);
     fields.put("gateways", gateways);
-    fields.put("devices", createDeviceOptions(design));
-    return fields;
   }
 
   private void checkRange(String option, long value, long minimum, long maximum) {

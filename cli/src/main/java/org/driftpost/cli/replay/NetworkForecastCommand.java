@@ -20,6 +20,7 @@ import org.driftpost.replay.engine.LocalReplay;
 import org.driftpost.replay.forecast.Assumptions;
 import org.driftpost.replay.forecast.Deployment;
 import org.driftpost.replay.forecast.Forecast;
+import org.driftpost.replay.forecast.ForecastPage;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,6 @@ import picocli.CommandLine.Spec;
       "Estimate delivery by village, by replaying synthetic movement on the network's map.",
       "Writes report.html and report.json. The --add options and --relays describe a variant to compare."
     })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NetworkForecastCommand implements Callable<Integer> {
   private static final int MAX_DAILY_MESSAGES = 1_000;
   private static final long MIN_DEFAULT_STORAGE_BYTES = 32_000_000;
@@ -56,9 +56,8 @@ public final class NetworkForecastCommand implements Callable<Integer> {
   @Option(
       names = "--daily-messages",
       paramLabel = "N",
-      defaultValue = "37.5",
       description = "The messages that a worker sends in a day (default: ${DEFAULT-VALUE}).")
-  private double dailyMessages;
+  private double dailyMessages = 37.5;
 
   @Option(
       names = "--phone-storage",
@@ -70,10 +69,9 @@ public final class NetworkForecastCommand implements Callable<Integer> {
   @Option(
       names = "--hardware",
       paramLabel = "scenario|android",
-      defaultValue = "android",
       description =
           "The phones: the app on BLE (default), or a 2,700 bytes/s radio with Wi-Fi at relays.")
-  private Hardware hardware;
+  private Hardware hardware = Hardware.ANDROID;
 
   @Option(
       names = "--links",
@@ -84,9 +82,8 @@ public final class NetworkForecastCommand implements Callable<Integer> {
   @Option(
       names = "--seed",
       paramLabel = "N",
-      defaultValue = "1",
       description = "Seed of all randomness (default: ${DEFAULT-VALUE}).")
-  private long seed;
+  private long seed = 1;
 
   @Option(
       names = "--add-courier",
@@ -129,20 +126,18 @@ public final class NetworkForecastCommand implements Callable<Integer> {
     long storageBytes =
         Objects.requireNonNullElse(
             phoneStorageBytes, Math.max(MIN_DEFAULT_STORAGE_BYTES, hardware.phoneStorageBytes));
+    Assumptions assumptions =
+        new Assumptions(hardware, dailyMessages, storageBytes, radio, quick, seed);
+    int totalSeconds = Forecast.computeTotalSeconds(changed != null);
     JsonNode report;
     try (ProgressDisplay progress =
-        new ProgressDisplay(
-            spec.commandLine().getErr(), Forecast.computeTotalSeconds(changed != null))) {
+        new ProgressDisplay(spec.commandLine().getErr(), totalSeconds)) {
+      LocalReplay replay = resources.createReplay(outputDirectory, progress);
       report =
-          new Forecast(
-                  new Assumptions(hardware, dailyMessages, storageBytes, radio, quick, seed),
-                  new LocalReplay(
-                      resources.threadCount, resources.memoryBytes, outputDirectory, progress),
-                  outputDirectory)
-              .writeReport(current, changed, changes);
+          new Forecast(assumptions, replay, outputDirectory).writeReport(current, changed, changes);
     }
     PrintWriter out = spec.commandLine().getOut();
-    Forecast.summarize(report).forEach(sentence -> out.println(TerminalText.escape(sentence)));
+    ForecastPage.listSentences(report).forEach(line -> out.println(TerminalText.escape(line)));
     out.println("Report: " + outputDirectory.resolve("report.html"));
     return report.path("promise_violations").asLong() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -169,9 +164,8 @@ public final class NetworkForecastCommand implements Callable<Integer> {
       if (stops.size() < 2) {
         throw new ParameterException(
             spec.commandLine(),
-            "--add-courier needs at least two villages, as in 'Market;Ford', but is '"
-                + route
-                + "'");
+            "--add-courier needs at least two villages, as in 'Market;Ford', but is '%s'"
+                .formatted(route));
       }
       couriers.add(new Courier(route, 0, stops, false));
     }

@@ -41,7 +41,6 @@ import picocli.CommandLine.Spec;
       "Run real nodes through a scenario in virtual time.",
       "Writes report.html, report.json and deliveries.csv. A broken promise gives exit status 1."
     })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ReplayCommand implements Callable<Integer> {
   private static final int MAX_LOAD = 100;
 
@@ -60,16 +59,14 @@ public final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--design",
       paramLabel = "baseline|zoned",
-      defaultValue = "zoned",
-      description = "Routing design (default: ${DEFAULT-VALUE}). baseline sends no receipts.")
-  private Design design;
+      description = "Routing design (default: zoned). baseline sends no receipts.")
+  private Design design = Design.ZONED;
 
   @Option(
       names = "--seed",
       paramLabel = "N",
-      defaultValue = "1",
       description = "Seed of all randomness (default: ${DEFAULT-VALUE}).")
-  private long seed;
+  private long seed = 1;
 
   @Option(
       names = "--set",
@@ -87,12 +84,11 @@ public final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--restart-hours",
       paramLabel = "N",
-      defaultValue = "" + RunSettings.DEFAULT_PERIOD_HOURS,
       converter = ResourceOptions.CountConverter.class,
       description =
           "Simulated hours between the restarts of all nodes, at which workers take checkpoints"
               + " (default: ${DEFAULT-VALUE}).")
-  private int periodHours;
+  private int periodHours = RunSettings.DEFAULT_PERIOD_HOURS;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -100,7 +96,7 @@ public final class ReplayCommand implements Callable<Integer> {
     Map<Setting, Double> overrides = parseOverrides();
     Scenario scenario = loadScenario(scenarioDirectory, "scenario");
     RunSettings settings = createSettings(scenario, seed);
-    Map<String, Object> fields = createReportFields(overrides);
+    Map<String, Object> fields = createReportFields(overrides, settings);
     ReplayResult result = runReplay(scenario, settings, fields);
     String summary = ReportWriter.write(scenario, result, fields, outputDirectory);
     spec.commandLine().getOut().println(summary.stripTrailing());
@@ -194,10 +190,13 @@ public final class ReplayCommand implements Callable<Integer> {
     return overrides;
   }
 
-  private Map<String, Object> createReportFields(Map<Setting, Double> overrides) {
+  private Map<String, Object> createReportFields(
+      Map<Setting, Double> overrides, RunSettings settings) {
     Map<String, Double> settingsByName = new TreeMap<>();
     overrides.forEach((setting, value) -> settingsByName.put(setting.getName(), value));
-    Map<String, Object> fields = new HashMap<>(conditions.describe(design));
+    Map<String, Object> fields = new HashMap<>();
+    conditions.addReportFields(fields);
+    fields.put("devices", settings.devices());
     fields.put("design", design.name().toLowerCase(Locale.ROOT));
     fields.put("seed", seed);
     fields.put("load", load);

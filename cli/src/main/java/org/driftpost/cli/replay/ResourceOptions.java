@@ -1,5 +1,6 @@
 package org.driftpost.cli.replay;
 
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +27,10 @@ final class ResourceOptions {
               + " (default: what the Java heap leaves, up to 40%% of the machine's memory).")
   long memoryBytes = LocalReplay.getDefaultMemoryBytes();
 
+  LocalReplay createReplay(Path spillDirectory, ProgressDisplay progress) {
+    return new LocalReplay(threadCount, memoryBytes, spillDirectory, progress);
+  }
+
   /** Accepts a whole number from 1 to 99999. */
   static final class CountConverter implements ITypeConverter<Integer> {
     @Override
@@ -49,9 +54,7 @@ final class ResourceOptions {
     }
   }
 
-  /**
-   * Accepts bytes, or a number with a unit: kB, MB and GB are decimal, and K, M, G and KiB binary.
-   */
+  /** Accepts bytes, or a number with a unit: kB, MB and GB are decimal; K, M, G and KiB binary. */
   static final class SizeConverter implements ITypeConverter<Long> {
     private static final Pattern FORMAT = Pattern.compile("(\\d+(?:\\.\\d+)?) ?([KMGT]?)(I?B?)");
 

@@ -18,7 +18,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "worker",
     description = "Host a share of the nodes for 'driftpost replay --workers', until stopped.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class WorkerCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ResourceOptions resources;
@@ -27,16 +26,14 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      defaultValue = "127.0.0.1:7460",
       description = "Address for the coordinator and other workers (default: ${DEFAULT-VALUE}).")
-  private String listenAddress;
+  private String listenAddress = "127.0.0.1:7460";
 
   @Option(
       names = "--work-dir",
       paramLabel = "DIR",
-      defaultValue = "driftpost-worker",
       description = "Directory for checkpoints and spilled disks (default: ${DEFAULT-VALUE}).")
-  private Path workDirectory;
+  private Path workDirectory = Path.of("driftpost-worker");
 
   /** Set by --local-workers, so that a worker ends with a coordinator that is killed. */
   @Option(names = "--exit-at-end-of-input", hidden = true)

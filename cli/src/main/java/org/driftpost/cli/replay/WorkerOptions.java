@@ -12,7 +12,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code driftpost replay} that spread it over several processes. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WorkerOptions {
   private static final String MAIN_CLASS = "org.driftpost.cli.Main";
   private static final long MIN_WORKER_HEAP_BYTES = 256L << 20;
@@ -36,10 +35,9 @@ final class WorkerOptions {
   @Option(
       names = "--worker-timeout",
       paramLabel = "SECONDS",
-      defaultValue = "30",
       converter = ResourceOptions.CountConverter.class,
       description = "Silence after which a worker counts as failed (default: ${DEFAULT-VALUE}).")
-  private int timeoutSeconds;
+  private int timeoutSeconds = 30;
 
   @Option(
       names = "--no-checkpoints",

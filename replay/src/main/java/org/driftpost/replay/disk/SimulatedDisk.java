@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.driftpost.core.platform.Storage;
 
 /**
@@ -40,14 +41,12 @@ public final class SimulatedDisk implements Storage {
 
   @Override
   public List<String> listFiles() {
-    List<String> names = new ArrayList<>(files.keySet());
-    names.sort(null);
-    return names;
+    return new ArrayList<>(new TreeSet<>(files.keySet()));
   }
 
   @Override
   public long getSize(String name) throws IOException {
-    return getFile(name).getSize();
+    return getFile(name).size;
   }
 
   @Override
@@ -63,10 +62,9 @@ public final class SimulatedDisk implements Storage {
   public void read(String name, long position, byte[] target, int offset, int length)
       throws IOException {
     SimulatedFile file = getFile(name);
-    if (position < 0 || position + length > file.getSize()) {
+    if (position < 0 || position + length > file.size) {
       throw new EOFException(
-          "%s has %d bytes; cannot read %d at %d"
-              .formatted(name, file.getSize(), length, position));
+          "%s has %d bytes; cannot read %d at %d".formatted(name, file.size, length, position));
     }
     file.read(position, target, offset, length);
   }
@@ -74,7 +72,7 @@ public final class SimulatedDisk implements Storage {
   @Override
   public void truncate(String name, long size) throws IOException {
     SimulatedFile file = getFile(name);
-    usedBytes -= Math.max(0, file.getSize() - size);
+    usedBytes -= Math.max(0, file.size - size);
     file.truncate(size);
   }
 
@@ -87,7 +85,7 @@ public final class SimulatedDisk implements Storage {
   public void delete(String name) throws IOException {
     SimulatedFile file = getFile(name);
     files.remove(name);
-    usedBytes -= file.getSize();
+    usedBytes -= file.size;
     if (!file.equals(durableFiles.get(name))) {
       file.truncate(0);
     }
@@ -105,8 +103,8 @@ public final class SimulatedDisk implements Storage {
     files = new HashMap<>(durableFiles);
     usedBytes = 0;
     for (SimulatedFile file : files.values()) {
-      file.truncate(file.getSyncedSize());
-      usedBytes += file.getSize();
+      file.truncate(file.syncedSize);
+      usedBytes += file.size;
     }
   }
 
@@ -143,9 +141,9 @@ public final class SimulatedDisk implements Storage {
     files.forEach(
         (name, file) -> {
           byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
-          int size = (int) file.getSize();
+          int size = (int) file.size;
           image.putInt(nameBytes.length).put(nameBytes).putInt(size);
-          file.read(0, getArray(image), image.position(), size);
+          file.read(0, image.array(), image.position(), size);
           file.addEnvelopeRanges(image.position(), envelopeRanges);
           image.position(image.position() + size);
         });
@@ -157,16 +155,10 @@ public final class SimulatedDisk implements Storage {
     for (int fileCount = image.getInt(); fileCount > 0; fileCount--) {
       byte[] nameBytes = new byte[image.getInt()];
       int size = image.get(nameBytes).getInt();
-      append(
-          new String(nameBytes, StandardCharsets.UTF_8), getArray(image), image.position(), size);
+      append(new String(nameBytes, StandardCharsets.UTF_8), image.array(), image.position(), size);
       image.position(image.position() + size);
     }
     syncAll();
-  }
-
-  @SuppressWarnings("ByteBufferBackingArray") // Images are whole arrays.
-  private static byte[] getArray(ByteBuffer image) {
-    return image.array();
   }
 
   private static void releaseFilesMissingFrom(

@@ -30,8 +30,8 @@ final class SimulatedFile {
   /** The first token that starts in each interval: its file position above its token offset. */
   private final LongArrayList seekPoints = new LongArrayList();
 
-  private int size;
-  private int syncedSize;
+  int size;
+  int syncedSize;
 
   /** By its name, a file has cache items, or log entries, or no envelopes at all. */
   SimulatedFile(ChunkPool pool, String name) {
@@ -39,14 +39,6 @@ final class SimulatedFile {
     opaque = name.startsWith(SharedStorage.CACHE_PREFIX) && !cacheFile;
     envelopes = pool.envelopes;
     tokens = new ChunkList(pool);
-  }
-
-  long getSize() {
-    return size;
-  }
-
-  long getSyncedSize() {
-    return syncedSize;
   }
 
   void sync() {

@@ -1,5 +1,6 @@
 package org.driftpost.replay.distributed;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -81,9 +82,10 @@ final class Annealer {
     long cutWeight = 0;
     long sourceWeight = 0;
     long targetWeight = 0;
-    for (int edge = graph.edgeStarts[vertex]; edge < graph.edgeStarts[vertex + 1]; edge++) {
-      int part = parts[graph.neighbors[edge]];
-      long weight = graph.edgeWeights[edge];
+    WeightedGraph.Edges edges = graph.edges[vertex];
+    for (int edge = 0; edge < edges.neighbors().size(); edge++) {
+      int part = parts[edges.neighbors().get(edge)];
+      long weight = edges.weights().get(edge);
       cutWeight += weight;
       sourceWeight += part == source ? weight : 0;
       targetWeight += part == target ? weight : 0;
@@ -95,8 +97,9 @@ final class Annealer {
 
   private long getLoad(int vertex, int part) {
     long load = graph.vertexWeights[vertex];
-    for (int edge = graph.edgeStarts[vertex]; edge < graph.edgeStarts[vertex + 1]; edge++) {
-      load += parts[graph.neighbors[edge]] == part ? 0 : graph.edgeWeights[edge];
+    WeightedGraph.Edges edges = graph.edges[vertex];
+    for (int edge = 0; edge < edges.neighbors().size(); edge++) {
+      load += parts[edges.neighbors().get(edge)] == part ? 0 : edges.weights().get(edge);
     }
     return load;
   }
@@ -113,8 +116,7 @@ final class Annealer {
   }
 
   private int pickNeighbor(int vertex) {
-    int start = graph.edgeStarts[vertex];
-    int end = graph.edgeStarts[vertex + 1];
-    return start == end ? vertex : graph.neighbors[random.nextInt(start, end)];
+    IntArrayList neighbors = graph.edges[vertex].neighbors();
+    return neighbors.isEmpty() ? vertex : neighbors.get(random.nextInt(neighbors.size()));
   }
 }

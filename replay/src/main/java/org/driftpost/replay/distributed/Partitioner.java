@@ -30,13 +30,13 @@ final class Partitioner {
   private Partitioner(WeightedGraph graph, double[] speeds) {
     this.speeds = speeds;
     totalWeight = Arrays.stream(graph.vertexWeights).sum();
-    proposalCount = (long) PROPOSALS_PER_VERTEX * graph.getVertexCount();
+    proposalCount = (long) PROPOSALS_PER_VERTEX * graph.edges.length;
   }
 
   /** Improves {@code parts}, the part of each vertex, in place. */
   static void improve(WeightedGraph graph, int[] parts, double[] speeds, int cycleCount) {
     Partitioner partitioner = new Partitioner(graph, speeds);
-    double minLimit = (double) LEVEL_FACTOR * partitioner.totalWeight / graph.getVertexCount();
+    double minLimit = (double) LEVEL_FACTOR * partitioner.totalWeight / graph.edges.length;
     // The largest clusters may be as heavy as an average part, so that a town can change its part.
     double weightLimit = (double) partitioner.totalWeight / speeds.length;
     int levelCount = 1;
@@ -76,11 +76,12 @@ final class Partitioner {
     IntArrayList candidates = new IntArrayList();
     for (int step = 0; step < PROPAGATION_PASS_COUNT * movableCount; step++) {
       int vertex = speeds.length + step % movableCount;
-      for (int edge = graph.edgeStarts[vertex]; edge < graph.edgeStarts[vertex + 1]; edge++) {
-        int neighbor = graph.neighbors[edge];
+      WeightedGraph.Edges edges = graph.edges[vertex];
+      for (int edge = 0; edge < edges.neighbors().size(); edge++) {
+        int neighbor = edges.neighbors().get(edge);
         if (neighbor >= speeds.length && parts[neighbor] == parts[vertex]) {
           candidates.add(labels[neighbor]);
-          affinities[labels[neighbor]] += graph.edgeWeights[edge];
+          affinities[labels[neighbor]] += edges.weights().get(edge);
         }
       }
       long weight = graph.vertexWeights[vertex];

@@ -34,14 +34,14 @@ final class Placement implements AutoCloseable {
   private int @Nullable [] lastWorkerByNode;
 
   /** The encounters that have been read and have no plan yet. */
-  private WeightedGraph.Builder builder;
+  private WeightedGraph graph;
 
   Placement(Scenario scenario, RunSettings settings, int workerCount) {
     this.scenario = scenario;
     this.workerCount = workerCount;
     periodSeconds = settings.periodSeconds();
     events = ScenarioEvents.openEncounters(scenario, settings);
-    builder = new WeightedGraph.Builder(workerCount + scenario.getNodeCount());
+    graph = new WeightedGraph(workerCount + scenario.getNodeCount());
   }
 
   /** Makes the first plan start from where the nodes' snapshots are. */
@@ -64,8 +64,6 @@ final class Placement implements AutoCloseable {
    */
   int[] createPlan(double[] speeds, long[] storedBytes) {
     addStores(storedBytes);
-    WeightedGraph graph = builder.build();
-    builder = new WeightedGraph.Builder(graph.getVertexCount());
     int[] lastWorkers = lastWorkerByNode;
     IntArrayList parts = IntArrayList.from(IntStream.range(0, workerCount).toArray());
     parts.add(lastWorkers != null ? lastWorkers : splitByHome(graph, speeds));
@@ -74,6 +72,7 @@ final class Placement implements AutoCloseable {
       Partitioner.improve(graph, workers, speeds, lastWorkers == null ? FIRST_CYCLE_COUNT : 1);
     }
     lastWorkerByNode = Arrays.copyOfRange(workers, workerCount, workers.length);
+    graph = new WeightedGraph(workers.length);
     return lastWorkerByNode;
   }
 
@@ -82,16 +81,14 @@ final class Placement implements AutoCloseable {
    * each other, so by encounters alone they share one worker and exhaust its memory.
    */
   private void addStores(long[] storedBytes) {
-    double weightPerByte =
-        (double) builder.sumVertexWeights() / Math.max(1, Arrays.stream(storedBytes).sum());
+    double totalWeight = (double) Arrays.stream(graph.vertexWeights).sum();
+    double weightPerByte = totalWeight / Math.max(1, Arrays.stream(storedBytes).sum());
     for (int node = 0; node < storedBytes.length; node++) {
-      builder.addVertexWeight(
-          workerCount + node, EventCost.RESTART_COST + (long) (weightPerByte * storedBytes[node]));
+      graph.vertexWeights[workerCount + node] +=
+          EventCost.RESTART_COST + (long) (weightPerByte * storedBytes[node]);
       if (lastWorkerByNode != null) {
-        builder.addEdge(
-            workerCount + node,
-            lastWorkerByNode[node],
-            EventCost.computeMoveCost(storedBytes[node]));
+        long moveCost = EventCost.computeMoveCost(storedBytes[node]);
+        graph.addEdge(workerCount + node, lastWorkerByNode[node], moveCost);
       }
     }
   }
@@ -102,9 +99,9 @@ final class Placement implements AutoCloseable {
     boolean visit =
         scenario.getNearestRelay(slice.node()) != scenario.getNearestRelay(slice.peer());
     EventCost cost = EventCost.classify(slice, scenario::isRelay);
-    builder.addVertexWeight(first, cost.getSideCost(scenario.isRelay(slice.node())));
-    builder.addVertexWeight(second, cost.getSideCost(scenario.isRelay(slice.peer())));
-    builder.addEdge(first, second, cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0));
+    graph.vertexWeights[first] += cost.getSideCost(scenario.isRelay(slice.node()));
+    graph.vertexWeights[second] += cost.getSideCost(scenario.isRelay(slice.peer()));
+    graph.addEdge(first, second, cost.networkCost + (visit ? VISITOR_NETWORK_COST : 0));
   }
 
   /** Orders the nodes by area and village, and cuts that order in proportion to the speeds. */

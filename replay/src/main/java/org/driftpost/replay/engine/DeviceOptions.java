@@ -33,39 +33,13 @@ public record DeviceOptions(
     boolean reenrollment,
     boolean lists,
     double loadShare) {
-  public static final DeviceOptions DEFAULT = create(Hardware.SCENARIO);
+  public static final DeviceOptions DEFAULT = create(Hardware.SCENARIO, 0, 1);
 
-  /** Returns the defaults of {@code hardware}. */
-  public static DeviceOptions create(Hardware hardware) {
+  /** Returns the defaults of {@code hardware}, with the capacities of nodes.csv. */
+  public static DeviceOptions create(Hardware hardware, double courierShare, double loadShare) {
+    int errorMetres = hardware.fixErrorMetres;
+    int skewSeconds = hardware.clockSkewSeconds;
     return new DeviceOptions(
-        hardware,
-        hardware.phoneStorageBytes,
-        0,
-        hardware.fixErrorMetres,
-        hardware.clockSkewSeconds,
-        0,
-        0,
-        0,
-        0,
-        true,
-        true,
-        1);
-  }
-
-  /** The phones get the capacities of nodes.csv, which a sample has scaled. */
-  public DeviceOptions withSampling(double couriers, double sampledLoadShare) {
-    return new DeviceOptions(
-        hardware,
-        0,
-        missingFixShare,
-        fixErrorMetres,
-        clockSkewSeconds,
-        invitedShare,
-        couriers,
-        privateTravelShare,
-        urgentShare,
-        reenrollment,
-        lists,
-        sampledLoadShare);
+        hardware, 0, 0, errorMetres, skewSeconds, 0, courierShare, 0, 0, true, true, loadShare);
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.replay.forecast;
 
+import static org.driftpost.replay.report.Figures.formatBytes;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -9,7 +11,6 @@ import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.SiteRoute;
 import org.driftpost.replay.engine.DeviceOptions;
-import org.driftpost.replay.report.Figures;
 import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.RadioPreset;
 import org.driftpost.replay.scenario.Scenario;
@@ -66,7 +67,7 @@ public record Assumptions(
     return Math.max(Math.min(trips, quick ? 20 : 50), sampledTrips);
   }
 
-  long scaleStorage(long storageBytes, Deployment deployment) {
+  private long scaleStorage(long storageBytes, Deployment deployment) {
     long fixedBytes =
         FIXED_STORAGE_BYTES + STORAGE_BYTES_PER_VILLAGE * deployment.layout().getRows().size();
     long scaledBytes = fixedBytes + (long) (computeSampleShare(deployment) * storageBytes);
@@ -75,28 +76,24 @@ public record Assumptions(
 
   /** Keeps the airtime and storage for each simulated message near those of the whole network. */
   DeviceOptions createDeviceOptions(Deployment deployment) {
-    return DeviceOptions.create(hardware)
-        .withSampling(deployment.courierShare(), computeSampleShare(deployment));
+    return DeviceOptions.create(
+        hardware, deployment.courierShare(), computeSampleShare(deployment));
+  }
+
+  /** Adds the phones' links, and a gateway beside each of {@code gatewayRelays}. */
+  Scenario applyLinks(Scenario scenario, Deployment deployment, List<Integer> gatewayRelays) {
+    Scenario linked =
+        scenario.withLinks(hardware.selectRadio(radio), hasWifi() ? WifiUse.ALL : WifiUse.NONE);
+    long storageBytes = scaleStorage(Scenario.GATEWAY_STORAGE_BYTES, deployment);
+    return linked.withGateways(gatewayRelays, storageBytes, Scenario.GATEWAY_DAILY_BYTES);
   }
 
   /** Phones with BLE use it at relays too, as the app does. */
-  Scenario applyLinks(Scenario scenario) {
-    RadioPreset preset = getRadio();
-    return (preset == null ? scenario : scenario.withRadio(preset))
-        .withWifi(hasWifi() ? scenario.getWifiUse() : WifiUse.NONE);
-  }
-
-  private @Nullable RadioPreset getRadio() {
-    return radio == null && hardware == Hardware.ANDROID ? RadioPreset.BLE : radio;
-  }
-
   private boolean hasWifi() {
     return hardware == Hardware.SCENARIO && radio != RadioPreset.BLE;
   }
 
-  /**
-   * Returns the sample of {@code deployment} with {@code tripFactor} times the trips on each route.
-   */
+  /** Returns the sample of {@code deployment}, with {@code tripFactor} times the trips. */
   MapSpec createMap(Deployment deployment, double tripFactor) {
     RelayLayout layout = deployment.layout();
     double phoneShare = computeSampleShare(deployment);
@@ -135,26 +132,24 @@ public record Assumptions(
         new ArrayList<>(
             List.of(
                 "Movement and traffic are synthetic estimates, not measurements of your region.",
-                "People travel between villages only on the routes, as often as the spreadsheet says, counting both directions. They return by the same way, on foot up to "
-                    + MapGenerator.MAX_WALK_METRES / 1_000
-                    + " km and otherwise by vehicle. A courier drives its route and back every day.",
+                "People travel between villages only on the routes, as often as the spreadsheet says, counting both directions. They return by the same way, on foot up to %s km and otherwise by vehicle. A courier drives its route and back every day."
+                    .formatted(MapGenerator.MAX_WALK_METRES / 1_000),
                 "The low figure has half of those trips and twice the messages. The high one has twice the trips.",
-                "An interval is the 95% range of chance, from "
-                    + Estimate.RUN_COUNT
-                    + " runs. It does not cover errors in the spreadsheet or in these assumptions, so plan with the low figure.",
+                "An interval is the 95%% range of chance, from %s runs. It does not cover errors in the spreadsheet or in these assumptions, so plan with the low figure."
+                    .formatted(Estimate.RUN_COUNT),
                 "Workers live in hamlets around their relay, work in teams by day, and come to the relay on some days. Their radios are on about half of the day, and three relays in ten have no power at night.",
                 String.format(
                     Locale.ROOT,
                     "A worker sends %.1f messages a day: 40%% within the village, 40%% within a district of about %,d workers, and 20%% beyond it.",
                     dailyMessages,
                     Districts.WORKER_COUNT),
-                "A phone has "
-                    + Figures.formatBytes((double) phoneStorageBytes)
-                    + " for Driftpost, and a relay "
-                    + Figures.formatBytes(RELAY_STORAGE_BYTES)
-                    + ".",
+                "A phone has %s for Driftpost, and a relay %s."
+                    .formatted(
+                        formatBytes((double) phoneStorageBytes), formatBytes(RELAY_STORAGE_BYTES)),
                 "Phones use "
-                    + Objects.toString(getRadio(), "a radio of 2,700 bytes/s without a duty cycle")
+                    + Objects.toString(
+                        hardware.selectRadio(radio),
+                        "a radio of 2,700 bytes/s without a duty cycle")
                     + (hasWifi() ? ", and mostly Wi-Fi at relays." : ", also at relays.")));
     if (!deployment.layout().hasListedRoutes()) {
       sentences.add("The spreadsheet has no routes, so near villages get one trip a day.");

@@ -3,7 +3,6 @@ package org.driftpost.replay.forecast;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
@@ -29,10 +28,8 @@ public record Deployment(
     int villageCount = layout.getRows().size();
     if (villageCount > MapGenerator.MAX_VILLAGE_COUNT) {
       throw new RefusedException(
-          "a forecast takes at most "
-              + MapGenerator.MAX_VILLAGE_COUNT
-              + " villages, but the network has "
-              + villageCount);
+          "a forecast takes at most %s villages, but the network has %s"
+              .formatted(MapGenerator.MAX_VILLAGE_COUNT, villageCount));
     }
     // The rows' order would otherwise decide the random draws.
     layout =
@@ -77,12 +74,11 @@ public record Deployment(
   }
 
   private static int findVillage(RelayLayout layout, String name) {
-    return IntStream.range(0, layout.getRows().size())
-        .filter(index -> RelayRow.isSameName(layout.getName(index), name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new RefusedException(
-                    "the network has no village called " + TableReader.quote(name)));
+    for (int index = 0; index < layout.getRows().size(); index++) {
+      if (RelayRow.isSameName(layout.getName(index), name)) {
+        return index;
+      }
+    }
+    throw new RefusedException("the network has no village called " + TableReader.quote(name));
   }
 }

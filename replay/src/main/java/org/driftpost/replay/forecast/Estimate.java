@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param residuals each run's deviation from the share, weighted by its messages
  */
-record Estimate(double share, int offeredCount, List<Double> residuals) {
+record Estimate(double share, int offeredCount, double[] residuals) {
   static final int RUN_COUNT = 5;
 
   /** The 97.5th percentile of Student's t distribution with {@code RUN_COUNT - 1} degrees. */
@@ -25,28 +25,21 @@ record Estimate(double share, int offeredCount, List<Double> residuals) {
     int total = Arrays.stream(counts).sum();
     double share =
         IntStream.range(0, counts.length).mapToDouble(i -> counts[i] * shares[i]).sum() / total;
-    return new Estimate(
-        share,
-        total,
-        IntStream.range(0, counts.length)
-            .mapToObj(i -> (shares[i] - share) * counts[i] / total)
-            .toList());
+    double[] residuals = new double[counts.length];
+    Arrays.setAll(residuals, run -> (shares[run] - share) * counts[run] / total);
+    return new Estimate(share, total, residuals);
   }
 
   /** Returns the gain over {@code other}. Runs with one seed share much of their chance. */
   Estimate subtract(Estimate other) {
-    return new Estimate(
-        share - other.share,
-        offeredCount,
-        IntStream.range(0, RUN_COUNT)
-            .mapToObj(run -> residuals.get(run) - other.residuals.get(run))
-            .toList());
+    double[] differences = new double[RUN_COUNT];
+    Arrays.setAll(differences, run -> residuals[run] - other.residuals[run]);
+    return new Estimate(share - other.share, offeredCount, differences);
   }
 
   double computeVariance() {
-    return residuals.stream().mapToDouble(value -> value * value).sum()
-        * RUN_COUNT
-        / (RUN_COUNT - 1);
+    double sumOfSquares = Arrays.stream(residuals).map(value -> value * value).sum();
+    return sumOfSquares * RUN_COUNT / (RUN_COUNT - 1);
   }
 
   /** Adds the share as {@code key}, and its 95% interval; both are null without messages. */

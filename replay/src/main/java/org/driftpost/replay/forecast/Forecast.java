@@ -19,9 +19,7 @@ import org.driftpost.replay.scenario.Scenario;
 import org.driftpost.replay.scenario.highlands.MapGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Replays an operator's map with the expected travel, with less and with more, and with changes.
- */
+/** Replays an operator's map with the expected travel, with less, with more, and with changes. */
 public final class Forecast {
   private static final double LOW_TRIP_FACTOR = 0.5;
   private static final double HIGH_TRIP_FACTOR = 2;
@@ -32,10 +30,7 @@ public final class Forecast {
   private final ObjectNode report = JsonNodeFactory.instance.objectNode();
   private int finishedRunCount;
 
-  /**
-   * {@code replay}'s listener gets the progress of all runs together, up to {@link
-   * #computeTotalSeconds}.
-   */
+  /** The listener of {@code replay} gets a progress of up to {@link #computeTotalSeconds}. */
   public Forecast(Assumptions assumptions, LocalReplay replay, Path outputDirectory) {
     this.assumptions = assumptions;
     this.replay = replay;
@@ -74,11 +69,6 @@ public final class Forecast {
     return report;
   }
 
-  /** Returns the opening sentences of report.html. */
-  public static List<String> summarize(JsonNode report) {
-    return ForecastPage.listSentences(report);
-  }
-
   private PooledRuns runReplicates(Deployment deployment) throws IOException, InterruptedException {
     List<JsonNode> runs = new ArrayList<>();
     while (runs.size() < Estimate.RUN_COUNT) {
@@ -96,7 +86,9 @@ public final class Forecast {
       MapGenerator.generate(assumed.createMap(deployment, tripFactor), seed, directory);
       Scenario generated = Scenario.load(directory);
       int firstRelay = generated.getNodeCount() - deployment.layout().getRows().size();
-      Scenario scenario = addLinks(generated, deployment, assumed, firstRelay);
+      List<Integer> gatewayRelays =
+          deployment.listGatewayVillages().stream().map(village -> firstRelay + village).toList();
+      Scenario scenario = assumed.applyLinks(generated, deployment, gatewayRelays);
       RunSettings settings =
           RunSettings.create(scenario, deployment.createReplayNetwork(), seed)
               .withoutRestarts()
@@ -122,18 +114,5 @@ public final class Forecast {
     } finally {
       PrivateFiles.deleteTree(directory);
     }
-  }
-
-  private static Scenario addLinks(
-      Scenario scenario, Deployment deployment, Assumptions assumed, int firstRelay) {
-    Scenario linked = assumed.applyLinks(scenario);
-    List<Integer> relays =
-        deployment.listGatewayVillages().stream().map(village -> firstRelay + village).toList();
-    return relays.isEmpty()
-        ? linked
-        : linked.withGateways(
-            relays,
-            assumed.scaleStorage(Scenario.GATEWAY_STORAGE_BYTES, deployment),
-            Scenario.GATEWAY_DAILY_BYTES);
   }
 }

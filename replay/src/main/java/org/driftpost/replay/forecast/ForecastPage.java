@@ -1,5 +1,6 @@
 package org.driftpost.replay.forecast;
 
+import static org.driftpost.operator.map.HtmlPage.escape;
 import static org.driftpost.replay.report.Figures.formatCount;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,9 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.operator.map.VillageMap;
 import org.driftpost.operator.plan.RelayLayout;
@@ -19,7 +20,7 @@ import org.driftpost.replay.report.DeliveryColors;
 import org.driftpost.replay.report.Figures;
 
 /** Renders a forecast's report.json. */
-final class ForecastPage {
+public final class ForecastPage {
   private static final int VISIBLE_VILLAGE_COUNT = 15;
   private static final int LISTED_ROUTE_COUNT = 10;
   private static final int NAMED_VILLAGE_COUNT = 3;
@@ -47,18 +48,14 @@ final class ForecastPage {
     writer.addVillages();
     writer.addRanges();
     writer.addRoutes();
-    writer.page.addWideSection(
-        "Assumptions",
-        "",
-        report
-            .path("assumptions")
-            .valueStream()
-            .map(sentence -> "<li>" + HtmlPage.escape(sentence.asText()))
-            .collect(Collectors.joining("", "<ul>", "</ul>")));
+    StringBuilder list = new StringBuilder("<ul>");
+    report.path("assumptions").forEach(item -> list.append("<li>" + escape(item.asText())));
+    writer.page.addWideSection("Assumptions", "", list + "</ul>");
     return writer.page.render();
   }
 
-  static List<String> listSentences(JsonNode report) {
+  /** Returns the opening sentences of report.html. */
+  public static List<String> listSentences(JsonNode report) {
     List<String> sentences = new ArrayList<>();
     sentences.add(
         "If the spreadsheet is right, %s of messages could arrive within three days. With less travel and more messages it is %s; plan with that figure. With more travel it is %s."
@@ -66,13 +63,12 @@ final class ForecastPage {
                 formatShare(report.at("/delivery/all"), TTL_KEY),
                 formatShare(report.at("/low/delivery/all"), TTL_KEY),
                 formatShare(report.at("/high/delivery/all"), TTL_KEY)));
-    List<String> worse =
-        report
-            .path("delivery_by_village")
-            .valueStream()
-            .filter(village -> village.path("clearly_worse").asBoolean())
-            .map(village -> village.path("village").asText() + " " + formatShare(village, TTL_KEY))
-            .toList();
+    List<String> worse = new ArrayList<>();
+    for (JsonNode village : report.path("delivery_by_village")) {
+      if (village.path("clearly_worse").asBoolean()) {
+        worse.add(village.path("village").asText() + " " + formatShare(village, TTL_KEY));
+      }
+    }
     sentences.add(
         worse.isEmpty()
             ? "No village is served worse than the network by more than chance explains."
@@ -91,19 +87,14 @@ final class ForecastPage {
     if (report.has("what_if")) {
       JsonNode gain = report.at("/what_if/gain/all");
       JsonNode interval = gain.path(TTL_KEY + "_interval");
+      boolean significant = interval.path(0).asDouble() * interval.path(1).asDouble() > 0;
+      StringJoiner changes = new StringJoiner("; ");
+      report.at("/what_if/changes").forEach(change -> changes.add(change.asText()));
+      String share = formatShare(report.at("/what_if/delivery/all"), TTL_KEY);
       sentences.add(
-          "With your changes (%s), %s could arrive: a difference of %s points%s."
-              .formatted(
-                  report
-                      .at("/what_if/changes")
-                      .valueStream()
-                      .map(JsonNode::asText)
-                      .collect(Collectors.joining("; ")),
-                  formatShare(report.at("/what_if/delivery/all"), TTL_KEY),
-                  formatPoints(gain, TTL_KEY),
-                  interval.path(0).asDouble() * interval.path(1).asDouble() > 0
-                      ? ""
-                      : ", which may be chance"));
+          "With your changes (%s), %s could arrive: a difference of %s points"
+                  .formatted(changes, share, formatPoints(gain, TTL_KEY))
+              + (significant ? "." : ", which may be chance."));
     }
     if (report.path("promise_violations").asLong() > 0) {
       sentences.add(
@@ -149,27 +140,18 @@ final class ForecastPage {
   }
 
   private List<String> createRangeRow(String range, String period, String key) {
-    return Stream.concat(
-            Stream.of(Figures.toPlainLabel(range), period),
-            runPointers.stream()
-                .map(run -> formatShare(report.at(run + "/delivery/" + range), key)))
-        .toList();
+    List<String> row = new ArrayList<>(List.of(Figures.toPlainLabel(range), period));
+    runPointers.forEach(run -> row.add(formatShare(report.at(run + "/delivery/" + range), key)));
+    return row;
   }
 
   private void addRoutes() {
-    List<List<String>> rows =
-        report
-            .path("routes")
-            .valueStream()
-            .limit(LISTED_ROUTE_COUNT)
-            .map(
-                route ->
-                    List.of(
-                        formatRoute(route),
-                        formatCount(route.path("daily_trips"))
-                            + (route.path("listed").asBoolean() ? "" : " (not listed)"),
-                        formatPoints(route, RouteLosses.LOSS_KEY)))
-            .toList();
+    List<List<String>> rows = new ArrayList<>();
+    for (JsonNode route : report.path("routes").valueStream().limit(LISTED_ROUTE_COUNT).toList()) {
+      String note = route.path("listed").asBoolean() ? "" : " (not listed)";
+      String trips = formatCount(route.path("daily_trips")) + note;
+      rows.add(List.of(formatRoute(route), trips, formatPoints(route, RouteLosses.LOSS_KEY)));
+    }
     page.addWideSection(
         "Routes that hold messages back",
         "Each lost message is divided among the routes on its way, by the wait that it can expect at each. Try a courier on the first ones.",
@@ -198,12 +180,7 @@ final class ForecastPage {
   private static String formatEstimate(
       JsonNode group, String key, Function<JsonNode, String> format) {
     JsonNode interval = group.path(key + "_interval");
-    return interval.isArray()
-        ? "%s (%s to %s)"
-            .formatted(
-                format.apply(group.path(key)),
-                format.apply(interval.get(0)),
-                format.apply(interval.get(1)))
-        : "-";
+    String range = format.apply(interval.path(0)) + " to " + format.apply(interval.path(1));
+    return interval.isArray() ? format.apply(group.path(key)) + " (" + range + ")" : "-";
   }
 }

@@ -2,16 +2,15 @@ package org.driftpost.replay.forecast;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Set;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.SiteRoute;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.scenario.MessageRow;
+import org.driftpost.replay.scenario.PathFinder;
 import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
 
@@ -27,29 +26,18 @@ final class RouteLosses {
   /** Keeps the wait at a closed route finite. */
   private static final double MIN_DAILY_TRIPS = 0.01;
 
-  private record Arrival(int village, double days, int route) {}
-
   private final RelayLayout layout;
   private final List<SiteRoute> routes;
-  private final List<List<Integer>> routesByVillage = new ArrayList<>();
-  private final Map<Integer, Arrival[]> arrivalsByOrigin = new HashMap<>();
-  private final double[] lostCounts;
+  private final PathFinder paths = new PathFinder();
+  private final Map<Set<Integer>, Double> lostCountsByEnds = new HashMap<>();
 
   private RouteLosses(RelayLayout layout) {
     this.layout = layout;
     routes = layout.connectSites();
-    lostCounts = new double[routes.size()];
-    layout.getRows().forEach(row -> routesByVillage.add(new ArrayList<>()));
-    for (int route = 0; route < routes.size(); route++) {
-      routesByVillage.get(routes.get(route).first()).add(route);
-      routesByVillage.get(routes.get(route).second()).add(route);
-    }
+    routes.forEach(route -> paths.addEdge(route.first(), route.second(), estimateDays(route)));
   }
 
-  /**
-   * Returns every route, in the order of the layout. Village i has the relay node {@code
-   * firstRelay} + i.
-   */
+  /** Returns every route, in layout order. The relay of village i is {@code firstRelay + i}. */
   static ArrayNode estimate(
       RelayLayout layout, Scenario scenario, int firstRelay, ReplayResult result) {
     RouteLosses losses = new RouteLosses(layout);
@@ -70,53 +58,32 @@ final class RouteLosses {
   }
 
   private void addLoss(int origin, int destination) {
-    Arrival[] arrivals = arrivalsByOrigin.computeIfAbsent(origin, this::findQuickestPaths);
     for (int village = destination; village != origin; ) {
-      int route = arrivals[village].route();
-      lostCounts[route] += estimateDays(route) / arrivals[destination].days();
-      village = getOtherEnd(route, village);
+      int next = paths.getNextHop(village, origin);
+      double share =
+          paths.getEdges(village).getOrDefault(next, 0.0) / paths.getDistance(destination, origin);
+      lostCountsByEnds.merge(Set.of(village, next), share, Double::sum);
+      village = next;
     }
-  }
-
-  /** Runs Dijkstra's algorithm. */
-  private Arrival[] findQuickestPaths(int origin) {
-    Arrival[] arrivals = new Arrival[routesByVillage.size()];
-    PriorityQueue<Arrival> queue = new PriorityQueue<>(Comparator.comparingDouble(Arrival::days));
-    for (queue.add(new Arrival(origin, 0, -1)); !queue.isEmpty(); ) {
-      Arrival next = queue.remove();
-      if (arrivals[next.village()] == null) {
-        arrivals[next.village()] = next;
-        for (int route : routesByVillage.get(next.village())) {
-          queue.add(
-              new Arrival(
-                  getOtherEnd(route, next.village()), next.days() + estimateDays(route), route));
-        }
-      }
-    }
-    return arrivals;
   }
 
   /** Returns the wait for a trip in the right direction, plus the trip. */
-  private double estimateDays(int route) {
-    return 2 / Math.max(MIN_DAILY_TRIPS, Assumptions.getDailyTrips(layout, routes.get(route)))
-        + layout.getLengthMetres(routes.get(route)) / METRES_PER_DAY;
-  }
-
-  private int getOtherEnd(int route, int village) {
-    return routes.get(route).first() + routes.get(route).second() - village;
+  private double estimateDays(SiteRoute route) {
+    return 2 / Math.max(MIN_DAILY_TRIPS, Assumptions.getDailyTrips(layout, route))
+        + layout.getLengthMetres(route) / METRES_PER_DAY;
   }
 
   private ArrayNode toJson(int offeredCount) {
     ArrayNode json = JsonNodeFactory.instance.arrayNode();
-    for (int index = 0; index < routes.size(); index++) {
-      SiteRoute route = routes.get(index);
+    for (SiteRoute route : routes) {
+      double lostCount = lostCountsByEnds.getOrDefault(Set.of(route.first(), route.second()), 0.0);
       json.addObject()
           .put("from", layout.getName(route.first()))
           .put("to", layout.getName(route.second()))
           .put("daily_trips", Assumptions.getDailyTrips(layout, route))
           .put("listed", route.dailyTrips() > 0)
           .put("offered", offeredCount)
-          .put(LOSS_KEY, lostCounts[index] / offeredCount);
+          .put(LOSS_KEY, lostCount / offeredCount);
     }
     return json;
   }

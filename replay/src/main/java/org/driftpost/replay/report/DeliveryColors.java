@@ -23,15 +23,11 @@ public final class DeliveryColors {
     BANDS.forEach(band -> map.addLegend(band.styleClass, band.label));
     for (JsonNode village : villages) {
       JsonNode share = village.path("within_ttl");
+      String name = village.path("village").asText();
       BANDS.stream()
           .filter(band -> share.asDouble(-1) >= band.minShare)
           .findFirst()
-          .ifPresent(
-              band ->
-                  map.markVillage(
-                      village.path("village").asText(),
-                      band.styleClass,
-                      Figures.formatPercent(share)));
+          .ifPresent(band -> map.markVillage(name, band.styleClass, Figures.formatPercent(share)));
     }
     return map.renderHtml();
   }

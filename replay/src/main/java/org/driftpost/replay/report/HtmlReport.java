@@ -15,9 +15,7 @@ import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.operator.map.VillageMap;
 import org.driftpost.replay.report.SvgPlot.Series;
 
-/**
- * Renders report.json for an operator. The engineering figures are in {@link TechnicalSections}.
- */
+/** Renders report.json for an operator. {@link TechnicalSections} has the engineering figures. */
 final class HtmlReport {
   private static final int VISIBLE_VILLAGE_COUNT = 15;
 
@@ -28,10 +26,8 @@ final class HtmlReport {
   private HtmlReport(JsonNode report) {
     this.report = report;
     lifetime = Figures.formatLifetime(report);
-    page =
-        new HtmlPage(
-            "Driftpost replay: " + report.path("scenario").asText(),
-            List.of(describeDelivery(), describeWeakestPart(), describeCost()));
+    List<String> sentences = List.of(describeDelivery(), describeWeakestPart(), describeCost());
+    page = new HtmlPage("Driftpost replay: " + report.path("scenario").asText(), sentences);
   }
 
   static String render(JsonNode report) {

@@ -2,6 +2,7 @@ package org.driftpost.replay.scenario;
 
 import java.util.Locale;
 import org.driftpost.host.loop.PhoneProfile;
+import org.jspecify.annotations.Nullable;
 
 /** The phones on which a scenario is replayed. */
 public enum Hardware {
@@ -27,9 +28,9 @@ public enum Hardware {
     this.indoorShare = indoorShare;
   }
 
-  /** Returns {@code scenario} with this hardware's links. */
-  public Scenario applyLinks(Scenario scenario) {
-    return this == ANDROID ? scenario.withRadio(RadioPreset.BLE).withWifi(WifiUse.NONE) : scenario;
+  /** Returns {@code override} or else this hardware's radio; null is the scenario's own. */
+  public @Nullable RadioPreset selectRadio(@Nullable RadioPreset override) {
+    return override == null && this == ANDROID ? RadioPreset.BLE : override;
   }
 
   /** Returns the name on the command line. */

@@ -26,12 +26,6 @@ public record LinkSettings(
     double beaconIntervalSeconds,
     int beaconBytes) {
 
-  /** Creates a link that costs nothing but its packets. */
-  public LinkSettings(
-      LinkKind kind, int bytesPerSecond, int mtuBytes, int packetOverheadBytes, double loss) {
-    this(kind, bytesPerSecond, mtuBytes, packetOverheadBytes, loss, 0, 0, 1, 1, 0, 0);
-  }
-
   /** Returns what a host tells its node about this link. */
   public LinkProperties createProperties() {
     return new LinkProperties(kind, mtuBytes, bytesPerSecond, dutyCycle);

@@ -3,12 +3,11 @@ package org.driftpost.replay.scenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.model.Position;
 
-/**
- * The generators' only source of randomness. {@link StrictMath} gives equal values on every JVM.
- */
+/** The generators' source of randomness. {@link StrictMath} gives equal values on every JVM. */
 public final class Sampler {
   public RandomGenerator source;
 
@@ -41,6 +40,11 @@ public final class Sampler {
     return median * StrictMath.exp(sigma * source.nextGaussian());
   }
 
+  /** Returns {@code count} log-normal values with a median of 1. */
+  public double[] sampleFactors(int count, double sigma) {
+    return DoubleStream.generate(() -> sampleLogNormal(1, sigma)).limit(count).toArray();
+  }
+
   public double sampleExponential(double mean) {
     return -mean * StrictMath.log(1 - source.nextDouble());
   }
@@ -58,11 +62,19 @@ public final class Sampler {
 
   /** Returns an index in proportion to its weight, given the result of {@link #accumulate}. */
   public int sampleIndex(double[] cumulativeWeights) {
-    int index =
-        Arrays.binarySearch(
-            cumulativeWeights,
-            source.nextDouble() * cumulativeWeights[cumulativeWeights.length - 1]);
+    double totalWeight = cumulativeWeights[cumulativeWeights.length - 1];
+    int index = Arrays.binarySearch(cumulativeWeights, source.nextDouble() * totalWeight);
     return index >= 0 ? index : -index - 1;
+  }
+
+  /** Divides {@code total} items at random, in proportion to {@code weights}. */
+  public int[] sampleCounts(int total, double[] weights) {
+    double[] cumulativeWeights = accumulate(weights.clone());
+    int[] counts = new int[weights.length];
+    for (int item = 0; item < total; item++) {
+      counts[sampleIndex(cumulativeWeights)]++;
+    }
+    return counts;
   }
 
   public <T> T pickFrom(List<T> values) {

@@ -19,6 +19,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.network.SiteTree;
 import org.driftpost.operator.table.TableReader;
 import org.driftpost.replay.scenario.FaultRow.FaultKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario directory: settings, nodes and channels in memory, and the other files as streams.
@@ -76,17 +77,13 @@ public final class Scenario {
     return new Scenario(directory, settings, nodes, contacts, WifiUse.ALL);
   }
 
-  /** Returns the same scenario with other hardware for its radio link. */
-  public Scenario withRadio(RadioPreset preset) {
+  /** Returns the same scenario with other hardware. A null {@code preset} keeps its radio. */
+  public Scenario withLinks(@Nullable RadioPreset preset, WifiUse use) {
     LinkSettings radio = settings.links().get(LinkType.RADIO);
-    LinkSettings link = preset.createSettings(radio == null ? 0 : radio.loss());
-    return new Scenario(
-        directory, settings.withLink(LinkType.RADIO, link), nodes, contacts, wifiUse);
-  }
-
-  /** Returns the same scenario with fewer Wi-Fi encounters. It must have a radio link. */
-  public Scenario withWifi(WifiUse use) {
-    return new Scenario(directory, settings, nodes, contacts, use);
+    double loss = radio == null ? 0 : radio.loss();
+    ScenarioSettings changed =
+        preset == null ? settings : settings.withLink(LinkType.RADIO, preset.createSettings(loss));
+    return new Scenario(directory, changed, nodes, contacts, use);
   }
 
   /**

@@ -1,6 +1,6 @@
 package org.driftpost.replay.scenario;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
@@ -9,10 +9,8 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * loads.
  */
 public final class ScenarioWriter implements Closeable {
-  /** LoRa SF7 at 500 kHz. */
-  private static final int RADIO_BYTES_PER_SECOND = 2_700;
 
   private static final int PHONE_STORAGE_BYTES = 32_000_000;
   private static final int RELAY_STORAGE_BYTES = 8_000_000;
@@ -40,45 +36,28 @@ public final class ScenarioWriter implements Closeable {
   private final Writer messages;
   private int nodeCount;
 
+  /** LoRa SF7 at 500 kHz. */
+  private int radioBytesPerSecond = 2_700;
+
+  private double radioLoss = 0.05;
+
   public ScenarioWriter(Path directory, OptionalColumn... columns) throws IOException {
     optionalColumns = List.of(columns);
     this.directory = Files.createDirectories(directory);
     Files.deleteIfExists(directory.resolve(ScenarioSettings.FILE_NAME));
     Files.deleteIfExists(directory.resolve("faults.csv"));
-    nodes =
-        openCsv(
-            "nodes.csv",
-            "node,role,storage_bytes,area,x_m,y_m" + formatOptional(OptionalColumn.NAME, "name"));
+    String name = formatOptional(OptionalColumn.NAME, "name");
+    nodes = openCsv("nodes.csv", "node,role,storage_bytes,area,x_m,y_m" + name);
     channels = openCsv("channels.csv", "node_a,node_b");
     encounters = openCsv("encounters.csv", "start_s,end_s,node_a,node_b,link,x_m,y_m");
-    messages =
-        openCsv(
-            "messages.csv",
-            "time_s,sender,recipient,size_bytes"
-                + formatOptional(OptionalColumn.BROADCAST, "broadcast"));
-  }
-
-  public static Map<LinkType, LinkSettings> createLinks() {
-    return createLinks(RADIO_BYTES_PER_SECOND, 0.05);
-  }
-
-  public static Map<LinkType, LinkSettings> createLinks(int radioBytesPerSecond, double radioLoss) {
-    return Map.of(
-        LinkType.RADIO,
-        new LinkSettings(LinkKind.RADIO, radioBytesPerSecond, 255, 16, radioLoss),
-        LinkType.WIFI,
-        new LinkSettings(LinkKind.WIFI, 250_000, 1_200, 60, 0.01));
+    String broadcast = formatOptional(OptionalColumn.BROADCAST, "broadcast");
+    messages = openCsv("messages.csv", "time_s,sender,recipient,size_bytes" + broadcast);
   }
 
   /** Writes the next node, with the default storage, and returns its number. */
-  public int writeNode(Role role, int area, @Nullable Position position) throws IOException {
-    return writeNode(
-        new NodeRow(
-            DeviceKind.valueOf(role.name()),
-            role == Role.PHONE ? PHONE_STORAGE_BYTES : RELAY_STORAGE_BYTES,
-            area,
-            position,
-            ""));
+  public int writeNode(DeviceKind kind, int area, @Nullable Position position) throws IOException {
+    int storageBytes = kind == DeviceKind.PHONE ? PHONE_STORAGE_BYTES : RELAY_STORAGE_BYTES;
+    return writeNode(new NodeRow(kind, storageBytes, area, position, ""));
   }
 
   public int writeNode(NodeRow row) throws IOException {
@@ -125,30 +104,29 @@ public final class ScenarioWriter implements Closeable {
     }
   }
 
-  public void finish(ScenarioSettings settings) throws IOException {
+  public void setRadio(int bytesPerSecond, double loss) {
+    radioBytesPerSecond = bytesPerSecond;
+    radioLoss = loss;
+  }
+
+  public void finish(String name, int durationSeconds, int measureFromSeconds, int measureToSeconds)
+      throws IOException {
     close();
     // A JSON string is also a TOML basic string.
-    StringBuilder toml =
-        new StringBuilder("name = " + JsonNodeFactory.instance.textNode(settings.name()) + "\n");
-    toml.append(
-        "duration_s = %s\nmessage_ttl_s = %s\nmeasure_from_s = %s\nmeasure_to_s = %s\n"
-            .formatted(
-                settings.durationSeconds(),
-                settings.messageTtlSeconds(),
-                settings.measureFromSeconds(),
-                settings.measureToSeconds()));
-    for (LinkType type : LinkType.LOCAL_TYPES) {
-      LinkSettings link = settings.getLink(type);
-      toml.append(
-          "\n[links.%s]\nbytes_per_s = %s\nmtu_bytes = %s\npacket_overhead_bytes = %s\nloss = %s\n"
-              .formatted(
-                  toText(type),
-                  link.bytesPerSecond(),
-                  link.mtuBytes(),
-                  link.packetOverheadBytes(),
-                  link.loss()));
-    }
+    String toml =
+        "name = %s\nduration_s = %s\n".formatted(TextNode.valueOf(name), durationSeconds)
+            + "message_ttl_s = %s\n".formatted(Envelope.MAX_TTL_SECONDS)
+            + "measure_from_s = %s\nmeasure_to_s = %s\n"
+                .formatted(measureFromSeconds, measureToSeconds)
+            + formatLink("radio", radioBytesPerSecond, 255, 16, radioLoss)
+            + formatLink("wifi", 250_000, 1_200, 60, 0.01);
     Files.writeString(directory.resolve(ScenarioSettings.FILE_NAME), toml);
+  }
+
+  private static String formatLink(
+      String name, int bytesPerSecond, int mtuBytes, int overheadBytes, double loss) {
+    return "\n[links.%s]\nbytes_per_s = %s\nmtu_bytes = %s\npacket_overhead_bytes = %s\nloss = %s\n"
+        .formatted(name, bytesPerSecond, mtuBytes, overheadBytes, loss);
   }
 
   @Override

@@ -74,7 +74,8 @@ class EncounterSlicerTest {
   }
 
   private static List<EncounterSlice> readEncounters(List<FaultRow> faults, EncounterRow... rows) {
-    return readEncounters(new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0), faults, rows);
+    return readEncounters(
+        new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, 0, 0, 0, 1, 1, 0, 0), faults, rows);
   }
 
   private static List<EncounterSlice> readEncounters(

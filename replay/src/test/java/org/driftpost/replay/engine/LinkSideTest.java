@@ -55,7 +55,11 @@ class LinkSideTest {
 
   private static LinkSide[] runLink(
       FakeEncounter first, FakeEncounter second, double loss, int millis) {
-    return runLink(first, second, new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, loss), millis);
+    return runLink(
+        first,
+        second,
+        new LinkSettings(LinkKind.RADIO, 1_000, 90, 10, loss, 0, 0, 1, 1, 0, 0),
+        millis);
   }
 
   private static LinkSide[] runLink(

@@ -7,9 +7,7 @@ import static org.driftpost.replay.scenario.generate.Profile.PHONES_PER_AREA;
 import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
@@ -21,27 +19,20 @@ import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
  * passes between areas close for 36 measured hours. Most traffic is to and from a few dispatchers
  * in each town.
  */
-final class Camps {
+final class Camps extends ItineraryGenerator {
   private static final int CREW_SIZE = 20;
   private static final int DISPATCHERS_PER_AREA = 5;
   private static final double BUS_METRES_PER_SECOND = 8;
   private static final int CLOSURE_START_SECONDS = 2 * DAY_SECONDS + 12 * HOUR_SECONDS;
   private static final int CLOSURE_END_SECONDS = 4 * DAY_SECONDS;
 
-  private record Service(int headwaySeconds, int phaseSeconds) {}
-
-  private final Sampler random;
-  private final RoadMap map;
-  private final Map<Road, Service> services = new HashMap<>();
+  private final Map<Road, Integer> phaseSecondsByRoad = new HashMap<>();
 
   Camps(int areaCount, Sampler random) {
-    this.random = random;
-    map = new RoadMap(areaCount, 8, 2.5, 8, random);
+    super(new RoadMap(areaCount, 8, 2.5, 8, random), random);
   }
 
   void write(ScenarioWriter out) throws IOException {
-    List<TravelPlan> itineraries = new ArrayList<>();
-    Traffic traffic = new Traffic(random);
     for (RoadVillage camp : map.villages) {
       double[] weights = map.getGravityWeights(camp.index(), 1);
       int firstPhone = itineraries.size();
@@ -55,27 +46,23 @@ final class Camps {
         int shiftStartHour = i / CREW_SIZE % 3 == 2 ? 19 : 7;
         itineraries.add(
             planWeek(camp, dispatcher ? camp.location() : workSite, shiftStartHour, weights));
-        traffic.addChannel(phone, getDispatcher(camp.area()), 4);
+        traffic.addChannel(phone, pickPhone(camp.area(), true), 4);
         traffic.addChannel(phone, firstPhone + i / CREW_SIZE * CREW_SIZE, 2);
         for (int count = random.nextInt(1, 5); count > 0; count--) {
           int area = map.villages.get(random.sampleIndex(weights)).area();
           traffic.addChannel(phone, firstPhone + random.nextInt(camp.population()), 0.5);
-          traffic.addChannel(
-              phone,
-              dispatcher
-                  ? getDispatcher(area)
-                  : area * PHONES_PER_AREA + random.nextInt(PHONES_PER_AREA),
-              dispatcher ? 10 : 1);
+          traffic.addChannel(phone, pickPhone(area, dispatcher), dispatcher ? 10 : 1);
         }
       }
     }
-    new ItineraryWriter(map, itineraries, random).write(out, 1, 0.3);
+    writeItineraries(out, 1, 0.3);
     traffic.write(out, 15.0 * itineraries.size(), WEEK_SECONDS, 110);
   }
 
-  /** The first phones of an area live in its town. */
-  private int getDispatcher(int area) {
-    return area * PHONES_PER_AREA + random.nextInt(DISPATCHERS_PER_AREA);
+  /** The first phones of an area live in its town, and are its dispatchers. */
+  private int pickPhone(int area, boolean dispatcher) {
+    return area * PHONES_PER_AREA
+        + random.nextInt(dispatcher ? DISPATCHERS_PER_AREA : PHONES_PER_AREA);
   }
 
   private TravelPlan planWeek(
@@ -84,7 +71,7 @@ final class Camps {
     boolean courier = random.nextBoolean(0.02);
     for (int day = -1; day < DAY_COUNT; day++) {
       int shiftStart = day * DAY_SECONDS + shiftStartHour * HOUR_SECONDS + random.nextInt(1_200);
-      if (plan.getTimeSeconds() > shiftStart + 6 * HOUR_SECONDS) {
+      if (plan.timeSeconds > shiftStart + 6 * HOUR_SECONDS) {
         continue;
       }
       plan.waitUntil(shiftStart);
@@ -109,18 +96,13 @@ final class Camps {
   private int getDepartureSeconds(Road road, int timeSeconds) {
     int fromArea = map.villages.get(road.from()).area();
     int toArea = map.villages.get(road.to()).area();
-    Service service =
-        services.computeIfAbsent(
-            road,
-            unused ->
-                new Service(
-                    (fromArea == toArea ? 1 : 3) * HOUR_SECONDS, random.nextInt(3 * HOUR_SECONDS)));
+    int headwaySeconds = (fromArea == toArea ? 1 : 3) * HOUR_SECONDS;
+    int phase = phaseSecondsByRoad.computeIfAbsent(road, key -> random.nextInt(3 * HOUR_SECONDS));
     boolean closes = fromArea != toArea && (fromArea + toArea) % 3 == 1;
-    int departure =
-        timeSeconds + Math.floorMod(service.phaseSeconds - timeSeconds, service.headwaySeconds);
+    int departure = timeSeconds + Math.floorMod(phase - timeSeconds, headwaySeconds);
     while (TravelPlan.getNextDaylight(departure) != departure
         || (closes && departure >= CLOSURE_START_SECONDS && departure < CLOSURE_END_SECONDS)) {
-      departure += service.headwaySeconds;
+      departure += headwaySeconds;
     }
     return departure;
   }

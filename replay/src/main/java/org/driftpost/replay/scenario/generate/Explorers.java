@@ -16,17 +16,13 @@ import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
  * village or to one visited before, may continue to others, and lasts from an hour to days.
  * Contacts follow a gravity law.
  */
-final class Explorers {
-  private final Sampler random;
-  private final RoadMap map;
+final class Explorers extends ItineraryGenerator {
 
   Explorers(int areaCount, Sampler random) {
-    this.random = random;
-    map = new RoadMap(areaCount, 15, 2.5, 0.7, random);
+    super(new RoadMap(areaCount, 15, 2.5, 0.7, random), random);
   }
 
   void write(ScenarioWriter out) throws IOException {
-    List<TravelPlan> itineraries = new ArrayList<>();
     int[] firstPhones = new int[map.villages.size()];
     for (RoadVillage village : map.villages) {
       firstPhones[village.index()] = itineraries.size();
@@ -34,14 +30,12 @@ final class Explorers {
         itineraries.add(planWeek(village));
       }
     }
-    new ItineraryWriter(map, itineraries, random).write(out, 0.85, 0.02);
-    Traffic traffic = new Traffic(random);
+    writeItineraries(out, 0.85, 0.02);
     for (RoadVillage village : map.villages) {
       double[] weights = map.getGravityWeights(village.index(), 1.8);
       for (int i = 0; i < village.population(); i++) {
-        for (int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1, 1));
-            count > 0;
-            count--) {
+        int count = (int) Math.min(500, 2 + 8 * random.sampleLogNormal(1, 1));
+        for (; count > 0; count--) {
           RoadVillage other = map.villages.get(random.sampleIndex(weights));
           traffic.addChannel(
               firstPhones[village.index()] + i,
@@ -59,10 +53,9 @@ final class Explorers {
     double metresPerSecond = (hasVehicle ? 7 : 1.6) * random.sampleLogNormal(1, 0.25);
     double meanGapSeconds = (hasVehicle ? 1 : 4) * DAY_SECONDS * random.sampleLogNormal(1, 0.8);
     List<RoadVillage> visits = new ArrayList<>();
-    while (!plan.isComplete()) {
-      int departure =
-          plan.getTimeSeconds()
-              + (int) Math.min(WEEK_SECONDS, random.sampleExponential(meanGapSeconds));
+    while (plan.timeSeconds < WEEK_SECONDS) {
+      double gapSeconds = Math.min(WEEK_SECONDS, random.sampleExponential(meanGapSeconds));
+      int departure = plan.timeSeconds + (int) gapSeconds;
       plan.waitUntil(TravelPlan.getNextDaylight(departure) + random.nextInt(2 * HOUR_SECONDS));
       do {
         // The chance of a new village falls as the number of visits grows.
@@ -70,9 +63,7 @@ final class Explorers {
             visits.isEmpty() || random.nextBoolean(0.6 * StrictMath.pow(visits.size(), -0.21));
         RoadVillage target =
             explores
-                ? map.villages.get(
-                    random.sampleIndex(
-                        map.getGravityWeights(plan.getVillage().index(), hasVehicle ? 1.5 : 3)))
+                ? map.sampleVillage(plan.village, hasVehicle ? 1.5 : 3)
                 : random.pickFrom(visits);
         visits.add(target);
         plan.travelByDaylight(target, metresPerSecond, random.nextInt(120, 1_200));

@@ -17,26 +17,21 @@ import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
  * market that is in another village each day of the week. A few traders follow the markets across
  * areas.
  */
-final class Herders {
+final class Herders extends ItineraryGenerator {
   private static final int HOUSEHOLD_SIZE = 6;
   private static final int PHONES_PER_PASTURE = 24;
   private static final double TRADER_SHARE = 0.04;
 
-  private final Sampler random;
-  private final RoadMap map;
-  private final List<TravelPlan> itineraries = new ArrayList<>();
   private final List<List<Integer>> residents = new ArrayList<>();
   private final List<Integer> traders = new ArrayList<>();
 
   Herders(int areaCount, Sampler random) {
-    this.random = random;
-    map = new RoadMap(areaCount, 10, 3.5, 1, random);
+    super(new RoadMap(areaCount, 10, 3.5, 1, random), random);
   }
 
   void write(ScenarioWriter out) throws IOException {
     map.villages.forEach(this::addResidents);
-    new ItineraryWriter(map, itineraries, random).write(out, 0.7, 0.02);
-    Traffic traffic = new Traffic(random);
+    writeItineraries(out, 0.7, 0.02);
     for (RoadVillage village : map.villages) {
       double[] weights = map.getGravityWeights(village.index(), 2.2);
       for (int phone : residents.get(village.index())) {
@@ -80,10 +75,8 @@ final class Herders {
     List<Location> nights =
         new ArrayList<>(List.of(settled ? village.location() : random.pickFrom(pastures)));
     while (nights.size() < DAY_COUNT) {
-      nights.add(
-          !settled && random.nextBoolean(0.35)
-              ? random.pickFrom(pastures)
-              : nights.get(nights.size() - 1));
+      boolean moves = !settled && random.nextBoolean(0.35);
+      nights.add(moves ? random.pickFrom(pastures) : nights.get(nights.size() - 1));
     }
     return nights;
   }
@@ -107,7 +100,7 @@ final class Herders {
         plan.travelByDaylight(home, 2, 300);
       } else if (random.nextBoolean(0.25)) {
         // An errand in the home village.
-        plan.stayUntil(nights.get(day), plan.getTimeSeconds() + random.nextInt(8 * HOUR_SECONDS));
+        plan.stayUntil(nights.get(day), plan.timeSeconds + random.nextInt(8 * HOUR_SECONDS));
         plan.waitFor(random.nextInt(1_800, 2 * HOUR_SECONDS));
       }
       plan.stayUntil(nights.get(day), (day + 1) * DAY_SECONDS);
@@ -119,10 +112,7 @@ final class Herders {
     TravelPlan plan = new TravelPlan(map, home);
     for (int day = 0; day < DAY_COUNT; day++) {
       plan.waitUntil(day * DAY_SECONDS + random.nextInt(6 * HOUR_SECONDS, 8 * HOUR_SECONDS));
-      int area =
-          map.villages
-              .get(random.sampleIndex(map.getGravityWeights(plan.getVillage().index(), 1.5)))
-              .area();
+      int area = map.sampleVillage(plan.village, 1.5).area();
       plan.travelByDaylight(getMarket(area, day), 6, random.nextInt(300, 1_500));
       plan.waitUntil(day * DAY_SECONDS + random.nextInt(14 * HOUR_SECONDS, 17 * HOUR_SECONDS));
       if (random.nextBoolean(0.4)) {

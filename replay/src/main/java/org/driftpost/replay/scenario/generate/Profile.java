@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Random;
-import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.scenario.Sampler;
-import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
-import org.driftpost.replay.scenario.highlands.HighlandsGenerator;
+import org.driftpost.replay.scenario.highlands.HighlandsProfile;
 
 /**
  * The synthetic scenarios. Equal arguments give equal files, and per-device rates do not depend on
@@ -48,12 +46,12 @@ public enum Profile {
   public void checkScale(double scale) {
     boolean valid =
         isHighlands()
-            ? scale >= HighlandsGenerator.MIN_SCALE && scale <= HighlandsGenerator.MAX_SCALE
+            ? scale >= HighlandsProfile.MIN_SCALE && scale <= HighlandsProfile.MAX_SCALE
             : scale > 0 && scale <= MAX_SCALE;
     if (!valid) {
       String range =
           isHighlands()
-              ? "from " + HighlandsGenerator.MIN_SCALE + " to " + HighlandsGenerator.MAX_SCALE
+              ? "from " + HighlandsProfile.MIN_SCALE + " to " + HighlandsProfile.MAX_SCALE
               : "above 0 and at most " + MAX_SCALE;
       throw new RefusedException(
           "the scale of " + this + " must be " + range + ", but is " + scale);
@@ -68,8 +66,7 @@ public enum Profile {
   public void generate(Path outputDirectory, double scale, long seed) throws IOException {
     checkScale(scale);
     if (isHighlands()) {
-      HighlandsGenerator.generate(
-          HighlandsGenerator.HighlandsProfile.valueOf(name()), scale, seed, outputDirectory);
+      HighlandsProfile.valueOf(name()).generate(scale, seed, outputDirectory);
       return;
     }
     int areaCount = Math.max(1, (int) Math.round(20 * scale));
@@ -81,16 +78,11 @@ public enum Profile {
         case CAMPS -> new Camps(areaCount, random).write(out);
         default -> new ValleysGenerator(this, areaCount, random).write(out);
       }
-      out.finish(
-          new ScenarioSettings(
-              this + "-scale" + scale + "-seed" + seed,
-              WEEK_SECONDS,
-              Envelope.MAX_TTL_SECONDS,
-              2 * DAY_SECONDS,
-              4 * DAY_SECONDS,
-              this == SLOW_RADIO
-                  ? ScenarioWriter.createLinks(680, 0.05)
-                  : ScenarioWriter.createLinks()));
+      if (this == SLOW_RADIO) {
+        out.setRadio(680, 0.05);
+      }
+      String name = this + "-scale" + scale + "-seed" + seed;
+      out.finish(name, WEEK_SECONDS, 2 * DAY_SECONDS, 4 * DAY_SECONDS);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.replay.scenario.generate;
 
+import static org.driftpost.operator.table.TableReader.quote;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -16,7 +18,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.operator.table.TableReader;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
 
@@ -61,15 +62,12 @@ final class RecordedTrace {
 
   RecordedTrace(Path file, TraceFormat format, double unitSeconds) throws IOException {
     reader = new TraceRowReader(file, format, unitSeconds);
+    double stepSeconds = Math.max(unitSeconds, SOCIOPATTERNS_INTERVAL_SECONDS);
     reader.forEachRow(
         switch (format) {
           case ONE -> this::addEvent;
           case SOCIOPATTERNS ->
-              () ->
-                  addInterval(
-                      1,
-                      reader.getSeconds(0) - Math.max(unitSeconds, SOCIOPATTERNS_INTERVAL_SECONDS),
-                      reader.getSeconds(0));
+              () -> addInterval(1, reader.getSeconds(0) - stepSeconds, reader.getSeconds(0));
           case INTERVALS -> () -> addInterval(0, reader.getSeconds(2), reader.getSeconds(3));
         });
     events.forEach(this::convertEvents);
@@ -77,11 +75,8 @@ final class RecordedTrace {
     if (intervals.isEmpty()) {
       throw new MalformedDataException(
           file
-              + ": no contact between two devices in format "
-              + format
-              + " ("
-              + format.layout
-              + ")");
+              + ": no contact between two devices in format %s (%s)"
+                  .formatted(format, format.layout));
     }
   }
 
@@ -94,10 +89,7 @@ final class RecordedTrace {
         .toList();
   }
 
-  /**
-   * Returns the encounters in time order. A contact that rounds to no time lasts {@code
-   * instantSeconds}.
-   */
+  /** Returns the encounters in time order. A contact of 0 s lasts {@code instantSeconds}. */
   List<EncounterRow> listEncounters(LinkType link, int instantSeconds) {
     Map<String, Integer> nodes = new HashMap<>();
     listIds().forEach(id -> nodes.put(id, nodes.size()));
@@ -133,9 +125,9 @@ final class RecordedTrace {
     if (end < start) {
       throw reader.createError(
           "the end "
-              + TableReader.quote(reader.getText(3))
+              + quote(reader.getText(3))
               + " precedes the start "
-              + TableReader.quote(reader.getText(2)));
+              + quote(reader.getText(2)));
     }
     includeTime(start);
     includeTime(end);
@@ -149,13 +141,13 @@ final class RecordedTrace {
     double seconds = reader.getSeconds(0);
     if (!reader.getText(1).equalsIgnoreCase("CONN")) {
       if (!reader.getText(1).matches("(?i)C|S|DE|A|DR|R")) {
-        throw reader.createError("unknown event " + TableReader.quote(reader.getText(1)));
+        throw reader.createError("unknown event " + quote(reader.getText(1)));
       }
       return;
     }
     String state = reader.getText(4).toLowerCase(Locale.ROOT);
     if (!state.equals("up") && !state.equals("down")) {
-      throw reader.createError("the state must be up or down, but is " + TableReader.quote(state));
+      throw reader.createError("the state must be up or down, but is " + quote(state));
     }
     includeTime(seconds);
     events
@@ -163,9 +155,7 @@ final class RecordedTrace {
         .merge(seconds, state.equals("up") ? UP : DOWN, (a, b) -> a | b);
   }
 
-  /**
-   * A repeated state is ignored, and a connection that never goes down lasts until the trace ends.
-   */
+  /** A repeated state is ignored, and a connection that never goes down lasts to the end. */
   private void convertEvents(Pair pair, NavigableMap<Double, Integer> pairEvents) {
     List<Interval> list = new ArrayList<>();
     double start = Double.NaN;
@@ -193,11 +183,8 @@ final class RecordedTrace {
     lastSeconds = Math.max(lastSeconds, seconds);
     if (lastSeconds - firstSeconds > (double) MAX_DAYS * Profile.DAY_SECONDS) {
       throw reader.createError(
-          "time "
-              + (long) seconds
-              + " makes the trace longer than "
-              + MAX_DAYS
-              + " days; times must be in seconds, or in the unit of --time-unit");
+          "time %s makes the trace longer than %s days; ".formatted((long) seconds, MAX_DAYS)
+              + "times must be in seconds, or in the unit of --time-unit");
     }
   }
 
@@ -216,7 +203,7 @@ final class RecordedTrace {
   private String normalizeId(String text) {
     String id = Normalizer.normalize(text, Normalizer.Form.NFKC);
     if (NOT_AN_ID.matcher(id).matches()) {
-      throw reader.createError(TableReader.quote(text) + " is not a device's ID");
+      throw reader.createError(quote(text) + " is not a device's ID");
     }
     Matcher integer = INTEGER.matcher(id);
     return integer.matches() ? integer.group(1) : id.toLowerCase(Locale.ROOT);

@@ -6,17 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.driftpost.core.model.Position;
+import org.driftpost.replay.scenario.PathFinder;
 import org.driftpost.replay.scenario.Sampler;
 
-/**
- * Villages of very unequal size, scattered around towns, and an irregular road graph between them.
- */
+/** Villages of very unequal size, scattered around towns and joined by irregular roads. */
 final class RoadMap {
   private static final int AREA_SPACING_METRES = 30_000;
 
@@ -32,7 +28,7 @@ final class RoadMap {
   final List<RoadVillage> villages = new ArrayList<>();
   final List<List<RoadVillage>> areas = new ArrayList<>();
   private final List<List<Road>> roads = new ArrayList<>();
-  private final Map<Integer, int[]> distancesByTarget = new HashMap<>();
+  private final PathFinder paths = new PathFinder();
   private final Sampler random;
   private final double roadEncounters;
 
@@ -66,7 +62,7 @@ final class RoadMap {
   }
 
   int getDistanceMetres(int from, int target) {
-    return distancesByTarget.computeIfAbsent(target, this::findDistances)[from];
+    return (int) paths.getDistance(from, target);
   }
 
   /** Returns the first road of the shortest route between two different villages. */
@@ -76,39 +72,30 @@ final class RoadMap {
         Comparator.comparingInt(road -> road.lengthMetres + getDistanceMetres(road.to, target)));
   }
 
-  /**
-   * Returns cumulative weights of the villages by the gravity law: population over a power of
-   * distance.
-   */
+  /** Returns the villages' cumulative weights: population over a power of the distance. */
   double[] getGravityWeights(int origin, double exponent) {
-    return Sampler.accumulate(
-        villages.stream()
-            .mapToDouble(
-                village ->
-                    village.population
-                        * StrictMath.pow(
-                            4_000.0 + getDistanceMetres(village.index, origin), -exponent))
-            .toArray());
+    double[] weights = new double[villages.size()];
+    for (RoadVillage village : villages) {
+      double metres = 4_000.0 + getDistanceMetres(village.index, origin);
+      weights[village.index] = village.population * StrictMath.pow(metres, -exponent);
+    }
+    return Sampler.accumulate(weights);
   }
 
-  /** RoadVillage sizes follow Zipf's law, with noise. */
+  RoadVillage sampleVillage(RoadVillage origin, double exponent) {
+    return villages.get(random.sampleIndex(getGravityWeights(origin.index, exponent)));
+  }
+
+  /** Village sizes follow Zipf's law, with noise. */
   private void addArea(Position townPosition, int villageCount, double hourlyEncounters) {
     double[] weights = new double[villageCount];
     Arrays.setAll(weights, rank -> random.sampleLogNormal(1, 0.3) * StrictMath.pow(rank + 1, -0.8));
-    Sampler.accumulate(weights);
-    int[] populations = new int[villageCount];
-    for (int phone = 0; phone < PHONES_PER_AREA; phone++) {
-      populations[random.sampleIndex(weights)]++;
-    }
+    int[] populations = random.sampleCounts(PHONES_PER_AREA, weights);
     List<RoadVillage> area = new ArrayList<>();
     for (int rank = 0; rank < villageCount; rank++) {
       Position position = rank == 0 ? townPosition : random.samplePosition(townPosition, 7_000);
-      area.add(
-          new RoadVillage(
-              villages.size() + rank,
-              areas.size(),
-              new Location(position, 250, hourlyEncounters),
-              populations[rank]));
+      Location location = new Location(position, 250, hourlyEncounters);
+      area.add(new RoadVillage(villages.size() + rank, areas.size(), location, populations[rank]));
       roads.add(new ArrayList<>());
     }
     villages.addAll(area);
@@ -141,10 +128,7 @@ final class RoadMap {
     }
   }
 
-  /**
-   * Adds most of the roads that save a long detour, from a village to its town or between near
-   * towns.
-   */
+  /** Adds most roads that save a long detour, from a village to its town or between near towns. */
   private void addShortcuts() {
     for (RoadVillage village : villages) {
       boolean isTown = getTown(village.area).index == village.index;
@@ -154,7 +138,7 @@ final class RoadMap {
         int town = getTown(area).index;
         int directMetres = getDirectMetres(village.index, town);
         if (directMetres < 1.3 * AREA_SPACING_METRES
-            && findDistances(town)[village.index] > MAX_DETOUR * directMetres
+            && getDistanceMetres(village.index, town) > MAX_DETOUR * directMetres
             && random.nextBoolean(0.7)) {
           addRoad(village.index, town);
         }
@@ -168,6 +152,7 @@ final class RoadMap {
     Position middle =
         new Position((a.xMetres() + b.xMetres()) / 2, (a.yMetres() + b.yMetres()) / 2);
     int lengthMetres = 1 + getDirectMetres(first, second);
+    paths.addEdge(first, second, lengthMetres);
     // Each direction has its own location, so travellers meet only those who go their way.
     for (int from : List.of(first, second)) {
       Location location = new Location(middle, lengthMetres / 10, roadEncounters);
@@ -178,28 +163,5 @@ final class RoadMap {
   private int getDirectMetres(int first, int second) {
     return (int)
         villages.get(first).location.center.getDistanceMetres(villages.get(second).location.center);
-  }
-
-  /**
-   * Dijkstra's algorithm; a queue entry is a distance in its high half and a village in its low
-   * half.
-   */
-  private int[] findDistances(int target) {
-    int[] distances = new int[villages.size()];
-    Arrays.fill(distances, -1);
-    PriorityQueue<Long> queue = new PriorityQueue<>(List.of((long) target));
-    while (!queue.isEmpty()) {
-      long entry = queue.poll();
-      int village = (int) entry;
-      if (distances[village] < 0) {
-        distances[village] = (int) (entry >>> 32);
-        roads
-            .get(village)
-            .forEach(
-                road ->
-                    queue.add(((long) (distances[village] + road.lengthMetres) << 32) | road.to));
-      }
-    }
-    return distances;
   }
 }

@@ -3,7 +3,7 @@ package org.driftpost.replay.scenario.generate;
 import java.util.List;
 import java.util.Locale;
 
-/** The formats of recorded contact traces. Each column is a pattern for its name in a header. */
+/** The formats of recorded contact traces. */
 public enum TraceFormat {
   /** Events of the ONE simulator. */
   ONE(
@@ -19,24 +19,13 @@ public enum TraceFormat {
 
   final String layout;
 
+  /** For each column, matches its header field in lower case without punctuation. */
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
-  private final List<String> columnPatterns;
+  final List<String> columnPatterns;
 
   TraceFormat(String layout, String... columnPatterns) {
     this.layout = layout;
     this.columnPatterns = List.of(columnPatterns);
-  }
-
-  int getColumnCount() {
-    return columnPatterns.size();
-  }
-
-  /**
-   * Returns whether {@code key}, a header field in lower case without punctuation, names {@code
-   * column}.
-   */
-  boolean isColumnName(int column, String key) {
-    return key.matches(columnPatterns.get(column));
   }
 
   @Override

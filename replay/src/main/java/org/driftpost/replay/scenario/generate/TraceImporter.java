@@ -13,11 +13,10 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.Sampler;
-import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
@@ -39,6 +38,9 @@ public record TraceImporter(
 
   /** Writes the scenario, unless the trace is malformed, and returns a summary. */
   public String importTrace(Path file, Path outputDirectory) throws IOException {
+    if (!LinkType.LOCAL_TYPES.contains(link)) {
+      throw new RefusedException("--link must be radio or wifi");
+    }
     RecordedTrace trace = new RecordedTrace(file, format, unitSeconds);
     int nodeCount = trace.listIds().size();
     List<EncounterRow> rows = trace.listEncounters(link, instantSeconds);
@@ -47,12 +49,8 @@ public record TraceImporter(
     double dailyCount = nodeCount * Math.max(dailyMessages, (double) DAY_SECONDS / durationSeconds);
     if (dailyCount * durationSeconds / DAY_SECONDS > MAX_MESSAGE_COUNT) {
       throw new RefusedException(
-          dailyMessages
-              + " messages a day for "
-              + nodeCount
-              + " phones exceed the limit of "
-              + MAX_MESSAGE_COUNT
-              + " in all");
+          "%s messages a day for %s phones exceed the limit of %s in all"
+              .formatted(dailyMessages, nodeCount, MAX_MESSAGE_COUNT));
     }
     // People write at the hours at which the trace shows them to be active.
     double[] hourlyLoad = new double[DAY_SECONDS / HOUR_SECONDS];
@@ -61,29 +59,19 @@ public record TraceImporter(
 
     try (ScenarioWriter out = new ScenarioWriter(outputDirectory)) {
       for (int node = 0; node < nodeCount; node++) {
-        out.writeNode(Role.PHONE, 0, null);
+        out.writeNode(DeviceKind.PHONE, 0, null);
       }
       out.writeEncounters(rows);
       createTraffic(rows, nodeCount, hourlyLoad).write(out, dailyCount, durationSeconds, 80);
       int measureToSeconds =
           Math.max(durationSeconds - Envelope.MAX_TTL_SECONDS, (durationSeconds + 1) / 2);
-      out.finish(
-          new ScenarioSettings(
-              String.valueOf(file.getFileName()),
-              durationSeconds,
-              Envelope.MAX_TTL_SECONDS,
-              0,
-              measureToSeconds,
-              ScenarioWriter.createLinks()));
+      out.finish(String.valueOf(file.getFileName()), durationSeconds, 0, measureToSeconds);
     }
-    return String.format(
-        Locale.ROOT,
-        "%d phones and %d encounters over %s",
-        nodeCount,
-        rows.size(),
+    String duration =
         durationSeconds < 3 * HOUR_SECONDS
             ? "only " + durationSeconds + " seconds (set --time-unit if the times are steps)"
-            : String.format(Locale.ROOT, "%.1f days", (double) durationSeconds / DAY_SECONDS));
+            : String.format(Locale.ROOT, "%.1f days", (double) durationSeconds / DAY_SECONDS);
+    return nodeCount + " phones and " + rows.size() + " encounters over " + duration;
   }
 
   /** Half of a phone's channels go to people that it meets, by how often, and half to anyone. */

@@ -1,5 +1,7 @@
 package org.driftpost.replay.scenario.generate;
 
+import static org.driftpost.operator.table.TableReader.quote;
+
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -62,7 +64,7 @@ final class TraceRowReader {
     this.unitSeconds = unitSeconds;
     this.file = file;
     this.format = format;
-    fieldIndexes = IntStream.range(0, format.getColumnCount()).toArray();
+    fieldIndexes = IntStream.range(0, format.columnPatterns.size()).toArray();
   }
 
   /** Calls {@code rowHandler} with this reader at each data row. */
@@ -88,28 +90,19 @@ final class TraceRowReader {
     int index = fieldIndexes[column];
     if (index >= fields.size() || fields.get(index).isEmpty()) {
       throw createError(
-          "field " + (index + 1) + " is missing in " + TableReader.quote(String.join(" ", fields)));
+          "field " + (index + 1) + " is missing in " + quote(String.join(" ", fields)));
     }
     return fields.get(index);
   }
 
-  /**
-   * Parses a number of time units, Unix milliseconds, or an ISO 8601 time, which is UTC unless it
-   * has an offset.
-   */
+  /** Parses a number of time units, Unix milliseconds, or an ISO 8601 time (UTC by default). */
   double getSeconds(int column) {
     String text = getText(column);
     if (THOUSANDS.matcher(text).matches()) {
-      throw createError(
-          "the comma in time "
-              + TableReader.quote(text)
-              + " may be a decimal or a thousands separator; use a decimal point");
+      throw createSeparatorError("comma", text, "use a decimal point");
     }
     if (semicolonSeparated && POINT_THOUSANDS.matcher(text).matches()) {
-      throw createError(
-          "the point in time "
-              + TableReader.quote(text)
-              + " may be a decimal or a thousands separator; save the file with commas between its fields");
+      throw createSeparatorError("point", text, "save the file with commas between its fields");
     }
     if (NUMBER.matcher(text).matches()) {
       double value = Double.parseDouble(text.replace(',', '.'));
@@ -119,23 +112,21 @@ final class TraceRowReader {
       String iso = text.replace(' ', 'T');
       return Instant.parse(iso.matches(".*T[\\d:.]+") ? iso + "Z" : iso).toEpochMilli() / 1000.0;
     } catch (DateTimeParseException | ArithmeticException e) {
-      throw createError(
-          TableReader.quote(text) + " is not a time such as 120.5 or 2024-05-31T08:00:00");
+      throw createError(quote(text) + " is not a time such as 120.5 or 2024-05-31T08:00:00");
     }
   }
 
   MalformedDataException createError(String problem) {
     return new MalformedDataException(
-        file
-            + " line "
-            + lineNumber
-            + ": "
-            + problem
-            + " (format "
-            + format
-            + ": "
-            + format.layout
-            + ")");
+        "%s line %s: %s (format %s: %s)"
+            .formatted(file, lineNumber, problem, format, format.layout));
+  }
+
+  private MalformedDataException createSeparatorError(
+      String separator, String time, String advice) {
+    return createError(
+        "the %s in time %s may be a decimal or a thousands separator; %s"
+            .formatted(separator, quote(time), advice));
   }
 
   private BufferedReader openTrace() throws IOException {
@@ -220,18 +211,16 @@ final class TraceRowReader {
     return DIGIT.matcher(field).lookingAt() || NUMBER.matcher(field).matches();
   }
 
-  /**
-   * Columns that the header does not name take its other fields, in order. A comment must name them
-   * all.
-   */
+  /** Unnamed columns take the header's other fields, in order. A comment must name them all. */
   private boolean applyHeader(List<String> names, boolean comment) {
     if (names.size() < fieldIndexes.length || names.stream().anyMatch(TraceRowReader::isTime)) {
       return false;
     }
+    List<String> keys = names.stream().map(TableReader::toKey).toList();
     List<Integer> unclaimed = new ArrayList<>(IntStream.range(0, names.size()).boxed().toList());
     if (names.size() > fieldIndexes.length
         && !comment
-        && ROW_NUMBER_KEY.matcher(TableReader.toKey(names.get(0))).matches()) {
+        && ROW_NUMBER_KEY.matcher(keys.get(0)).matches()) {
       unclaimed.remove(0);
     }
     int[] indexes = new int[fieldIndexes.length];
@@ -239,7 +228,7 @@ final class TraceRowReader {
         indexes,
         column ->
             unclaimed.stream()
-                .filter(index -> format.isColumnName(column, TableReader.toKey(names.get(index))))
+                .filter(index -> keys.get(index).matches(format.columnPatterns.get(column)))
                 .findFirst()
                 .orElse(-1));
     unclaimed.removeAll(Arrays.stream(indexes).boxed().toList());
@@ -252,12 +241,10 @@ final class TraceRowReader {
         fieldIndexes, column -> indexes[column] >= 0 ? indexes[column] : unclaimed.remove(0));
     headerFieldCount = names.size();
     if (format == TraceFormat.INTERVALS
-        && TableReader.toKey(names.get(fieldIndexes[3])).matches("duration.*|length.*")) {
+        && keys.get(fieldIndexes[3]).matches("duration.*|length.*")) {
       throw new MalformedDataException(
-          file
-              + ": the header has "
-              + TableReader.quote(names.get(fieldIndexes[3]))
-              + ", but the format needs an end time");
+          "%s: the header has %s, but the format needs an end time"
+              .formatted(file, quote(names.get(fieldIndexes[3]))));
     }
     return true;
   }

@@ -14,12 +14,10 @@ import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
-/**
- * Uneven traffic: channel activity is log-normal, days differ in load, and messages come in bursts.
- */
+/** Uneven traffic: log-normal channel activity, days of unequal load, and bursts of messages. */
 final class Traffic {
   /** The relative load of each hour of the day. */
-  private static final double[] HOURLY_LOAD = {
+  static final double[] HOURLY_LOAD = {
     1, 1, 1, 1, 2, 5, 12, 16, 12, 9, 8, 9, 12, 10, 8, 8, 10, 14, 18, 20, 16, 9, 4, 2
   };
 
@@ -29,19 +27,12 @@ final class Traffic {
   private final List<int[]> channels = new ArrayList<>();
   private final DoubleArrayList weights = new DoubleArrayList();
 
-  Traffic(Sampler random) {
-    this(random, HOURLY_LOAD);
-  }
-
   Traffic(Sampler random, double[] hourlyLoad) {
     this.random = random;
     this.hourlyLoad = hourlyLoad;
   }
 
-  /**
-   * Adds a channel unless it exists or both nodes are the same. {@code activity} scales its
-   * traffic.
-   */
+  /** Adds a channel unless it exists or is a loop. {@code activity} scales its traffic. */
   void addChannel(int nodeA, int nodeB, double activity) {
     if (nodeA != nodeB
         && pairs.add(((long) Math.min(nodeA, nodeB) << 32) | Math.max(nodeA, nodeB))) {
@@ -70,13 +61,8 @@ final class Traffic {
             random.sampleIndex(hourWeights) * HOUR_SECONDS
                 + random.nextInt(Math.min(length, HOUR_SECONDS));
         for (boolean more = true; more && second < length; more = random.nextBoolean(0.45)) {
-          rows.add(
-              new MessageRow(
-                  rows.size(),
-                  dayStart + second,
-                  channel[side],
-                  channel[1 - side],
-                  random.sampleMessageSize(medianBytes)));
+          int size = random.sampleMessageSize(medianBytes);
+          rows.add(new MessageRow(0, dayStart + second, channel[side], channel[1 - side], size));
           second += 5 + (int) random.sampleExponential(90);
         }
       }

@@ -2,7 +2,6 @@ package org.driftpost.replay.scenario.generate;
 
 import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 import static org.driftpost.replay.scenario.generate.Profile.HOUR_SECONDS;
-import static org.driftpost.replay.scenario.generate.Profile.WEEK_SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +19,13 @@ final class TravelPlan {
   private record PlannedStay(Location location, int endSeconds) {}
 
   final RoadVillage home;
+
+  // The village that the worker last entered, and the end of the last stay.
+  RoadVillage village;
+  int timeSeconds;
+
   private final RoadMap map;
   private final List<PlannedStay> stays = new ArrayList<>();
-  private RoadVillage village;
-  private int timeSeconds;
   private int playbackIndex;
 
   /** Starts a day before the week, so that the week opens with some workers away. */
@@ -34,25 +36,10 @@ final class TravelPlan {
     timeSeconds = -DAY_SECONDS;
   }
 
-  /**
-   * Returns {@code timeSeconds} if it is from 06:00 to 20:00, or else 06:00 of the next morning.
-   */
+  /** Returns {@code timeSeconds} if it is from 06:00 to 20:00, or else the next 06:00. */
   static int getNextDaylight(int timeSeconds) {
     int sinceDawn = Math.floorMod(timeSeconds - 6 * HOUR_SECONDS, DAY_SECONDS);
     return sinceDawn < 14 * HOUR_SECONDS ? timeSeconds : timeSeconds - sinceDawn + DAY_SECONDS;
-  }
-
-  boolean isComplete() {
-    return timeSeconds >= WEEK_SECONDS;
-  }
-
-  int getTimeSeconds() {
-    return timeSeconds;
-  }
-
-  /** Returns the village that the worker last entered. */
-  RoadVillage getVillage() {
-    return village;
   }
 
   /** Does nothing if {@code endSeconds} has passed. */

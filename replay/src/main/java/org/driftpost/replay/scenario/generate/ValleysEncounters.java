@@ -16,7 +16,6 @@ import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
-import org.driftpost.replay.scenario.generate.ValleysMap.ValleysVillage;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.Mobility;
 import org.driftpost.replay.scenario.generate.ValleysPopulation.ValleysPhone;
 
@@ -66,7 +65,7 @@ final class ValleysEncounters {
 
     void travel(int target) {
       while (village != target) {
-        int next = map.getNextHop(village, target);
+        int next = map.roads.getNextHop(village, target);
         int passSlots = map.getArea(next) == map.getArea(village) ? 0 : PASS_SLOTS;
         if (slot + passSlots >= SLOT_COUNT) {
           return;
@@ -127,7 +126,7 @@ final class ValleysEncounters {
       }
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         List<List<Integer>> present = new ArrayList<>();
-        for (int i = 0; i < map.villages.size() + population.getTeamCount(); i++) {
+        for (int i = 0; i < map.villages.size() + population.teamCount; i++) {
           present.add(new ArrayList<>());
         }
         for (int phone = 0; phone < phones.size(); phone++) {
@@ -136,11 +135,8 @@ final class ValleysEncounters {
           }
         }
         for (int round = 0; round < ROUNDS_PER_SLOT; round++) {
-          int startSeconds =
-              day * DAY_SECONDS
-                  + FIRST_SLOT_SECONDS
-                  + (slot * ROUNDS_PER_SLOT + round) * ROUND_SECONDS;
-          writeRound(out, present, startSeconds);
+          int secondOfDay = FIRST_SLOT_SECONDS + (slot * ROUNDS_PER_SLOT + round) * ROUND_SECONDS;
+          writeRound(out, present, day * DAY_SECONDS + secondOfDay);
         }
       }
     }
@@ -164,14 +160,8 @@ final class ValleysEncounters {
         }
       }
       for (; index + 1 < group.size(); index += 2) {
-        int offsetSeconds = random.nextInt(390);
-        rows.add(
-            createRow(
-                startSeconds + offsetSeconds,
-                group.get(index),
-                group.get(index + 1),
-                0.05,
-                location));
+        int timeSeconds = startSeconds + random.nextInt(390);
+        rows.add(createRow(timeSeconds, group.get(index), group.get(index + 1), 0.05, location));
       }
     }
     out.writeEncounters(rows);
@@ -183,15 +173,10 @@ final class ValleysEncounters {
     int endSeconds = startSeconds + 10 + random.nextInt(51);
     LinkType link = random.nextDouble() < wifiShare ? LinkType.WIFI : LinkType.RADIO;
     boolean isSite = location >= map.villages.size();
-    ValleysVillage village = map.villages.get(isSite ? phones.get(nodeA).home() : location);
+    Position village = map.villages.get(isSite ? phones.get(nodeA).home() : location);
     int dx = isSite ? location * 7_919 % 2_000 - 1_000 : 0;
     int dy = isSite ? location * 4_729 % 2_000 - 1_000 : 0;
-    return new EncounterRow(
-        startSeconds,
-        endSeconds,
-        nodeA,
-        nodeB,
-        link,
-        new Position(village.x() + dx, village.y() + dy));
+    Position position = new Position(village.xMetres() + dx, village.yMetres() + dy);
+    return new EncounterRow(startSeconds, endSeconds, nodeA, nodeB, link, position);
   }
 }

@@ -5,11 +5,10 @@ import static org.driftpost.replay.scenario.generate.Profile.DAY_SECONDS;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.driftpost.core.model.Position;
-import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.FaultRow;
+import org.driftpost.replay.scenario.FaultRow.FaultKind;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
@@ -35,10 +34,10 @@ final class ValleysGenerator {
 
   void write(ScenarioWriter out) throws IOException {
     for (ValleysPopulation.ValleysPhone phone : population.phones) {
-      writeNode(out, Role.PHONE, map.villages.get(phone.home()));
+      out.writeNode(DeviceKind.PHONE, map.getArea(phone.home()), map.villages.get(phone.home()));
     }
-    for (ValleysMap.ValleysVillage village : map.villages) {
-      writeNode(out, Role.RELAY, village);
+    for (int village = 0; village < map.villages.size(); village++) {
+      out.writeNode(DeviceKind.RELAY, map.getArea(village), map.villages.get(village));
     }
     for (int[] channel : population.channels) {
       out.writeChannel(channel[0], channel[1]);
@@ -50,16 +49,9 @@ final class ValleysGenerator {
     }
   }
 
-  private static void writeNode(ScenarioWriter out, Role role, ValleysMap.ValleysVillage village)
-      throws IOException {
-    out.writeNode(role, village.area(), new Position(village.x(), village.y()));
-  }
-
   /** Channel activity is log-normal, and messages come in bursts with a mean length of 2. */
   private void writeMessages(ScenarioWriter out) throws IOException {
-    double[] weights = new double[population.channels.size()];
-    Arrays.setAll(weights, channel -> random.sampleLogNormal(1, 1.2));
-    Sampler.accumulate(weights);
+    double[] weights = Sampler.accumulate(random.sampleFactors(population.channels.size(), 1.2));
     for (int day = 0; day < DAY_COUNT; day++) {
       List<MessageRow> rows = new ArrayList<>();
       int loadFactor = profile == Profile.SURGE && day >= 2 && day < 4 ? 3 : 1;
@@ -68,13 +60,9 @@ final class ValleysGenerator {
         int side = random.nextInt(2);
         int secondOfDay = 5 * 3_600 + random.nextInt(17 * 3_600);
         do {
-          rows.add(
-              new MessageRow(
-                  rows.size(),
-                  day * DAY_SECONDS + secondOfDay,
-                  channel[side],
-                  channel[1 - side],
-                  random.sampleMessageSize(80)));
+          int timeSeconds = day * DAY_SECONDS + secondOfDay;
+          int sizeBytes = random.sampleMessageSize(80);
+          rows.add(new MessageRow(0, timeSeconds, channel[side], channel[1 - side], sizeBytes));
           secondOfDay += 5 + random.nextInt(120);
         } while (random.source.nextBoolean() && secondOfDay < DAY_SECONDS);
       }
@@ -93,10 +81,7 @@ final class ValleysGenerator {
           destroyed = random.nextInt(10) == 0;
           int timeSeconds = day * DAY_SECONDS + 6 * 3_600 + random.nextInt(15 * 3_600);
           rows.add(
-              new FaultRow(
-                  timeSeconds,
-                  node,
-                  destroyed ? FaultRow.FaultKind.DESTROY : FaultRow.FaultKind.CRASH));
+              new FaultRow(timeSeconds, node, destroyed ? FaultKind.DESTROY : FaultKind.CRASH));
         }
       }
     }

@@ -28,7 +28,7 @@ final class ValleysPopulation {
   private final ValleysMap map;
   private final boolean sparse;
   private final Sampler random;
-  private int teamCount;
+  int teamCount;
 
   ValleysPopulation(ValleysMap map, boolean sparse, Sampler random) {
     this.map = map;
@@ -39,21 +39,11 @@ final class ValleysPopulation {
     createChannels();
   }
 
-  int getTeamCount() {
-    return teamCount;
-  }
-
   private void createPhones() {
     for (int area = 0; area < map.areaCount; area++) {
-      double[] weights = new double[VILLAGES_PER_AREA];
-      for (int i = 0; i < weights.length; i++) {
-        weights[i] = (i == 0 ? 3 : 1) * random.sampleLogNormal(1, 0.45);
-      }
-      Sampler.accumulate(weights);
-      int[] populations = new int[VILLAGES_PER_AREA];
-      for (int i = 0; i < PHONES_PER_AREA; i++) {
-        populations[random.sampleIndex(weights)]++;
-      }
+      double[] weights = random.sampleFactors(VILLAGES_PER_AREA, 0.45);
+      weights[0] *= 3;
+      int[] populations = random.sampleCounts(PHONES_PER_AREA, weights);
       for (int i = 0; i < VILLAGES_PER_AREA; i++) {
         for (int member = 0; member < populations[i]; member++) {
           if (member % TEAM_SIZE == 0) {

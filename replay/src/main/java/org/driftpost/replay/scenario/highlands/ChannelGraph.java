@@ -7,12 +7,12 @@ import static java.lang.StrictMath.round;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.driftpost.replay.scenario.MessageRange;
 import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
@@ -20,6 +20,7 @@ import org.driftpost.replay.scenario.ScenarioWriter;
 /** Who has a channel with whom: household, team, village, district, and dispatchers. */
 final class ChannelGraph {
   private static final int MAX_ATTEMPTS = 500;
+  private static final long PAIR_KEY_FACTOR = 1_000_003;
 
   record ResidentPair(Resident first, Resident second) {}
 
@@ -42,7 +43,7 @@ final class ChannelGraph {
 
   /** Sorts by the lower node, and spreads the pairs of a hash table. */
   static long toPairKey(int first, int second) {
-    return min(first, second) * 1_000_003L + max(first, second);
+    return min(first, second) * PAIR_KEY_FACTOR + max(first, second);
   }
 
   static MessageRange getRange(Resident first, Resident second) {
@@ -55,12 +56,8 @@ final class ChannelGraph {
   }
 
   void write(ScenarioWriter out) throws IOException {
-    for (ResidentPair pair :
-        channels.stream()
-            .sorted(Comparator.comparingLong(each -> toPairKey(each.first.node, each.second.node)))
-            .toList()) {
-      out.writeChannel(
-          min(pair.first.node, pair.second.node), max(pair.first.node, pair.second.node));
+    for (long key : new TreeSet<>(pairKeys)) {
+      out.writeChannel((int) (key / PAIR_KEY_FACTOR), (int) (key % PAIR_KEY_FACTOR));
     }
   }
 
@@ -89,25 +86,16 @@ final class ChannelGraph {
     double sociability = min(6, random.sampleLogNormal(1, 0.6));
     tryAdd(resident, random.pickFrom(resident.household));
     for (long count = round(3 * sociability); count > 0; count--) {
-      tryAdd(
-          resident,
-          random.pickFrom(
-              resident.team != null && random.nextBoolean(0.5)
-                  ? resident.team.members
-                  : resident.nearestRelay.catchment));
+      Team team = resident.team;
+      List<Resident> peers =
+          team != null && random.nextBoolean(0.5) ? team.members : resident.nearestRelay.catchment;
+      tryAdd(resident, random.pickFrom(peers));
     }
+    List<Resident> district = resident.getDistrict().residents;
     addDistantChannels(
-        resident,
-        round(2.5 * sociability),
-        resident.getDistrict().residents,
-        MessageRange.SAME_AREA,
-        12_000);
-    addDistantChannels(
-        resident,
-        round((hasMarket(resident) ? 2 : 0.8) * sociability),
-        region.residents,
-        MessageRange.OTHER_AREA,
-        18_000);
+        resident, round(2.5 * sociability), district, MessageRange.SAME_AREA, 12_000);
+    long farCount = round((hasMarket(resident) ? 2 : 0.8) * sociability);
+    addDistantChannels(resident, farCount, region.residents, MessageRange.OTHER_AREA, 18_000);
   }
 
   /**

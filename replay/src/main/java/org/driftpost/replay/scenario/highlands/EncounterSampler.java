@@ -142,23 +142,15 @@ final class EncounterSampler {
       Resident resident = present.get(index);
       double centerProbability = resident.occupation == Resident.Occupation.CREW ? 0.9 : 0.55;
       if (relayInRange && random.nextBoolean(atCenter ? centerProbability : 0.008 * activity)) {
-        addRow(
-            slot,
-            resident,
-            village.relayNode,
-            village.relayPoweredSlots.get(slot + 1),
-            atCenter ? 0.93 : 0.4,
-            village.center.point());
+        boolean staysOn = village.relayPoweredSlots.get(slot + 1);
+        Point point = village.center.point();
+        addRow(slot, resident.node, village.relayNode, staysOn, atCenter ? 0.93 : 0.4, point);
       }
       if (present.size() >= 2 && random.nextBoolean(venue.type().encounterProbability * activity)) {
         Resident peer = pickPeer(slot, venue, present, index);
-        addRow(
-            slot,
-            resident,
-            peer.node,
-            activeVenues[slot + 1][peer.node] != Venue.NONE,
-            0.06,
-            venue.index() == resident.hamlet.index() ? resident.home : venue.point());
+        boolean staysOn = activeVenues[slot + 1][peer.node] != Venue.NONE;
+        Point point = venue.index() == resident.hamlet.index() ? resident.home : venue.point();
+        addRow(slot, resident.node, peer.node, staysOn, 0.06, point);
       }
     }
   }
@@ -167,11 +159,9 @@ final class EncounterSampler {
   private Resident pickPeer(int slot, Venue venue, List<Resident> present, int index) {
     Resident resident = present.get(index);
     Team team = resident.team;
+    boolean atHome = venue.index() == resident.hamlet.index();
     Resident companion =
-        random.pickFrom(
-            team == null || venue.index() == resident.hamlet.index()
-                ? resident.household
-                : team.members);
+        random.pickFrom(team == null || atHome ? resident.household : team.members);
     if (companion != resident
         && activeVenues[slot][companion.node] == venue.index()
         && !random.nextBoolean(0.15)) {
@@ -185,25 +175,13 @@ final class EncounterSampler {
 
   /** An encounter reaches into the next slot only if both devices are still on then. */
   private void addRow(
-      int slot,
-      Resident resident,
-      int peerNode,
-      boolean peerStaysOn,
-      double wifiShare,
-      Point point) {
+      int slot, int node, int peer, boolean peerStaysOn, double wifiShare, Point point) {
     LinkType link = random.nextBoolean(wifiShare) ? LinkType.WIFI : LinkType.RADIO;
     int lengthSeconds = random.nextInt(10, 61);
-    boolean bothStayOn = peerStaysOn && activeVenues[slot + 1][resident.node] != Venue.NONE;
-    int startSeconds =
-        slot * SLOT_SECONDS
-            + random.nextInt(bothStayOn ? SLOT_SECONDS : SLOT_SECONDS - lengthSeconds);
-    slotRows.add(
-        new EncounterRow(
-            startSeconds,
-            startSeconds + lengthSeconds,
-            resident.node,
-            peerNode,
-            link,
-            point.toPosition()));
+    boolean bothStayOn = peerStaysOn && activeVenues[slot + 1][node] != Venue.NONE;
+    int windowSeconds = bothStayOn ? SLOT_SECONDS : SLOT_SECONDS - lengthSeconds;
+    int startSeconds = slot * SLOT_SECONDS + random.nextInt(windowSeconds);
+    int endSeconds = startSeconds + lengthSeconds;
+    slotRows.add(new EncounterRow(startSeconds, endSeconds, node, peer, link, point.toPosition()));
   }
 }

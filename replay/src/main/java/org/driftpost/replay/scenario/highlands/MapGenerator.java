@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.NodeRow;
-import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
@@ -19,7 +18,7 @@ import org.driftpost.replay.scenario.ScenarioWriter;
 public final class MapGenerator {
   public static final int MIN_PHONE_COUNT = 6;
 
-  /** The shortest paths take cubic time. */
+  /** The shortest paths take quadratic memory. */
   public static final int MAX_VILLAGE_COUNT = 1_500;
 
   /** A longer journey is by vehicle. */
@@ -45,12 +44,11 @@ public final class MapGenerator {
   /** The relays are the last nodes, in the order of the villages. */
   public static void generate(MapSpec map, long seed, Path directory) throws IOException {
     Region region = createTerrain(map, seed);
-    PopulationBuilder population = new PopulationBuilder(region);
+    PopulationBuilder population = new PopulationBuilder(region, region.random);
     population.addResidents(map.villages().stream().mapToInt(MapSpec.MapVillage::phoneCount).sum());
     region.villages.forEach(village -> village.market = village);
     region.districts.forEach(population::assignDispatchers);
-    region.villages.forEach(
-        village -> Team.createAll(region, village, HighlandsGenerator.HighlandsProfile.HIGHLANDS));
+    region.villages.forEach(village -> Team.createAll(region, village, HighlandsProfile.HIGHLANDS));
     region.residents.forEach(resident -> resident.poweredSlots.set(0, SLOT_COUNT));
     ChannelGraph channels = new ChannelGraph(region);
     MessageSampler messages = new MessageSampler(region, channels, map.dailyMessages());
@@ -60,40 +58,23 @@ public final class MapGenerator {
     population.numberRelays();
     try (ScenarioWriter out = new ScenarioWriter(directory, ScenarioWriter.OptionalColumn.NAME)) {
       for (Resident resident : region.residents) {
-        out.writeNode(
-            new NodeRow(
-                resident.occupation == Resident.Occupation.CREW
-                    ? DeviceKind.COURIER
-                    : DeviceKind.PHONE,
-                map.phoneStorageBytes()
-                    + (resident.occupation == Resident.Occupation.DISPATCHER
-                        ? DISPATCHER_EXTRA_BYTES
-                        : 0),
-                resident.getDistrict().index,
-                resident.home.toPosition(),
-                ""));
+        boolean courier = resident.occupation == Resident.Occupation.CREW;
+        boolean dispatcher = resident.occupation == Resident.Occupation.DISPATCHER;
+        long bytes = map.phoneStorageBytes() + (dispatcher ? DISPATCHER_EXTRA_BYTES : 0);
+        out.writeNode(resident.toRow(courier ? DeviceKind.COURIER : DeviceKind.PHONE, bytes));
       }
       for (MapSpec.MapVillage village : map.villages()) {
+        long bytes = map.relayStorageBytes();
         out.writeNode(
             new NodeRow(
-                DeviceKind.RELAY,
-                map.relayStorageBytes(),
-                village.area(),
-                village.position(),
-                village.name()));
+                DeviceKind.RELAY, bytes, village.area(), village.position(), village.name()));
       }
       out.writeFaults(encounters.listFaults());
       channels.write(out);
       messages.write(out);
       encounters.writeEncounters(out, DURATION_DAYS * SLOTS_PER_DAY);
-      out.finish(
-          new ScenarioSettings(
-              "forecast",
-              DURATION_SECONDS,
-              TTL_DAYS * DAY_SECONDS,
-              WARM_UP_DAYS * DAY_SECONDS,
-              (WARM_UP_DAYS + 1) * DAY_SECONDS,
-              ScenarioWriter.createLinks()));
+      int warmUpSeconds = WARM_UP_DAYS * DAY_SECONDS;
+      out.finish("forecast", DURATION_SECONDS, warmUpSeconds, warmUpSeconds + DAY_SECONDS);
     }
   }
 
@@ -125,14 +106,10 @@ public final class MapGenerator {
     }
     region.districts.forEach(
         district -> district.villages.sort(Comparator.comparingDouble(village -> -village.weight)));
-    map.routes()
-        .forEach(
-            route ->
-                region.addTrail(
-                    region.villages.get(route.first()), region.villages.get(route.second())));
-    region.villages.forEach(
-        village -> village.trails.values().forEach(trail -> trail.paved = true));
-    region.computePaths();
+    for (MapSpec.MapRoute route : map.routes()) {
+      Settlement first = region.villages.get(route.first());
+      region.addTrail(first, region.villages.get(route.second())).paved = true;
+    }
     return region;
   }
 

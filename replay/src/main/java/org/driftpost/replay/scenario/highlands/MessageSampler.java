@@ -59,14 +59,10 @@ final class MessageSampler {
   void addConversations(boolean campaign) {
     int[] broadcastCounts = campaign ? new int[countByRange.length] : countByRange.clone();
     int total = rows.length - (campaign ? rowCount : 0);
-    addConversations(
-        MessageRange.OTHER_AREA,
-        (int) (total * 0.2) - broadcastCounts[MessageRange.OTHER_AREA.ordinal()],
-        campaign);
-    addConversations(
-        MessageRange.SAME_AREA,
-        (int) (total * 0.4) - broadcastCounts[MessageRange.SAME_AREA.ordinal()],
-        campaign);
+    int otherAreaCount = (int) (total * 0.2) - broadcastCounts[MessageRange.OTHER_AREA.ordinal()];
+    int sameAreaCount = (int) (total * 0.4) - broadcastCounts[MessageRange.SAME_AREA.ordinal()];
+    addConversations(MessageRange.OTHER_AREA, otherAreaCount, campaign);
+    addConversations(MessageRange.SAME_AREA, sameAreaCount, campaign);
     addConversations(MessageRange.SAME_VILLAGE, rows.length - rowCount, campaign);
   }
 
@@ -118,11 +114,8 @@ final class MessageSampler {
       if (tryAdd(timeSeconds, dispatcher, worker, sizeBytes)) {
         broadcastByRow.put(rows[rowCount - 1], broadcastCount);
         if (random.nextBoolean(0.3)) {
-          tryAdd(
-              sampleReplySeconds(timeSeconds, dispatcher, worker),
-              worker,
-              dispatcher,
-              sampleSize());
+          int replySeconds = sampleReplySeconds(timeSeconds, dispatcher, worker);
+          tryAdd(replySeconds, worker, dispatcher, sampleSize());
         }
       }
     }

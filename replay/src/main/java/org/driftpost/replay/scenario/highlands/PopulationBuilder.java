@@ -9,16 +9,8 @@ import java.util.List;
 import org.driftpost.replay.scenario.Sampler;
 
 /** Adds hamlets, work sites, households and occupations to a region's villages. */
-final class PopulationBuilder {
+record PopulationBuilder(Region region, Sampler random) {
   private static final int MAX_CAMP_ATTEMPTS = 200;
-
-  private final Region region;
-  private final Sampler random;
-
-  PopulationBuilder(Region region) {
-    this.region = region;
-    random = region.random;
-  }
 
   /** Divides {@code phoneCount} by the villages' weights. */
   void addResidents(double phoneCount) {

@@ -4,19 +4,16 @@ import static org.driftpost.replay.scenario.highlands.Slots.DAY_COUNT;
 
 import com.carrotsearch.hppc.BitMixer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.replay.scenario.PathFinder;
 import org.driftpost.replay.scenario.Sampler;
 
 /** The map and the people, as the stages of the generator fill them in. */
 final class Region {
   /** Added to a trail between districts, so that local paths stay inside theirs. */
   private static final double BORDER_PENALTY_METRES = 1e5;
-
-  private static final double UNREACHABLE_METRES = 1e12;
 
   final Sampler random;
   final List<District> districts = new ArrayList<>();
@@ -31,8 +28,7 @@ final class Region {
   boolean casualTravel = true;
 
   private final long seed;
-  private int[][] nextHops = {};
-  private double[][] pathMetres = {};
+  private final PathFinder paths = new PathFinder();
 
   Region(long seed) {
     random = new Sampler(new SplittableRandom(seed));
@@ -68,7 +64,7 @@ final class Region {
     return village;
   }
 
-  void addTrail(Settlement first, Settlement second) {
+  Settlement.Trail addTrail(Settlement first, Settlement second) {
     Point from = (first.index < second.index ? first : second).center.point();
     Point to = (first.index < second.index ? second : first).center.point();
     Settlement.Trail trail = new Settlement.Trail();
@@ -82,41 +78,17 @@ final class Region {
     }
     first.trails.put(second, trail);
     second.trails.put(first, trail);
-  }
-
-  /** Runs the Floyd-Warshall algorithm, once all trails exist. */
-  void computePaths() {
-    int count = villages.size();
-    nextHops = new int[count][];
-    pathMetres = new double[count][count];
-    for (Settlement from : villages) {
-      nextHops[from.index] = IntStream.range(0, count).toArray();
-      double[] metres = pathMetres[from.index];
-      Arrays.fill(metres, UNREACHABLE_METRES);
-      metres[from.index] = 0;
-      from.trails.forEach(
-          (to, trail) ->
-              metres[to.index] =
-                  trail.lengthMetres + (from.district == to.district ? 0 : BORDER_PENALTY_METRES));
-    }
-    for (int via = 0; via < count; via++) {
-      for (int from = 0; from < count; from++) {
-        for (int to = 0; to < count; to++) {
-          if (pathMetres[from][via] + pathMetres[via][to] < pathMetres[from][to]) {
-            pathMetres[from][to] = pathMetres[from][via] + pathMetres[via][to];
-            nextHops[from][to] = nextHops[from][via];
-          }
-        }
-      }
-    }
+    double penaltyMetres = first.district == second.district ? 0 : BORDER_PENALTY_METRES;
+    paths.addEdge(first.index, second.index, trail.lengthMetres + penaltyMetres);
+    return trail;
   }
 
   double getPathMetres(Settlement from, Settlement to) {
-    return pathMetres[from.index][to.index];
+    return paths.getDistance(from.index, to.index);
   }
 
   Settlement getNextHop(Settlement from, Settlement to) {
-    return villages.get(nextHops[from.index][to.index]);
+    return villages.get(paths.getNextHop(from.index, to.index));
   }
 
   List<Settlement.Trail> findPath(Settlement from, Settlement to) {
@@ -127,9 +99,7 @@ final class Region {
     return path;
   }
 
-  /**
-   * Returns another village of the district within {@code maxPathMetres}, or else {@code origin}.
-   */
+  /** Returns another village of the district within {@code maxPathMetres}, or {@code origin}. */
   Settlement sampleNearbyVillage(Settlement origin, double maxPathMetres) {
     if (!casualTravel) {
       return origin;

@@ -2,6 +2,8 @@ package org.driftpost.replay.scenario.highlands;
 
 import java.util.BitSet;
 import java.util.List;
+import org.driftpost.replay.scenario.DeviceKind;
+import org.driftpost.replay.scenario.NodeRow;
 import org.jspecify.annotations.Nullable;
 
 /** A phone and its owner. Compared by identity. */
@@ -38,6 +40,10 @@ final class Resident {
 
   District getDistrict() {
     return hamlet.village().district;
+  }
+
+  NodeRow toRow(DeviceKind kind, long storageBytes) {
+    return new NodeRow(kind, storageBytes, getDistrict().index, home.toPosition(), "");
   }
 
   static List<Resident> filter(List<Resident> residents, Occupation occupation) {

@@ -35,10 +35,10 @@ final class RouteTravelPlanner {
 
   /** Plans the least used routes first, while their villages still have workers to send. */
   void planRoutes(List<MapSpec.MapRoute> routes) {
-    routes.forEach(
-        route ->
-            remainingRoundTrips.put(
-                getEnd(route, true).getTrail(getEnd(route, false)), route.dailyTrips() / 2));
+    for (MapSpec.MapRoute route : routes) {
+      Settlement.Trail trail = getEnd(route, true).getTrail(getEnd(route, false));
+      remainingRoundTrips.put(trail, route.dailyTrips() / 2);
+    }
     for (MapSpec.MapRoute route :
         routes.stream().sorted(Comparator.comparingDouble(MapSpec.MapRoute::dailyTrips)).toList()) {
       boolean forward = random.nextBoolean(0.5);
@@ -96,7 +96,9 @@ final class RouteTravelPlanner {
         || 2 * Resident.filter(village.residents, Resident.Occupation.WORKER).size()
             <= village.residents.size() * village.sampleShare) {
       Resident added =
-          new PopulationBuilder(region).addHousehold(random.pickFrom(village.hamlets), 1).get(0);
+          new PopulationBuilder(region, random)
+              .addHousehold(random.pickFrom(village.hamlets), 1)
+              .get(0);
       added.occupation = occupation;
       return added;
     }

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.driftpost.replay.scenario.Sampler;
-import org.driftpost.replay.scenario.highlands.HighlandsGenerator.HighlandsProfile;
 import org.jspecify.annotations.Nullable;
 
 /** Workers who leave for the same work site at the same hour. */
@@ -60,11 +59,8 @@ final class Team {
             ? random.pickFrom(random.pickFrom(district.neighbors).villages)
             : region.sampleNearbyVillage(village, 25_000);
     int moveDay = random.nextInt(4);
-    Arrays.fill(
-        lodgings,
-        moveDay,
-        DAY_COUNT,
-        random.pickFrom(choice >= 0.75 ? district.camps : target.hamlets));
+    Venue lodging = random.pickFrom(choice >= 0.75 ? district.camps : target.hamlets);
+    Arrays.fill(lodgings, moveDay, DAY_COUNT, lodging);
   }
 
   /** The team moves on to a village within 12 km, every one to three days. */

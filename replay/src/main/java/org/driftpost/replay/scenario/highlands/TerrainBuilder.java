@@ -45,7 +45,6 @@ final class TerrainBuilder {
         .forEach(region.relayVillages::add);
     region.villages.forEach(this::addShortcuts);
     region.districts.forEach(this::addBorderCrossings);
-    region.computePaths();
   }
 
   private void tryAddTown() {

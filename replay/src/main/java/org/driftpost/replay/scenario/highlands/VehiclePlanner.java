@@ -16,17 +16,9 @@ import org.driftpost.replay.scenario.Sampler;
  * Plans a bus for each border, a jeep for each market village, and day and night buses to district
  * 0.
  */
-final class VehiclePlanner {
+record VehiclePlanner(Region region, Sampler random) {
   private static final double BREAKDOWN_PROBABILITY = 0.07;
   private static final int SHIFT_HOURS = 10;
-
-  private final Region region;
-  private final Sampler random;
-
-  VehiclePlanner(Region region) {
-    this.region = region;
-    random = region.random;
-  }
 
   void planVehicles(boolean monsoon) {
     List<List<Settlement>> busRoutes = new ArrayList<>();
@@ -79,10 +71,8 @@ final class VehiclePlanner {
     random.pickFrom(stops.get(0).hamlets);
     boolean cut =
         IntStream.range(1, stops.size())
-            .anyMatch(
-                index ->
-                    region.findPath(stops.get(index - 1), stops.get(index)).stream()
-                        .anyMatch(trail -> trail.cut));
+            .mapToObj(index -> region.findPath(stops.get(index - 1), stops.get(index)))
+            .anyMatch(path -> path.stream().anyMatch(trail -> trail.cut));
     List<Resident> crew =
         Stream.generate(() -> region.assignOccupation(stops.get(0), Resident.Occupation.CREW))
             .limit(crewSize)

@@ -107,4 +107,11 @@ class TraceImporterTest {
 
     assertThat(scenario.getSettings().durationSeconds()).isEqualTo(2 * 86_400);
   }
+
+  @Test
+  void gatewayLinkIsRefused() {
+    TraceImporter importer = new TraceImporter(TraceFormat.ONE, LinkType.INTERNET, 1, 1, 10, 1);
+    assertThatThrownBy(() -> importer.importTrace(directory.resolve("trace"), directory))
+        .hasMessageContaining("radio or wifi");
+  }
 }

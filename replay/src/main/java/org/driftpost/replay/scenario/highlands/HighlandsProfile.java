@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.driftpost.replay.scenario.DeviceKind;
-import org.driftpost.replay.scenario.NodeRow;
-import org.driftpost.replay.scenario.ScenarioSettings;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
@@ -18,28 +16,19 @@ import org.driftpost.replay.scenario.ScenarioWriter;
  * of the random draws in this package must never change. All constants are estimates, not field
  * data.
  */
-public final class HighlandsGenerator {
+public enum HighlandsProfile {
+  HIGHLANDS,
+  MONSOON,
+  HARVEST,
+  CAMPAIGN,
+  SURVEY;
+
   public static final double MIN_SCALE = 0.02;
   public static final double MAX_SCALE = 3;
 
-  private static final int MEGABYTE = 1_000_000;
-  private static final int RELAY_STORAGE_BYTES = 8 * MEGABYTE;
-
-  /** The profiles, which differ from {@code HIGHLANDS} in roads, moves and traffic. */
-  public enum HighlandsProfile {
-    HIGHLANDS,
-    MONSOON,
-    HARVEST,
-    CAMPAIGN,
-    SURVEY
-  }
-
-  private HighlandsGenerator() {}
-
-  public static void generate(HighlandsProfile variant, double scale, long seed, Path directory)
-      throws IOException {
-    Region region = createRegion(variant, scale, seed);
-    boolean campaign = variant == HighlandsProfile.CAMPAIGN;
+  public void generate(double scale, long seed, Path directory) throws IOException {
+    Region region = createRegion(scale, seed);
+    boolean campaign = this == CAMPAIGN;
     EncounterSampler encounters = new EncounterSampler(region);
     encounters.planPower();
     ChannelGraph channels = new ChannelGraph(region);
@@ -51,27 +40,16 @@ public final class HighlandsGenerator {
       writePhones(region, campaign ? new int[] {1, 2, 4, 8} : new int[] {2, 4, 8, 16, 32}, out);
       for (Settlement village : region.relayVillages) {
         out.writeNode(
-            new NodeRow(
-                DeviceKind.RELAY,
-                RELAY_STORAGE_BYTES,
-                village.district.index,
-                village.center.point().toPosition(),
-                ""));
+            DeviceKind.RELAY, village.district.index, village.center.point().toPosition());
       }
       out.writeFaults(encounters.listFaults());
       channels.write(out);
       messages.write(out);
       encounters.writeEncounters(out, SLOT_COUNT);
-      out.finish(
-          new ScenarioSettings(
-              variant.name().toLowerCase(Locale.ROOT),
-              WEEK_SECONDS,
-              3 * DAY_SECONDS,
-              2 * DAY_SECONDS,
-              4 * DAY_SECONDS,
-              variant == HighlandsProfile.MONSOON
-                  ? ScenarioWriter.createLinks(900, 0.1)
-                  : ScenarioWriter.createLinks()));
+      if (this == MONSOON) {
+        out.setRadio(900, 0.1);
+      }
+      out.finish(name().toLowerCase(Locale.ROOT), WEEK_SECONDS, 2 * DAY_SECONDS, 4 * DAY_SECONDS);
     }
   }
 
@@ -79,30 +57,22 @@ public final class HighlandsGenerator {
   private static void writePhones(Region region, int[] megabytes, ScenarioWriter out)
       throws IOException {
     for (Resident resident : region.residents) {
-      int index =
-          resident.occupation == Resident.Occupation.DISPATCHER
-              ? megabytes.length - 1
-              : region.random.nextInt(megabytes.length);
-      out.writeNode(
-          new NodeRow(
-              DeviceKind.PHONE,
-              (long) megabytes[index] * MEGABYTE,
-              resident.getDistrict().index,
-              resident.home.toPosition(),
-              ""));
+      boolean dispatcher = resident.occupation == Resident.Occupation.DISPATCHER;
+      int index = dispatcher ? megabytes.length - 1 : region.random.nextInt(megabytes.length);
+      out.writeNode(resident.toRow(DeviceKind.PHONE, megabytes[index] * 1_000_000L));
     }
   }
 
-  private static Region createRegion(HighlandsProfile variant, double scale, long seed) {
-    boolean harvest = variant == HighlandsProfile.HARVEST;
+  private Region createRegion(double scale, long seed) {
     Region region = new Region(seed);
     new TerrainBuilder(region).build(scale);
-    PopulationBuilder population = new PopulationBuilder(region);
+    PopulationBuilder population = new PopulationBuilder(region, region.random);
     population.addResidents(40_000 * scale);
     population.numberRelays();
-    region.districts.forEach(district -> population.assignOccupations(district, harvest ? 3 : 0));
-    new VehiclePlanner(region).planVehicles(variant == HighlandsProfile.MONSOON);
-    region.villages.forEach(village -> Team.createAll(region, village, variant));
+    int campCount = this == HARVEST ? 3 : 0;
+    region.districts.forEach(district -> population.assignOccupations(district, campCount));
+    new VehiclePlanner(region, region.random).planVehicles(this == MONSOON);
+    region.villages.forEach(village -> Team.createAll(region, village, this));
     for (Resident resident : region.residents) {
       if (resident.occupation != Resident.Occupation.CREW) {
         new ResidentPlanner(region, resident).planWeek();

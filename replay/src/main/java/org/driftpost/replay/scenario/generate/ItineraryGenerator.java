@@ -11,51 +11,55 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.driftpost.core.model.Position;
-import org.driftpost.core.model.Role;
+import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.Sampler;
 import org.driftpost.replay.scenario.ScenarioWriter;
 
 /**
- * Turns itineraries into nodes and encounters. Workers differ widely in how many phones and relays
- * they meet, half of their encounters are with the same few people, and encounters may overlap.
+ * Turns the itineraries that a subclass plans into nodes and encounters. Workers differ widely in
+ * how many phones and relays they meet, half of their encounters are with the same few people, and
+ * encounters may overlap.
  */
-final class ItineraryWriter {
+abstract class ItineraryGenerator {
   private static final int STEP_SECONDS = 300;
   private static final int CLIQUE_RADIUS = 6;
   private static final double HOURLY_RELAY_ENCOUNTERS = 0.3;
 
-  private final RoadMap map;
-  private final List<TravelPlan> itineraries;
-  private final Sampler random;
-  private final double[] phoneFactors;
-  private final double[] relayFactors;
+  final RoadMap map;
+  final Sampler random;
+  final Traffic traffic;
 
-  ItineraryWriter(RoadMap map, List<TravelPlan> itineraries, Sampler random) {
+  /** By phone. */
+  final List<TravelPlan> itineraries = new ArrayList<>();
+
+  private final List<EncounterRow> stepRows = new ArrayList<>();
+  private double[] phoneFactors = {};
+  private double[] relayFactors = {};
+
+  ItineraryGenerator(RoadMap map, Sampler random) {
     this.map = map;
-    this.itineraries = itineraries;
     this.random = random;
-    phoneFactors =
-        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(1, 0.6)).toArray();
-    relayFactors =
-        itineraries.stream().mapToDouble(unused -> random.sampleLogNormal(1, 0.9)).toArray();
+    traffic = new Traffic(random, Traffic.HOURLY_LOAD);
   }
 
   /**
    * Every town and {@code relayShare} of the other villages have a relay. {@code nightActivity}
    * scales the encounter rates from 22:00 to 06:00.
    */
-  void write(ScenarioWriter out, double relayShare, double nightActivity) throws IOException {
+  void writeItineraries(ScenarioWriter out, double relayShare, double nightActivity)
+      throws IOException {
+    phoneFactors = random.sampleFactors(itineraries.size(), 0.6);
+    relayFactors = random.sampleFactors(itineraries.size(), 0.9);
     for (TravelPlan itinerary : itineraries) {
-      Location home = itinerary.home.location();
-      out.writeNode(
-          Role.PHONE, itinerary.home.area(), random.samplePosition(home.center, home.sigmaMetres));
+      RoadMap.RoadVillage home = itinerary.home;
+      out.writeNode(DeviceKind.PHONE, home.area(), samplePosition(home.location()));
     }
     for (RoadMap.RoadVillage village : map.villages) {
       if (map.getTown(village.area()).equals(village) || random.nextBoolean(relayShare)) {
         village.location().relay =
-            out.writeNode(Role.RELAY, village.area(), village.location().center);
+            out.writeNode(DeviceKind.RELAY, village.area(), village.location().center);
       }
     }
     int[] offUntilSeconds = new int[itineraries.size()];
@@ -67,63 +71,48 @@ final class ItineraryWriter {
           offUntilSeconds[phone] = time + (int) random.sampleExponential(10 * HOUR_SECONDS);
         }
         if (time >= offUntilSeconds[phone]) {
-          groups
-              .computeIfAbsent(
-                  itineraries.get(phone).getLocation(time), unused -> new IntArrayList())
-              .add(phone);
+          Location location = itineraries.get(phone).getLocation(time);
+          groups.computeIfAbsent(location, unused -> new IntArrayList()).add(phone);
         }
       }
       int hour = time % DAY_SECONDS / HOUR_SECONDS;
       double activeHours =
           (hour >= 6 && hour < 22 ? 1 : nightActivity) * STEP_SECONDS / HOUR_SECONDS;
-      List<EncounterRow> rows = new ArrayList<>();
+      stepRows.clear();
       for (Map.Entry<Location, IntArrayList> group : groups.entrySet()) {
-        addEncounters(group.getKey(), group.getValue(), time, activeHours, rows);
+        addEncounters(group.getKey(), group.getValue(), time, activeHours);
       }
-      out.writeEncounters(rows);
+      out.writeEncounters(stepRows);
     }
   }
 
   private void addEncounters(
-      Location location,
-      IntArrayList group,
-      int timeSeconds,
-      double activeHours,
-      List<EncounterRow> rows) {
+      Location location, IntArrayList group, int timeSeconds, double activeHours) {
     for (int index = 0; index < group.size(); index++) {
       int phone = group.get(index);
       if (group.size() > 1
           && random.nextBoolean(location.hourlyEncounters * phoneFactors[phone] * activeHours)) {
-        int distance =
-            1
-                + random.nextInt(
-                    Math.min(
-                        group.size() - 1,
-                        random.source.nextBoolean() ? CLIQUE_RADIUS : group.size()));
-        Position position = random.samplePosition(location.center, location.sigmaMetres);
-        rows.add(
-            createRow(
-                timeSeconds, phone, group.get((index + distance) % group.size()), 0.05, position));
+        int radius = random.source.nextBoolean() ? CLIQUE_RADIUS : group.size();
+        int distance = 1 + random.nextInt(Math.min(group.size() - 1, radius));
+        int peer = group.get((index + distance) % group.size());
+        addRow(timeSeconds, phone, peer, 0.05, samplePosition(location));
       }
       if (location.relay >= 0
           && random.nextBoolean(HOURLY_RELAY_ENCOUNTERS * relayFactors[phone] * activeHours)) {
-        rows.add(
-            createRow(
-                timeSeconds,
-                phone,
-                location.relay,
-                0.2,
-                random.samplePosition(location.center, 30)));
+        addRow(timeSeconds, phone, location.relay, 0.2, random.samplePosition(location.center, 30));
       }
     }
   }
 
-  private EncounterRow createRow(
-      int timeSeconds, int nodeA, int nodeB, double wifiShare, Position position) {
+  private void addRow(int timeSeconds, int nodeA, int nodeB, double wifiShare, Position position) {
     int startSeconds = timeSeconds + random.nextInt(STEP_SECONDS);
     int lengthSeconds = (int) Math.min(STEP_SECONDS, 5 + 20 * random.sampleLogNormal(1, 0.8));
     LinkType link = random.nextBoolean(wifiShare) ? LinkType.WIFI : LinkType.RADIO;
-    return new EncounterRow(
-        startSeconds, startSeconds + lengthSeconds, nodeA, nodeB, link, position);
+    stepRows.add(
+        new EncounterRow(startSeconds, startSeconds + lengthSeconds, nodeA, nodeB, link, position));
+  }
+
+  private Position samplePosition(Location location) {
+    return random.samplePosition(location.center, location.sigmaMetres);
   }
 }
