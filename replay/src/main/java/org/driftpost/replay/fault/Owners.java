@@ -129,6 +129,10 @@ final class Owners {
           if (group.creator == phone && entry != null && entry.removalUnsigned) {
             entry.witnesses.clear();
           }
+          if (!group.isRemovedAt(phone, owner)) {
+            listPosts(post -> post.author == phone && post.group == group)
+                .forEach(post -> post.forbiddenReaders.remove(other));
+          }
         }
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
@@ -233,8 +237,9 @@ final class Owners {
       }
     }
     byte[] text = post.text.getBytes(UTF_8);
+    String name = author.getContactName(target);
     if (!author.change(
-        messenger -> post.id = messenger.send(target, text, Envelope.MAX_TTL_SECONDS, post.text))) {
+        messenger -> post.id = messenger.send(name, text, Envelope.MAX_TTL_SECONDS, post.text))) {
       return null;
     }
     context.recordEvent(

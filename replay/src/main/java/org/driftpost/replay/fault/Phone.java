@@ -117,6 +117,18 @@ final class Phone implements Device.Observer {
     return null;
   }
 
+  /** If a restored invitation holds {@code baseName}, a team connects that worker under another. */
+  String getContactName(String baseName) {
+    Contact named = getMessenger().findContact(baseName);
+    for (Phone peer : peers) {
+      Contact connected = peer.owner.equals(baseName) ? findConnected(peer) : null;
+      if (connected != null && named != null && named.state() == Contact.State.INVITED) {
+        return connected.name();
+      }
+    }
+    return baseName;
+  }
+
   boolean isEstablished(Phone other) {
     return Stream.of(findConnected(other), other.findConnected(this))
         .allMatch(contact -> contact != null && contact.state() == Contact.State.ESTABLISHED);
