@@ -24,7 +24,7 @@ final class ErrorReporter {
   static int reportUsageError(ParameterException exception, String[] args) {
     CommandLine command = exception.getCommandLine();
     PrintWriter err = command.getErr();
-    err.println("driftpost: " + TerminalText.escape(describe(exception)));
+    printError(command, describe(exception));
     UnmatchedArgumentException.printSuggestions(exception, err);
     if (command.getSubcommands().isEmpty() || exception instanceof UnmatchedArgumentException) {
       err.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
@@ -45,11 +45,15 @@ final class ErrorReporter {
     }
     for (Throwable rowError : exception.getSuppressed()) {
       if (rowError instanceof MalformedDataException) {
-        command.getErr().println("driftpost: " + TerminalText.escape(describe(rowError)));
+        printError(command, describe(rowError));
       }
     }
-    command.getErr().println("driftpost: " + TerminalText.escape(describe(exception)));
+    printError(command, describe(exception));
     return ExitCode.SOFTWARE;
+  }
+
+  static void printError(CommandLine command, String message) {
+    command.getErr().println("driftpost: " + TerminalText.escape(message));
   }
 
   private static String describe(Throwable error) {

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.driftpost.cli.demo.DemoCommand;
 import org.driftpost.cli.node.BackupCommand;
@@ -15,11 +19,13 @@ import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.cli.node.ClockCommand;
 import org.driftpost.cli.node.ContactCommand;
 import org.driftpost.cli.node.ConversationCommand;
+import org.driftpost.cli.node.Converters;
 import org.driftpost.cli.node.GroupCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;
 import org.driftpost.cli.node.MessageCommand;
 import org.driftpost.cli.node.MessageListCommand;
+import org.driftpost.cli.node.NodeSession;
 import org.driftpost.cli.node.PositionCommand;
 import org.driftpost.cli.node.ReceiveCommand;
 import org.driftpost.cli.node.RunCommand;
@@ -30,10 +36,14 @@ import org.driftpost.cli.node.TripCommand;
 import org.driftpost.cli.node.WipeCommand;
 import org.driftpost.cli.operator.NetworkCommand;
 import org.driftpost.cli.operator.RelayCommand;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.daemon.Version;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExecutionException;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 
 /** The {@code driftpost} command. Exit status: 0 done, 1 refused or failed, 2 wrong usage. */
 @Command(
@@ -98,19 +108,18 @@ public final class Main {
       err.println("driftpost: an argument is not valid UTF-8; set LC_ALL=C.UTF-8 and use UTF-8");
       return ExitCode.USAGE;
     }
-    if (args.length > 0 && REPLAY_CLASSES_BY_COMMAND.containsKey(args[0]) && !isReplayInstalled()) {
+    String name = args.length > 0 ? args[0] : "";
+    CommandLine commandLine = createCommandLine(name);
+    if (REPLAY_CLASSES_BY_COMMAND.containsKey(name)
+        && !commandLine.getSubcommands().containsKey(name)) {
       err.println("driftpost: this command needs the driftpost-replay package");
       return ExitCode.SOFTWARE;
     }
     int status =
-        createCommandLine(args)
+        Converters.configureParser(commandLine)
             .setOut(out)
             .setErr(err)
-            // A message may start with '@', and must not be read as the name of an argument file.
-            .setExpandAtFiles(false)
-            // The text "-hello" would count as -h, and exit with 0 although nothing was sent.
-            .setPosixClusteredShortOptionsAllowed(false)
-            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionStrategy(Main::runSubcommand)
             .setParameterExceptionHandler(ErrorReporter::reportUsageError)
             .setExecutionExceptionHandler(
                 (exception, command, parsed) -> ErrorReporter.reportFailure(exception, command))
@@ -124,36 +133,35 @@ public final class Main {
   }
 
   /** Reflecting on every subcommand would double the start-up time, so a named one is alone. */
-  private static CommandLine createCommandLine(String[] args) {
+  private static CommandLine createCommandLine(String name) {
     CommandLine commandLine = new CommandLine(new Main());
-    String name = args.length > 0 ? args[0] : "";
-    for (Class<?> subcommand : SUBCOMMANDS) {
+    List<Class<?>> subcommands = new ArrayList<>(List.of(SUBCOMMANDS));
+    REPLAY_CLASSES_BY_COMMAND.values().forEach(type -> findClass(type).ifPresent(subcommands::add));
+    for (Class<?> subcommand : subcommands) {
       if (subcommand.getAnnotation(Command.class).name().equals(name)) {
         return commandLine.addSubcommand(new CommandLine(subcommand));
       }
     }
-    if (REPLAY_CLASSES_BY_COMMAND.containsKey(name)) {
-      return commandLine.addSubcommand(loadCommand(REPLAY_CLASSES_BY_COMMAND.get(name)));
-    }
-    Arrays.stream(SUBCOMMANDS).map(CommandLine::new).forEach(commandLine::addSubcommand);
-    if (isReplayInstalled()) {
-      REPLAY_CLASSES_BY_COMMAND.values().stream()
-          .map(Main::loadCommand)
-          .forEach(commandLine::addSubcommand);
-    }
+    subcommands.stream().map(CommandLine::new).forEach(commandLine::addSubcommand);
     return commandLine.addSubcommand(new CommandLine(CommandLine.HelpCommand.class));
   }
 
-  private static boolean isReplayInstalled() {
-    return REPLAY_CLASSES_BY_COMMAND.values().stream()
-        .allMatch(name -> Main.class.getResource("/" + name.replace('.', '/') + ".class") != null);
+  public static Optional<Class<?>> findClass(String className) {
+    return Optional.ofNullable(Class.forName(Main.class.getModule(), className));
   }
 
-  private static CommandLine loadCommand(String className) {
-    try {
-      return new CommandLine(Class.forName(className));
-    } catch (ClassNotFoundException e) {
-      throw new IllegalStateException("the jar lists " + className + " but cannot load it", e);
+  static CommandLine getSubcommand(ParseResult parsed) {
+    List<CommandLine> commands = parsed.asCommandLineList();
+    return commands.get(commands.size() - 1);
+  }
+
+  /** Runs the subcommand, and then closes its {@link NodeSession} if it has one. */
+  private static int runSubcommand(ParseResult parsed) {
+    CommandLine command = getSubcommand(parsed);
+    try (NodeSession unused = NodeSession.findIn(command)) {
+      return new RunLast().execute(parsed);
+    } catch (IOException | StorageException e) {
+      throw new ExecutionException(command, "cannot close the node", e);
     }
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.driftpost.cli.node.Converters;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.replay.scenario.LinkType;
 import org.driftpost.replay.scenario.generate.Profile;
@@ -12,23 +11,18 @@ import org.driftpost.replay.scenario.generate.TraceFormat;
 import org.driftpost.replay.scenario.generate.TraceImporter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
-/** {@code driftpost scenario}. */
 @Command(
     name = "scenario",
     description = "Create scenarios for the replay.",
     subcommands = {ScenarioCommand.Generate.class, ScenarioCommand.ImportTrace.class})
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ScenarioCommand {
   private ScenarioCommand() {}
 
-  abstract static class ScenarioWritingCommand implements Callable<Integer> {
-    @Spec CommandSpec spec;
+  abstract static class ScenarioWritingCommand extends CommandSupport implements Callable<Integer> {
 
     @Option(
         names = "--out",
@@ -63,10 +57,10 @@ final class ScenarioCommand {
       try {
         profile.checkScale(scale);
       } catch (RefusedException e) {
-        throw new ParameterException(spec.commandLine(), "--scale: " + e.getMessage(), e);
+        throw new ParameterException(getCommandLine(), "--scale: " + e.getMessage(), e);
       }
       profile.generate(outputDirectory, scale, seed);
-      spec.commandLine().getOut().println("Wrote " + profile + " to " + outputDirectory);
+      printLine("Wrote " + profile + " to " + outputDirectory);
       return 0;
     }
   }
@@ -97,7 +91,6 @@ final class ScenarioCommand {
         names = "--time-unit",
         paramLabel = "DURATION",
         defaultValue = "1s",
-        converter = Converters.DurationConverter.class,
         description = "The unit of the trace's times, such as 5m for steps of five minutes.")
     Duration timeUnit;
 
@@ -118,25 +111,19 @@ final class ScenarioCommand {
 
     @Override
     public Integer call() throws IOException {
-      if (timeUnit.isZero() || timeUnit.compareTo(Duration.ofDays(1)) > 0) {
-        throw new ParameterException(spec.commandLine(), "--time-unit must be from 1ms to 1d");
-      }
-      if (instantSeconds == null) {
-        instantSeconds = (int) Math.max(1, timeUnit.toSeconds());
-      } else if (instantSeconds < 1 || instantSeconds > 3600) {
-        throw new ParameterException(
-            spec.commandLine(),
-            "--instant-seconds must be from 1 to 3600, but is " + instantSeconds);
-      }
-      if (!(dailyMessages > 0)) {
-        throw new ParameterException(
-            spec.commandLine(), "--daily-messages must be above 0, but is " + dailyMessages);
-      }
+      checkUsage(
+          !timeUnit.isZero() && timeUnit.compareTo(Duration.ofDays(1)) <= 0,
+          "--time-unit must be from 1ms to 1d");
+      checkUsage(
+          instantSeconds == null || (instantSeconds >= 1 && instantSeconds <= 3600),
+          "--instant-seconds must be from 1 to 3600, but is " + instantSeconds);
+      checkUsage(dailyMessages > 0, "--daily-messages must be above 0, but is " + dailyMessages);
+      double unitSeconds = timeUnit.toMillis() / 1000.0;
+      int minSeconds = instantSeconds == null ? (int) Math.max(1, unitSeconds) : instantSeconds;
       String summary =
-          new TraceImporter(
-                  format, link, timeUnit.toMillis() / 1000.0, instantSeconds, dailyMessages, seed)
+          new TraceImporter(format, link, unitSeconds, minSeconds, dailyMessages, seed)
               .importTrace(file, outputDirectory);
-      spec.commandLine().getOut().println("Wrote " + summary + " to " + outputDirectory);
+      printLine("Wrote " + summary + " to " + outputDirectory);
       return 0;
     }
   }

@@ -10,20 +10,15 @@ import java.util.regex.Pattern;
 import org.driftpost.replay.fault.Simulator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "simulate",
     hidden = true,
     description = "Runs real nodes under seeded faults, and checks the promises.")
-final class SimulateCommand implements Callable<Integer> {
+final class SimulateCommand extends CommandSupport implements Callable<Integer> {
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,18})(?:\\.\\.(\\d{1,18}))?");
   private static final int MAX_THREAD_COUNT = 1024;
-
-  @Spec private CommandSpec spec;
 
   @Option(
       names = "--seeds",
@@ -49,42 +44,28 @@ final class SimulateCommand implements Callable<Integer> {
     long firstSeed = range.matches() ? Long.parseLong(range.group(1)) : -1;
     long lastSeed =
         firstSeed < 0 || range.group(2) == null ? firstSeed : Long.parseLong(range.group(2));
-    if (firstSeed < 0 || lastSeed < firstSeed) {
-      throw new ParameterException(
-          spec.commandLine(), "--seeds must be like 7 or 1..1000, but is '" + seeds + "'");
-    }
-    if (threadCount < 1 || threadCount > MAX_THREAD_COUNT) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--threads must be from 1 to " + MAX_THREAD_COUNT + ", but is " + threadCount);
-    }
-    PrintWriter out = spec.commandLine().getOut();
+    checkUsage(
+        firstSeed >= 0 && lastSeed >= firstSeed,
+        "--seeds must be like 7 or 1..1000, but is '" + seeds + "'");
+    checkUsage(
+        threadCount >= 1 && threadCount <= MAX_THREAD_COUNT,
+        "--threads must be from 1 to " + MAX_THREAD_COUNT + ", but is " + threadCount);
+    PrintWriter out = getCommandLine().getOut();
     Simulator.Result result =
         Simulator.runSeeds(
             firstSeed, lastSeed, kinds, trace ? 1 : threadCount, trace ? out::println : null);
-    printResult(result, out);
+    for (var failure : result.failures().entrySet()) {
+      out.println(Simulator.describeFailure(failure.getKey(), failure.getValue()));
+      if (trace) {
+        failure.getValue().printStackTrace(out);
+      }
+    }
+    result.statistics().forEach((statistic, count) -> printCount(statistic.name(), count));
+    printCount("violations", result.failures().size());
     return result.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private void printResult(Simulator.Result result, PrintWriter out) {
-    result
-        .failures()
-        .forEach(
-            (seed, failure) -> {
-              out.println(Simulator.describeFailure(seed, failure));
-              if (trace) {
-                failure.printStackTrace(out);
-              }
-            });
-    result
-        .statistics()
-        .forEach(
-            (statistic, count) ->
-                out.printf(
-                    Locale.ROOT,
-                    "%,15d %s%n",
-                    count,
-                    statistic.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
-    out.printf(Locale.ROOT, "%,15d violations%n", result.failures().size());
+  private void printCount(String name, Number count) {
+    printFormatted("%,15d %s", count, name.toLowerCase(Locale.ROOT).replace('_', ' '));
   }
 }

@@ -1,5 +1,7 @@
 package org.driftpost.cli.demo;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -11,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import org.driftpost.cli.Main;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.daemon.host.RetryTimer;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.storage.SecretSource;
@@ -79,7 +80,7 @@ public final class DaemonProcess implements AutoCloseable {
   }
 
   public JsonNode getStatus() throws IOException {
-    return execute(Route.GET_STATUS, Json.createObject());
+    return execute(Route.GET_STATUS, createObject());
   }
 
   public String getListenAddress() throws IOException {
@@ -124,7 +125,7 @@ public final class DaemonProcess implements AutoCloseable {
 
   /** Replaces the addresses with which the daemon holds encounters. */
   public void setPeers(String... addresses) throws IOException {
-    ObjectNode parameters = Json.createObject();
+    ObjectNode parameters = createObject();
     List.of(addresses).forEach(parameters.putArray("peers")::add);
     execute(Route.SET_PEERS, parameters);
   }

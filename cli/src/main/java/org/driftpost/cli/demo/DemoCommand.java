@@ -4,22 +4,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.RefusedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** {@code driftpost demo}. */
 @Command(
     name = "demo",
     description = "Run 6 phones and 3 relays locally, and carry a message across 3 zones.")
-public final class DemoCommand implements Callable<Integer> {
+public final class DemoCommand extends CommandSupport implements Callable<Integer> {
   // Weights and delays are partly random, so one trip does not always suffice.
   private static final int MAX_ROUND_TRIPS = 6;
-
-  @Spec private CommandSpec spec;
 
   @Option(names = "--exit", description = "Stop after the delivery, rather than at Ctrl-C.")
   private boolean exitAfterDelivery;
@@ -29,7 +25,7 @@ public final class DemoCommand implements Callable<Integer> {
     try (DemoNetwork network = new DemoNetwork()) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNetwork(network)));
       try {
-        runScript(new DemoScript(network, spec.commandLine().getOut()));
+        runScript(new DemoScript(network, getCommandLine().getOut()));
       } catch (IOException | RefusedException e) {
         // After Ctrl-C, the daemons vanish under the script.
         if (!network.isClosed()) {
@@ -49,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
       }
     }
     script.printChatPages();
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = getCommandLine().getOut();
     if (exitAfterDelivery) {
       out.println("\nStopping the nodes. Without --exit, they stay up for you to chat.");
       return;

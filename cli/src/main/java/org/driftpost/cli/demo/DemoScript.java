@@ -1,5 +1,7 @@
 package org.driftpost.cli.demo;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,7 +14,6 @@ import org.driftpost.cli.TerminalText;
 import org.driftpost.cli.demo.DemoNetwork.Village;
 import org.driftpost.cli.node.ChatCommand;
 import org.driftpost.core.model.Role;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 
 /** Who meets whom in the demo. It controls only links and positions; the nodes do the routing. */
@@ -69,12 +70,12 @@ final class DemoScript {
     JsonNode invitation =
         network
             .getDaemon(RECIPIENT)
-            .execute(Route.CREATE_INVITATION, Json.createObject().put("name", SENDER));
+            .execute(Route.CREATE_INVITATION, createObject().put("name", SENDER));
     DaemonProcess sender = network.getDaemon(SENDER);
     sender.execute(
         Route.ACCEPT_INVITATION,
-        Json.createObject().put("name", RECIPIENT).put("uri", invitation.path("uri").asText()));
-    sender.execute(Route.SEND_MESSAGE, Json.createObject().put("to", RECIPIENT).put("text", TEXT));
+        createObject().put("name", RECIPIENT).put("uri", invitation.path("uri").asText()));
+    sender.execute(Route.SEND_MESSAGE, createObject().put("to", RECIPIENT).put("text", TEXT));
     out.printf("%n%s has an invitation from %s. The two never meet.%n", SENDER, RECIPIENT);
     out.printf("%s sends: \"%s\"%n%n", SENDER, TEXT);
   }
@@ -127,7 +128,7 @@ final class DemoScript {
     String until = Instant.now().plus(Duration.ofDays(1)).toString();
     network
         .getDaemon(DRIVER)
-        .execute(Route.SET_TRIP, Json.createObject().put("zone", zone).put("until", until));
+        .execute(Route.SET_TRIP, createObject().put("zone", zone).put("until", until));
     out.printf(Locale.ROOT, "%s plans a trip to zone %d%n", DRIVER, zone);
   }
 
@@ -136,7 +137,7 @@ final class DemoScript {
         .getDaemon(DRIVER)
         .execute(
             Route.SET_POSITION,
-            Json.createObject().put("latitude", 0).put("longitude", village.longitude));
+            createObject().put("latitude", 0).put("longitude", village.longitude));
     out.printf(Locale.ROOT, "%s arrives in zone %d%n", DRIVER, network.getZone(village));
   }
 
@@ -156,13 +157,13 @@ final class DemoScript {
   private void reportProgress() throws IOException {
     if (!received) {
       for (JsonNode message :
-          network.getDaemon(RECIPIENT).execute(Route.LIST_INBOX, Json.createObject())) {
+          network.getDaemon(RECIPIENT).execute(Route.LIST_INBOX, createObject())) {
         String line = message.path("from").asText() + ": \"" + message.path("text").asText() + "\"";
         out.println("\n" + RECIPIENT + " received from " + TerminalText.escape(line) + "\n");
         received = true;
       }
     } else if (!confirmed) {
-      JsonNode outbox = network.getDaemon(SENDER).execute(Route.LIST_OUTBOX, Json.createObject());
+      JsonNode outbox = network.getDaemon(SENDER).execute(Route.LIST_OUTBOX, createObject());
       confirmed = outbox.path(0).path("state").asText().equals("delivered");
       if (confirmed) {
         out.println("\nThe receipt is back: the outbox of " + SENDER + " shows delivered.\n");

@@ -50,11 +50,8 @@ final class ConfigurationFile {
       OptionSpec option = optionsByKey.get(toKey(property.getKey()));
       if (option == null) {
         throw new MalformedDataException(
-            file
-                + ": unknown key '"
-                + property.getKey()
-                + "'; the keys are "
-                + String.join(", ", optionsByKey.keySet()));
+            "%s: unknown key '%s'; the keys are %s"
+                .formatted(file, property.getKey(), String.join(", ", optionsByKey.keySet())));
       }
       if (!given.hasMatchedOption(option)) {
         arguments.addAll(toArguments(file, property.getKey(), property.getValue(), option));
@@ -62,9 +59,7 @@ final class ConfigurationFile {
     }
     T command = factory.get();
     try {
-      new CommandLine(command)
-          .setExpandAtFiles(false)
-          .setCaseInsensitiveEnumValuesAllowed(true)
+      Converters.configureParser(new CommandLine(command))
           .parseArgs(arguments.toArray(String[]::new));
     } catch (ParameterException e) {
       String key =

@@ -1,25 +1,19 @@
 package org.driftpost.cli.node;
 
 import java.io.IOException;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 /** The options that decide whether a new directory is encrypted. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
-public final class EncryptionOptions {
+public final class EncryptionOptions extends CommandSupport {
   /** When a directory is encrypted although no option and no passphrase asks for it. */
   public enum Default {
     NEVER,
     AT_TERMINAL,
     ALWAYS
   }
-
-  @Spec(Spec.Target.MIXEE)
-  private CommandSpec spec;
 
   @Option(
       names = "--encrypt",
@@ -32,20 +26,17 @@ public final class EncryptionOptions {
   private boolean noEncrypt;
 
   /** Returns the passphrase or key for the new directory, or null to leave it unencrypted. */
-  @SuppressWarnings("SystemConsoleNull") // Java 17 has no Console.isTerminal.
   public byte @Nullable [] chooseSecret(SecretOptions secrets, Default fallback)
       throws IOException {
-    if (encrypt && noEncrypt) {
-      throw new ParameterException(spec.commandLine(), "give --encrypt or --no-encrypt, not both");
-    }
+    checkUsage(!(encrypt && noEncrypt), "give --encrypt or --no-encrypt, not both");
     if (noEncrypt) {
       return null;
     }
     if (encrypt || secrets.isSecretGiven()) {
       return secrets.loadSecret(true);
     }
-    if (fallback != Default.NEVER && System.console() != null) {
-      spec.commandLine().getErr().println("Choose a passphrase, or run again with --no-encrypt.");
+    if (fallback != Default.NEVER && isInteractive()) {
+      getCommandLine().getErr().println("Choose a passphrase, or run again with --no-encrypt.");
       return secrets.loadSecret(true);
     }
     if (fallback == Default.ALWAYS) {

@@ -5,9 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.daemon.tcp.GatewaySettings;
-import org.driftpost.host.udp.SocketAddresses;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -23,22 +21,17 @@ final class GatewayOptions {
   static final class PeerConverter implements ITypeConverter<InetSocketAddress> {
     @Override
     public InetSocketAddress convert(String value) {
-      try {
-        InetSocketAddress address = SocketAddresses.parseUnresolved(value);
-        if (address.getPort() == 0) {
-          throw new TypeConversionException("'" + value + "' needs a port above 0");
-        }
-        return address;
-      } catch (MalformedDataException e) {
-        throw new TypeConversionException(e.getMessage());
+      InetSocketAddress address = Converters.parseAddress(value, false);
+      if (address.getPort() == 0) {
+        throw new TypeConversionException("'" + value + "' needs a port above 0");
       }
+      return address;
     }
   }
 
   @Option(
       names = "--gateway-listen",
       paramLabel = "HOST:PORT",
-      converter = Converters.AddressConverter.class,
       description = "Accept TCP connections from other gateways on this address.")
   private @Nullable InetSocketAddress listenAddress;
 

@@ -1,41 +1,31 @@
 package org.driftpost.cli.node;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.host.api.Json;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code driftpost group}. */
 @Command(
     name = "group",
-    description = "Create teams and announcement lists. Other commands treat them as contacts.",
-    subcommands = {
-      GroupCommand.Create.class,
-      GroupCommand.SetMembers.class,
-      GroupCommand.ListMembers.class,
-      GroupCommand.Leave.class
-    })
+    description = "Create teams and announcement lists. Other commands treat them as contacts.")
 public final class GroupCommand {
-  private GroupCommand() {}
-
-  /** A command that takes a group's name and its members. */
-  abstract static class MemberCommand extends NodeCommand {
+  /** A group's name and its members. */
+  static final class Roster extends CommandSupport {
     @Parameters(index = "0", paramLabel = "NAME", description = "The group.")
     String name;
 
     @Parameters(index = "1..*", paramLabel = "CONTACT", description = "A member.")
-    private final List<String> members = new ArrayList<>();
+    private final Set<String> members = new LinkedHashSet<>();
 
     @Option(
         names = "--members-file",
@@ -43,20 +33,13 @@ public final class GroupCommand {
         description = "A CSV file whose column name lists members.")
     private @Nullable Path membersFile;
 
-    @Override
-    protected void checkUsage() {
-      if (members.isEmpty() && membersFile == null) {
-        throw createUsageError("give at least one CONTACT, or --members-file");
-      }
-    }
-
-    ObjectNode createParameters() {
-      Set<String> names = new LinkedHashSet<>(members);
+    ObjectNode toParameters() {
       if (membersFile != null) {
-        names.addAll(ContactTables.readNames(membersFile));
+        members.addAll(ContactTables.readNames(membersFile));
       }
-      ObjectNode parameters = Json.createObject().put("name", name);
-      names.forEach(parameters.putArray("members")::add);
+      checkUsage(!members.isEmpty(), "give at least one CONTACT, or --members-file");
+      ObjectNode parameters = createObject().put("name", name);
+      members.forEach(parameters.putArray("members")::add);
       return parameters;
     }
   }
@@ -64,57 +47,38 @@ public final class GroupCommand {
   @Command(
       name = "create",
       description = "Create a group. Each member joins with 'contact accept'.")
-  static final class Create extends MemberCommand {
-    @Option(
-        names = "--announce-only",
-        description = "Only you write to it, and it can have 4,000 members instead of 64.")
-    private boolean announceOnly;
-
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      ObjectNode parameters = createParameters().put("announce_only", announceOnly);
-      printRecord(client.execute(Route.CREATE_GROUP, parameters), "Created " + name + ".");
-    }
+  void createGroup(
+      @Mixin NodeSession node,
+      @Mixin Roster roster,
+      @Option(
+              names = "--announce-only",
+              description = "Only you write to it, and it can have 4,000 members instead of 64.")
+          boolean announceOnly) {
+    ObjectNode parameters = roster.toParameters().put("announce_only", announceOnly);
+    node.executeAndPrint(Route.CREATE_GROUP, parameters, "Created " + roster.name + ".");
   }
 
   @Command(name = "set-members", description = "Replace the members of a group that you created.")
-  static final class SetMembers extends MemberCommand {
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      printRecord(
-          client.execute(Route.SET_GROUP_MEMBERS, createParameters()),
-          "Changed the members of " + name + ".");
-    }
+  void setMembers(@Mixin NodeSession node, @Mixin Roster roster) {
+    String line = "Changed the members of " + roster.name + ".";
+    node.executeAndPrint(Route.SET_GROUP_MEMBERS, roster.toParameters(), line);
   }
 
   @Command(name = "leave", description = "Leave a team or a list. Its messages stay.")
-  static final class Leave extends NodeCommand {
-    @Parameters(paramLabel = "NAME", description = "The group.")
-    private String name;
-
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      printRecord(
-          client.execute(Route.LEAVE_GROUP, Json.createObject().put("name", name)),
-          "Left " + name + ".");
-    }
+  void leaveGroup(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "NAME", description = "The group.") String name) {
+    node.executeAndPrint(Route.LEAVE_GROUP, createObject().put("name", name), "Left " + name + ".");
   }
 
   @Command(
       name = "members",
       description = "Print the contacts that a message to the group goes to.")
-  static final class ListMembers extends NodeCommand {
-    @Parameters(paramLabel = "NAME", description = "The group.")
-    private String name;
-
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      JsonNode members =
-          client.execute(Route.LIST_GROUP_MEMBERS, Json.createObject().put("name", name));
-      client.releaseNode();
-      for (JsonNode member : members) {
-        printRecord(member, () -> OutputLines.formatContact(member));
-      }
-    }
+  void listMembers(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "NAME", description = "The group.") String name)
+      throws IOException {
+    ObjectNode parameters = createObject().put("name", name);
+    node.printList(node.execute(Route.LIST_GROUP_MEMBERS, parameters), OutputLines::formatContact);
   }
 }

@@ -1,6 +1,5 @@
 package org.driftpost.cli.node;
 
-import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -9,7 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
-import org.driftpost.cli.TerminalText;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.cli.node.EncryptionOptions.Default;
 import org.driftpost.cli.operator.DirectoryOptions;
 import org.driftpost.cli.operator.JoinFiles;
@@ -27,14 +26,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
-/** {@code driftpost init}. */
 @Command(name = "init", description = "Create a node with a new identity in a data directory.")
-public final class InitCommand implements Callable<Integer> {
+public final class InitCommand extends CommandSupport implements Callable<Integer> {
   public static final long PHONE_STORAGE_BYTES = 32_000_000;
   public static final long RELAY_STORAGE_BYTES = 8_000_000;
 
@@ -42,8 +37,6 @@ public final class InitCommand implements Callable<Integer> {
       "Messages reach other villages only because phones like this one carry them there.\n"
           + "But someone who is enrolled in two villages can use a carried message to learn that"
           + " you went from one to the other.\n";
-
-  @Spec private CommandSpec spec;
 
   @Mixin private final NodeOptions options = new NodeOptions();
 
@@ -62,9 +55,8 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--role",
       paramLabel = "phone|relay",
-      defaultValue = "phone",
       description = "The kind of device. Default: phone.")
-  private Role role;
+  private Role role = Role.PHONE;
 
   @Option(
       names = "--storage-bytes",
@@ -75,7 +67,6 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--position",
       paramLabel = "LAT,LON",
-      converter = Converters.CoordinatesConverter.class,
       description = "Where the device is, and stays until a later position.")
   private Converters.@Nullable Coordinates position;
 
@@ -85,31 +76,26 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (codeSource != null && networkFile != null) {
-      throw new ParameterException(spec.commandLine(), "give --enrollment or --network, not both");
-    }
+    checkUsage(
+        codeSource == null || networkFile == null, "give --enrollment or --network, not both");
     if (codeSource != null) {
       EnrollmentCode code = JoinFiles.readCode(codeSource);
-      if (code.isOneTime() && position != null) {
-        throw new ParameterException(
-            spec.commandLine(), "with a one-time code, use 'position set' once enrolled");
-      }
+      checkUsage(
+          !code.isOneTime() || position == null,
+          "with a one-time code, use 'position set' once enrolled");
       if (role == Role.RELAY || code.getRole() == Role.RELAY) {
         throw new RefusedException("a relay is created by 'relay install', from its bundle");
       }
       createNode(code.getNetwork(), code, Default.ALWAYS);
     } else if (networkFile != null) {
       NetworkFile network = JoinFiles.readNetwork(networkFile);
-      EnrollmentCode code = needsCode(network) ? takeCode(networkFile, network) : null;
+      boolean needsCode = role == Role.PHONE && !network.areKeysDerived();
+      EnrollmentCode code = needsCode ? takeCode(networkFile, network) : null;
       createNode(network, code, role == Role.PHONE ? Default.AT_TERMINAL : Default.NEVER);
     } else {
       createNode(NetworkFile.getAdHoc(), null, Default.NEVER);
     }
     return ExitCode.OK;
-  }
-
-  private boolean needsCode(NetworkFile network) {
-    return role == Role.PHONE && !network.areKeysDerived();
   }
 
   /** Returns the code of the village nearest to the position, or of the office without one. */
@@ -128,48 +114,40 @@ public final class InitCommand implements Callable<Integer> {
                 network.getProjection().toPosition(position.latitude(), position.longitude())));
   }
 
-  /**
-   * Takes the directory's lock only for an upgrade, so that several nodes can be created at once.
-   */
+  /** Locks the directory only for an upgrade, so that several nodes can be created at once. */
   private OperatorState readOperatorState(Path directory) throws IOException {
-    SecretOptions secrets = options.getSecrets();
+
     SecretSource secretSource =
         () ->
-            secrets.isSecretGiven()
-                ? secrets.loadSecret(false)
+            options.isSecretGiven()
+                ? options.getSecret()
                 : SecretOptions.encodePassphrase(
                     SecretOptions.promptForPassphrase("Passphrase of " + directory + ": "));
     OperatorState state = OperatorState.read(directory, secretSource);
     if (!state.needsUpgrade()) {
       return state;
     }
-    DirectoryOptions.runLocked(directory, secretSource, NetworkDirectory::upgradeIfNeeded);
-    return OperatorState.read(directory, secretSource);
+    try (NetworkDirectory opened = DirectoryOptions.openDirectory(directory, secretSource)) {
+      opened.upgradeIfNeeded();
+      return opened.getState();
+    }
   }
 
   private void createNode(NetworkFile network, @Nullable EnrollmentCode code, Default fallback)
       throws IOException {
     long defaultBytes = role == Role.RELAY ? RELAY_STORAGE_BYTES : PHONE_STORAGE_BYTES;
-    byte[] secret = encryption.chooseSecret(options.getSecrets(), fallback);
-    HostedNode.create(
-        options.getPath(),
-        secret,
-        role,
-        storageBytes == null ? defaultBytes : storageBytes,
-        network,
-        node -> setUpNode(node, code));
-    printLine(
-        (secret == null ? "Created a " : "Created an encrypted ")
-            + role.name().toLowerCase(Locale.ROOT)
-            + " in "
-            + options.getPath()
-            + (network.isAdHoc() ? ", on the ad hoc network." : "."));
+    long capacityBytes = storageBytes == null ? defaultBytes : storageBytes;
+    Path path = options.getPath();
+    byte[] secret = encryption.chooseSecret(options, fallback);
+    HostedNode.create(path, secret, role, capacityBytes, network, node -> setUpNode(node, code));
+    String kind = (secret == null ? "a " : "an encrypted ") + role.name().toLowerCase(Locale.ROOT);
+    printFormatted(
+        "Created %s in %s%s.", kind, path, network.isAdHoc() ? ", on the ad hoc network" : "");
     if (code != null) {
       printLine(JoinFiles.describeEnrollment(code, Objects.requireNonNullElse(village, "")));
     }
   }
 
-  @SuppressWarnings("SystemConsoleNull") // Java 17 has no Console.isTerminal.
   private void setUpNode(Node node, @Nullable EnrollmentCode code) {
     // Only a node without a home checks that the position is near a relay.
     if (position != null) {
@@ -179,9 +157,8 @@ public final class InitCommand implements Callable<Integer> {
       node.enroll(code);
       village = node.getStatus().enrollment().village();
     }
-    Console console = System.console();
-    if (console != null && node.getStatus().carryChoiceNeeded()) {
-      askWhetherToCarry(prompt -> console.readLine("%s", prompt))
+    if (isInteractive() && node.getStatus().carryChoiceNeeded()) {
+      askWhetherToCarry(CommandSupport::readAnswer)
           .ifPresent(carries -> node.setPrivateTravel(!carries));
     }
   }
@@ -198,9 +175,5 @@ public final class InitCommand implements Callable<Integer> {
       }
     }
     return Optional.empty();
-  }
-
-  private void printLine(String line) {
-    spec.commandLine().getOut().println(TerminalText.escape(line));
   }
 }

@@ -1,21 +1,27 @@
 package org.driftpost.cli.node;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.driftpost.daemon.api.NodeClient;
 import org.driftpost.host.api.ApiRequest;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.MessageListing;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code driftpost inbox} and {@code driftpost outbox}. */
-public abstract class MessageListCommand extends NodeCommand {
+public abstract class MessageListCommand implements Callable<Integer> {
+  @Mixin private NodeSession node;
+
   @Option(names = "--contact", paramLabel = "NAME", description = "Only this contact's messages.")
   private @Nullable String contactName;
 
@@ -31,19 +37,12 @@ public abstract class MessageListCommand extends NodeCommand {
       description = "Only messages with a higher sequence_number, in that order. Start with 0.")
   protected @Nullable Long cursor;
 
-  /** Returns the request, with this command's own options added to {@code parameters}. */
-  abstract ApiRequest createRequest(ObjectNode parameters);
-
-  @Override
-  protected void execute(NodeClient client) throws IOException {
-    ApiRequest request =
-        createRequest(
-            Json.createObject()
-                .put("contact", contactName)
-                .put("limit", limit)
-                .put("after", cursor));
+  /** {@code parameters} holds the subcommand's own options. */
+  final int listMessages(Route route, ObjectNode parameters) throws IOException {
+    parameters.put("contact", contactName).put("limit", limit).put("after", cursor);
+    NodeClient client = node.getClient();
     MessageListing listing =
-        MessageListing.open(request, parameters -> client.execute(request.route(), parameters));
+        MessageListing.open(new ApiRequest(route, parameters), page -> client.execute(route, page));
     do {
       List<JsonNode> pages = new ArrayList<>(List.of(listing.readPage()));
       // A reader of the output may block for any time, and must not keep the node locked meanwhile.
@@ -51,34 +50,31 @@ public abstract class MessageListCommand extends NodeCommand {
         pages.add(listing.readPage());
       }
       client.releaseNode();
-      pages.forEach(this::printMessages);
-    } while (listing.hasNextPage() && !getCommandLine().getOut().checkError());
+      pages.forEach(page -> page.forEach(this::printMessage));
+    } while (listing.hasNextPage() && !node.getCommandLine().getOut().checkError());
+    return ExitCode.OK;
   }
 
-  private void printMessages(JsonNode messages) {
-    for (JsonNode message : messages) {
-      String gap = OutputLines.formatGapBefore(message);
-      if (gap != null && !isJson()) {
-        printLine(gap);
-      }
-      printRecord(message, () -> OutputLines.formatMessage(message));
+  private void printMessage(JsonNode message) {
+    String gap = OutputLines.formatGapBefore(message);
+    if (gap != null && !node.json) {
+      node.printLine(gap);
     }
+    node.printLine(node.json ? message.toString() : OutputLines.formatMessage(message));
   }
 
-  /** {@code driftpost inbox}. */
   @Command(
       name = "inbox",
       description =
           "Print the delivered messages, each contact's in the order of writing. Changes nothing.")
   public static final class Inbox extends MessageListCommand {
     @Override
-    ApiRequest createRequest(ObjectNode parameters) {
-      return new ApiRequest(
-          Route.LIST_INBOX, parameters.put("order", cursor == null ? "writing" : "delivery"));
+    public Integer call() throws IOException {
+      String order = cursor == null ? "writing" : "delivery";
+      return listMessages(Route.LIST_INBOX, createObject().put("order", order));
     }
   }
 
-  /** {@code driftpost outbox}. */
   @Command(
       name = "outbox",
       description = "Print the sent messages and their states.",
@@ -95,8 +91,8 @@ public abstract class MessageListCommand extends NodeCommand {
     private @Nullable String state;
 
     @Override
-    ApiRequest createRequest(ObjectNode parameters) {
-      return new ApiRequest(Route.LIST_OUTBOX, parameters.put("id", id).put("state", state));
+    public Integer call() throws IOException {
+      return listMessages(Route.LIST_OUTBOX, createObject().put("id", id).put("state", state));
     }
   }
 }

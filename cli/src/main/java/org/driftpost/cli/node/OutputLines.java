@@ -2,6 +2,7 @@ package org.driftpost.cli.node;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,16 @@ final class OutputLines {
 
   private OutputLines() {}
 
+  /** Formats the fields of {@code record} at {@code paths}, such as "trip/zone". Null is empty. */
+  static String formatFields(JsonNode record, String format, String... paths) {
+    Object[] values = new Object[paths.length];
+    Arrays.setAll(values, index -> record.at("/" + paths[index]).asText(""));
+    return String.format(Locale.ROOT, format, values);
+  }
+
   static String formatContact(JsonNode contact) {
     List<String> fields = new ArrayList<>();
-    fields.add(
-        String.format(
-            Locale.ROOT,
-            "%-20s  %-11s",
-            contact.path("name").asText(),
-            contact.path("state").asText()));
+    fields.add(formatFields(contact, "%-20s  %-11s", "name", "state"));
     if (contact.hasNonNull("group")) {
       fields.add(contact.at("/group/announce_only").asBoolean() ? "announcement list" : "team");
       String membership = contact.at("/group/membership").asText();
@@ -53,17 +56,10 @@ final class OutputLines {
     String party =
         message.has("from")
             ? "from " + formatSender(message) + (message.path("late").asBoolean() ? " (late)" : "")
-            : String.format(
-                    Locale.ROOT,
-                    "%-11s  to %s",
-                    message.path("state").asText(),
-                    message.path("to").asText())
-                + describeProgress(message);
-    return String.join(
-        "  ",
-        message.path("id").asText(),
-        message.path("created").asText(),
-        party + ": " + message.path("text").asText());
+            : formatFields(message, "%-11s  to %s", "state", "to") + describeProgress(message);
+    return formatFields(message, "%s  %s  ", "id", "created")
+        + party
+        + formatFields(message, ": %s", "text");
   }
 
   static String formatSender(JsonNode message) {
@@ -87,14 +83,9 @@ final class OutputLines {
 
   private static String describeProgress(JsonNode message) {
     if (message.path("recipient_count").asInt() > 1) {
-      return " (delivered to "
-          + message.path("delivered_count")
-          + " of "
-          + message.path("recipient_count")
-          + (message.path("refused_count").asInt() > 0
-              ? ", refused by " + message.path("refused_count")
-              : "")
-          + ")";
+      int refusedCount = message.path("refused_count").asInt();
+      return formatFields(message, " (delivered to %s of %s", "delivered_count", "recipient_count")
+          + (refusedCount > 0 ? ", refused by " + refusedCount + ")" : ")");
     }
     return switch (message.path("queued_reason").asText()) {
       case "no_position" -> " (this device needs a position)";

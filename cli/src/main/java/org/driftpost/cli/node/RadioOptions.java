@@ -17,16 +17,14 @@ final class RadioOptions {
   @Option(
       names = "--modem",
       paramLabel = "kiss|rnode",
-      defaultValue = "KISS",
       description = "The modem's protocol. Default: kiss.")
-  private RadioSettings.Protocol protocol;
+  private RadioSettings.Protocol protocol = RadioSettings.Protocol.KISS;
 
   @Option(
       names = "--serial-baud",
       paramLabel = "N",
-      defaultValue = "115200",
       description = "The serial port's speed. Default: ${DEFAULT-VALUE}.")
-  private int baudRate;
+  private int baudRate = 115_200;
 
   @Option(
       names = "--radio-frequency",
@@ -37,30 +35,26 @@ final class RadioOptions {
   @Option(
       names = "--radio-bandwidth",
       paramLabel = "HZ",
-      defaultValue = "125000",
       description = "The LoRa bandwidth. Default: ${DEFAULT-VALUE}.")
-  private int bandwidthHertz;
+  private int bandwidthHertz = 125_000;
 
   @Option(
       names = "--radio-spreading-factor",
       paramLabel = "N",
-      defaultValue = "7",
       description = "The LoRa spreading factor, 5 to 12. Default: ${DEFAULT-VALUE}.")
-  private int spreadingFactor;
+  private int spreadingFactor = 7;
 
   @Option(
       names = "--radio-coding-rate",
       paramLabel = "N",
-      defaultValue = "5",
       description = "The LoRa coding rate 4/N, 5 to 8. Default: ${DEFAULT-VALUE}.")
-  private int codingRate;
+  private int codingRate = 5;
 
   @Option(
       names = "--radio-power",
       paramLabel = "DBM",
-      defaultValue = "14",
       description = "An RNode's transmit power. Default: ${DEFAULT-VALUE}.")
-  private int powerDbm;
+  private int powerDbm = 14;
 
   @Option(
       names = "--radio-bit-rate",

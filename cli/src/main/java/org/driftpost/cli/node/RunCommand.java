@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.daemon.Daemon;
 import org.driftpost.daemon.DaemonSettings;
 import org.driftpost.daemon.GpsdSource;
@@ -23,22 +24,18 @@ import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.udp.UdpTransport;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 /** {@code driftpost run}. Each of its options is also a key of the configuration file. */
 @Command(
     name = "run",
     description = "Run the node's daemon, which meets peers and serves the API and the chat page.")
-public final class RunCommand implements Callable<Integer> {
+public final class RunCommand extends CommandSupport implements Callable<Integer> {
   private static final int MAX_PORT = 65535;
-
-  @Spec private CommandSpec spec;
 
   @Mixin private final NodeOptions options = new NodeOptions();
 
@@ -52,7 +49,6 @@ public final class RunCommand implements Callable<Integer> {
       names = "--listen",
       paramLabel = "HOST:PORT",
       defaultValue = "127.0.0.1:0",
-      converter = Converters.AddressConverter.class,
       description =
           "The UDP address for encounters. Beacons go out only on the interface of HOST, and not"
               + " on loopback or 0.0.0.0. If that interface gets another address, the daemon"
@@ -69,21 +65,18 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",
-      converter = Converters.AddressConverter.class,
       description = "A node to meet whenever it is reachable. Repeatable; one side is enough.")
   private final List<InetSocketAddress> peers = new ArrayList<>();
 
   @Option(
       names = "--discovery-port",
       paramLabel = "PORT",
-      defaultValue = "" + UdpTransport.DEFAULT_DISCOVERY_PORT,
       description = "The destination port of beacons, or 0 for none. Default: ${DEFAULT-VALUE}.")
-  private int discoveryPort;
+  private int discoveryPort = UdpTransport.DEFAULT_DISCOVERY_PORT;
 
   @Option(
       names = "--api",
       paramLabel = "HOST:PORT",
-      converter = Converters.AddressConverter.class,
       description =
           "The loopback address of the API and the chat page. Default: a port of this data directory, the same at each start.")
   private @Nullable InetSocketAddress apiAddress;
@@ -91,7 +84,6 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--gpsd",
       paramLabel = "HOST:PORT",
-      converter = Converters.AddressConverter.class,
       description = "Take positions from gpsd, which usually listens on 127.0.0.1:2947.")
   private @Nullable InetSocketAddress gpsdAddress;
 
@@ -124,30 +116,26 @@ public final class RunCommand implements Callable<Integer> {
     RunCommand command =
         configurationFile == null
             ? this
-            : ConfigurationFile.merge(configurationFile, spec.commandLine(), RunCommand::new);
-    return command.runDaemon(new DaemonLog(spec.commandLine().getErr()));
+            : ConfigurationFile.merge(configurationFile, getCommandLine(), RunCommand::new);
+    return command.runDaemon(this);
   }
 
-  private int runDaemon(DaemonLog log) throws IOException {
-    if (discoveryPort < 0 || discoveryPort > MAX_PORT) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
-    }
+  /** {@code invocation} is the command that was typed, which has the output streams. */
+  private int runDaemon(CommandSupport invocation) throws IOException {
+    invocation.checkUsage(
+        discoveryPort >= 0 && discoveryPort <= MAX_PORT,
+        "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
     InetAddress listenHost = listenAddress.getAddress();
-    if (!interfaceNames.isEmpty()
-        && (discoveryPort == 0
-            || !(listenHost.isLoopbackAddress() || listenHost.isAnyLocalAddress()))) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--interface needs a --discovery-port above 0, and --listen on loopback or 0.0.0.0");
-    }
+    boolean unbound = listenHost.isLoopbackAddress() || listenHost.isAnyLocalAddress();
+    invocation.checkUsage(
+        interfaceNames.isEmpty() || (discoveryPort > 0 && unbound),
+        "--interface needs a --discovery-port above 0, and --listen on loopback or 0.0.0.0");
+    DaemonLog log = new DaemonLog(invocation.getCommandLine().getErr());
     DaemonSettings settings =
         new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
     DataDirectory directory = DataDirectory.find(options.getPath());
-    try (Daemon daemon =
-            new Daemon(
-                directory, () -> options.loadSecret(false), settings, createExtensions(), log);
+    List<Daemon.Extension> extensions = createExtensions(invocation.getCommandLine());
+    try (Daemon daemon = new Daemon(directory, options, settings, extensions, log);
         WipeWatcher unused = new WipeWatcher(directory.getPath(), daemon::close)) {
       Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
       if (exitWithStdin) {
@@ -159,37 +147,30 @@ public final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private List<Daemon.Extension> createExtensions() throws IOException {
-    List<Daemon.Extension> extensions = new ArrayList<>();
-    extensions.add(loop -> HealthReporter.attachTo(loop, Version.NUMBER));
-    if (!interfaceNames.isEmpty()) {
-      extensions.add(
-          loop ->
-              loop.getLog().logInfo("discovering peers on " + String.join(", ", interfaceNames)));
-      extensions.add(
-          loop ->
-              loop.addTransport(
-                  UdpTransport.followInterfaces(loop, interfaceNames, discoveryPort)));
-    }
-    InetSocketAddress gpsd = gpsdAddress;
-    if (gpsd != null) {
-      extensions.add(loop -> loop.addTransport(new GpsdSource(loop, gpsd)));
-    }
-    String adapterName = bleAdapterName;
-    if (adapterName != null) {
-      extensions.add(loop -> BluezRadio.attachTo(loop, adapterName));
-    }
+  /** Validates the options now, before the node is opened. */
+  private List<Daemon.Extension> createExtensions(CommandLine commandLine) throws IOException {
     RadioSettings radio = radioOptions.createSettings();
-    if (radio != null) {
-      extensions.add(
-          loop -> loop.addTransport(new SerialTransport(loop, radio, options.getPath())));
-    }
-    GatewaySettings gateway = gatewayOptions.createSettings(spec.commandLine());
-    if (gateway != null) {
-      extensions.add(
-          loop -> loop.addTransport(new GatewayTransport(loop, gateway, options.getPath())));
-    }
-    return extensions;
+    GatewaySettings gateway = gatewayOptions.createSettings(commandLine);
+    return List.of(
+        loop -> {
+          HealthReporter.attachTo(loop, Version.NUMBER);
+          if (!interfaceNames.isEmpty()) {
+            loop.getLog().logInfo("discovering peers on " + String.join(", ", interfaceNames));
+            loop.addTransport(UdpTransport.followInterfaces(loop, interfaceNames, discoveryPort));
+          }
+          if (gpsdAddress != null) {
+            loop.addTransport(new GpsdSource(loop, gpsdAddress));
+          }
+          if (bleAdapterName != null) {
+            BluezRadio.attachTo(loop, bleAdapterName);
+          }
+          if (radio != null) {
+            loop.addTransport(new SerialTransport(loop, radio, options.getPath()));
+          }
+          if (gateway != null) {
+            loop.addTransport(new GatewayTransport(loop, gateway, options.getPath()));
+          }
+        });
   }
 
   private static void closeAtEndOfInput(Daemon daemon, DaemonLog log) {

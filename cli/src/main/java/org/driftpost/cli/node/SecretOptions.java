@@ -10,11 +10,12 @@ import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.Arrays;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.host.storage.SecretSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that give the passphrase or key of an encrypted directory or backup. */
-public final class SecretOptions {
+public class SecretOptions implements SecretSource {
   private static final String PASSPHRASE_VARIABLE = "DRIFTPOST_PASSPHRASE";
   private static final int MIN_KEY_BYTES = 16;
   private static final int MAX_SECRET_BYTES = 4096;
@@ -38,6 +39,11 @@ public final class SecretOptions {
   /** Returns whether a passphrase or key is at hand without a prompt. */
   public boolean isSecretGiven() {
     return keyFile != null || passphraseFile != null || System.getenv(PASSPHRASE_VARIABLE) != null;
+  }
+
+  @Override
+  public byte[] getSecret() throws IOException {
+    return loadSecret(false);
   }
 
   /** Returns the passphrase or key. A prompt for a {@code newSecret} asks twice. */

@@ -1,8 +1,8 @@
 package org.driftpost.cli.node;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,17 +10,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.RefusedException;
-import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code driftpost send}. */
 @Command(
     name = "send",
     customSynopsis = {
@@ -29,7 +29,9 @@ import picocli.CommandLine.Parameters;
     },
     description =
         "Store a message of at most 230 bytes (about 225 letters of one alphabet), and print its ID.")
-public final class SendCommand extends NodeCommand {
+public final class SendCommand implements Callable<Integer> {
+  @Mixin private NodeSession node;
+
   @Parameters(
       paramLabel = "NAME TEXT",
       hideParamSyntax = true,
@@ -49,7 +51,6 @@ public final class SendCommand extends NodeCommand {
       names = "--ttl",
       paramLabel = "DURATION",
       defaultValue = "72h",
-      converter = Converters.DurationConverter.class,
       description = "The time until expiry, such as 30m or 2d. Default and maximum: 72h.")
   private Duration timeToLive;
 
@@ -65,47 +66,35 @@ public final class SendCommand extends NodeCommand {
   private boolean urgent;
 
   @Override
-  protected void checkUsage() {
-    if (operands.size() != (isBatch() ? 1 : 2)) {
-      throw createUsageError(
-          "expected "
-              + (isBatch() ? "TEXT" : "NAME and TEXT")
-              + ", but got "
-              + operands.size()
-              + " arguments; put the text in quotes");
-    }
-  }
-
-  @Override
-  protected void execute(NodeClient client) throws IOException {
+  public Integer call() {
+    boolean batch = !recipients.isEmpty() || !recipientFiles.isEmpty();
+    node.checkUsage(
+        operands.size() == (batch ? 1 : 2),
+        "expected %s, but got %s arguments; put the text in quotes"
+            .formatted(batch ? "TEXT" : "NAME and TEXT", operands.size()));
     if (timeToLive.toSeconds() < 1 || timeToLive.toSeconds() > Envelope.MAX_TTL_SECONDS) {
       throw new RefusedException(
           "--ttl must be from 1s to 72h, but is " + timeToLive.toSeconds() + "s");
     }
     // With a key, the client can safely repeat a request whose answer was lost.
     String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
-    if (!isBatch()) {
-      JsonNode message = client.execute(Route.SEND_MESSAGE, createRequest(operands.get(0), key));
-      printRecord(message, message.path("id").asText());
-      return;
+    if (!batch) {
+      ObjectNode request = createRequest(operands.get(0), key);
+      node.printFields(node.execute(Route.SEND_MESSAGE, request), "%s", "id");
+      return ExitCode.OK;
     }
     Set<String> names = new LinkedHashSet<>(recipients);
     recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
-    executeItems(
-        client,
+    return node.executeItems(
         Route.SEND_MESSAGE,
         names,
         name -> createRequest(name, key),
-        (name, message) -> printRecord(message, message.path("id").asText() + "  " + name));
-  }
-
-  private boolean isBatch() {
-    return !recipients.isEmpty() || !recipientFiles.isEmpty();
+        (name, message) -> node.printRecord(message, message.path("id").asText() + "  " + name));
   }
 
   private ObjectNode createRequest(String name, String key) {
     ObjectNode request =
-        Json.createObject()
+        createObject()
             .put("to", name)
             .put("text", operands.get(operands.size() - 1))
             .put("ttl_seconds", timeToLive.toSeconds())

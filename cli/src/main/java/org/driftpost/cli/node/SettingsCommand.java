@@ -1,23 +1,23 @@
 package org.driftpost.cli.node;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
-import java.util.Locale;
-import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code driftpost settings}. */
 @Command(name = "settings", description = "Change the given settings of this node, and print all.")
-public final class SettingsCommand extends NodeCommand {
+public final class SettingsCommand implements Runnable {
   enum Switch {
     ON,
     OFF
   }
+
+  @Mixin private NodeSession node;
 
   @Option(
       names = "--retention-days",
@@ -53,24 +53,24 @@ public final class SettingsCommand extends NodeCommand {
   private @Nullable Long flashBytes;
 
   @Override
-  protected void execute(NodeClient client) throws IOException {
+  public void run() {
     ObjectNode changes =
-        Json.createObject()
+        createObject()
             .put("retention_days", retentionDays)
             .put("private_travel", toFlag(privateTravel))
             .put("stationary", toFlag(stationary))
             .put("radio_seconds_per_day", radioSeconds)
             .put("wifi_seconds_per_day", wifiSeconds)
             .put("flash_bytes_per_day", flashBytes);
-    JsonNode settings = client.execute(Route.UPDATE_SETTINGS, changes);
-    if (isJson()) {
-      printLine(settings.toString());
+    JsonNode settings = node.execute(Route.UPDATE_SETTINGS, changes);
+    if (node.json) {
+      node.printLine(settings.toString());
       return;
     }
     for (var setting : settings.properties()) {
       JsonNode value = setting.getValue();
       String text = value.isBoolean() ? (value.asBoolean() ? "on" : "off") : value.asText();
-      printLine(String.format(Locale.ROOT, "%-24s%s", setting.getKey().replace('_', '-'), text));
+      node.printFormatted("%-24s%s", setting.getKey().replace('_', '-'), text);
     }
   }
 

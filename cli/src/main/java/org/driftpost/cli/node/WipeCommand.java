@@ -1,9 +1,9 @@
 package org.driftpost.cli.node;
 
-import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.cli.TerminalText;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.host.RetryTimer;
@@ -12,21 +12,16 @@ import org.driftpost.host.storage.DirectoryWiper;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** {@code driftpost wipe}. */
 @Command(
     name = "wipe",
     description = {
       "Erase the node for good: its identity, contacts, messages and keys.",
       "It needs no passphrase, and stops a running daemon. Backups are not erased."
     })
-public final class WipeCommand implements Callable<Integer> {
+public final class WipeCommand extends CommandSupport implements Callable<Integer> {
   private static final long DAEMON_EXIT_TIMEOUT_MILLIS = 10_000;
-
-  @Spec private CommandSpec spec;
 
   @Mixin private final NodeOptions options = new NodeOptions();
 
@@ -39,7 +34,8 @@ public final class WipeCommand implements Callable<Integer> {
     if (!DirectoryWiper.hasNodeFiles(path)) {
       throw new RefusedException("data directory " + path + " holds no node; check --data-dir");
     }
-    if (!confirmed && !promptForConfirmation(path)) {
+    String prompt = TerminalText.escape("Erase the node in " + path + " for good? Type yes: ");
+    if (!confirmed && !"yes".equals(readAnswer(prompt))) {
       throw new RefusedException("nothing was erased; confirm the wipe, or give --yes");
     }
     // A running daemon sees its store disappear, and exits.
@@ -56,15 +52,7 @@ public final class WipeCommand implements Callable<Integer> {
             "the files are erased, but a process still has the node in memory; stop it");
       }
     }
-    spec.commandLine().getOut().println(TerminalText.escape("Erased the node in " + path + "."));
+    printLine("Erased the node in " + path + ".");
     return ExitCode.OK;
-  }
-
-  @SuppressWarnings("SystemConsoleNull") // Java 17 has no Console.isTerminal.
-  private static boolean promptForConfirmation(Path path) {
-    Console console = System.console();
-    String prompt = TerminalText.escape("Erase the node in " + path + " for good? Type yes: ");
-    String answer = console == null ? null : console.readLine("%s", prompt);
-    return answer != null && answer.strip().equalsIgnoreCase("yes");
   }
 }

@@ -9,15 +9,10 @@ import org.driftpost.host.storage.SecretSource;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.OperatorState;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that locate and unlock the operator's directory. */
-public final class DirectoryOptions {
-  /** Work on a locked directory. */
-  public interface Action {
-    void runOn(NetworkDirectory directory) throws IOException;
-  }
+public final class DirectoryOptions extends SecretOptions {
 
   @Option(
       names = "--network-dir",
@@ -27,26 +22,20 @@ public final class DirectoryOptions {
               + " network, and otherwise net.")
   private @Nullable Path path;
 
-  @Mixin private final SecretOptions secrets = new SecretOptions();
-
   public OperatorState readState() throws IOException {
-    return OperatorState.read(getPath(), () -> secrets.loadSecret(false));
+    return OperatorState.read(getPath(), this);
   }
 
-  void runLocked(Action action) throws IOException {
-    runLocked(getPath(), () -> secrets.loadSecret(false), action);
+  NetworkDirectory openDirectory() throws IOException {
+    return openDirectory(getPath(), this);
   }
 
-  public static void runLocked(Path directoryPath, SecretSource secretSource, Action action)
-      throws IOException {
-    NetworkDirectory.checkExists(directoryPath);
-    DataDirectory nodeDirectory =
-        DataDirectory.find(directoryPath.resolve(NetworkDirectory.NODE_NAME));
-    try (NodeClient node = new NodeClient(nodeDirectory, secretSource);
-        NetworkDirectory directory =
-            NetworkDirectory.open(directoryPath, secretSource, node::execute)) {
-      action.runOn(directory);
-    }
+  /** Locks the directory at {@code path} until the result is closed. */
+  public static NetworkDirectory openDirectory(Path path, SecretSource secrets) throws IOException {
+    NetworkDirectory.checkExists(path);
+    NodeClient node =
+        new NodeClient(DataDirectory.find(path.resolve(NetworkDirectory.NODE_NAME)), secrets);
+    return new NetworkDirectory(path, secrets, node::execute, node);
   }
 
   private Path getPath() {

@@ -1,126 +1,175 @@
 package org.driftpost.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import org.driftpost.cli.node.NodeCommand;
+import org.driftpost.cli.Main;
+import org.driftpost.cli.node.InvitationSession;
+import org.driftpost.cli.node.NodeSession;
 import org.driftpost.core.keys.EnrollmentCode;
-import org.driftpost.daemon.api.NodeClient;
-import org.driftpost.host.api.Json;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.api.Route;
+import org.driftpost.host.storage.PrivateFiles;
+import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.NetworkUpdate;
+import org.driftpost.operator.health.HealthTable;
+import org.driftpost.operator.health.RelayHealth;
+import org.driftpost.operator.plan.NameList;
+import org.driftpost.operator.plan.RelaySpreadsheet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code driftpost network}. */
 @Command(
     name = "network",
     description = "Create, join, update and watch a network.",
     modelTransformer = NetworkCommand.ForecastLoader.class,
-    subcommands = {
-      NetworkCreateCommand.class,
-      NetworkEnrollCommand.class,
-      NetworkCommand.Invite.class,
-      NetworkCommand.Join.class,
-      NetworkUpdateCommand.class,
-      NetworkCommand.Revoke.class,
-      NetworkCommand.Install.class,
-      NetworkHealthCommand.class,
-    })
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
-public final class NetworkCommand {
+    subcommands = {NetworkCreateCommand.class, NetworkEnrollCommand.class})
+public final class NetworkCommand extends OperatorSupport {
   /** Adds {@code forecast} by class name, since the relay's package lacks the replay. */
   static final class ForecastLoader implements IModelTransformer {
     @Override
     public CommandSpec transform(CommandSpec spec) {
-      try {
-        Class<?> forecast = Class.forName("org.driftpost.cli.replay.NetworkForecastCommand");
-        return spec.addSubcommand("forecast", new CommandLine(forecast));
-      } catch (ClassNotFoundException replayNotInstalled) {
-        return spec;
-      }
+      Main.findClass("org.driftpost.cli.replay.NetworkForecastCommand")
+          .ifPresent(forecast -> spec.addSubcommand("forecast", new CommandLine(forecast)));
+      return spec;
     }
   }
-
-  private NetworkCommand() {}
 
   @Command(
       name = "invite",
       description =
           "On an enrolled phone: print a one-time code that enrolls one other phone in this village."
               + " The two need an encounter within an hour.")
-  static final class Invite extends NodeCommand {
-    @Option(names = "--qr", description = "Also draw a QR code, on standard error.")
-    private boolean qrCodeRequested;
-
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      JsonNode result = client.execute(Route.CREATE_ENROLLMENT_CODE);
-      printRecord(result, result.path("uri").asText());
-      if (qrCodeRequested) {
-        drawQrCode(client, result.path("uri").asText());
-      }
-    }
+  void invitePhone(@Mixin InvitationSession node) {
+    node.printUri(Route.CREATE_ENROLLMENT_CODE, createObject());
   }
 
   @Command(
       name = "join",
       description = "Enroll an existing node. It keeps its contacts and messages.")
-  static final class Join extends NodeCommand {
-    @Parameters(paramLabel = "FILE", description = JoinFiles.CODE_DESCRIPTION)
-    private String source;
-
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      EnrollmentCode code = JoinFiles.readCode(source);
-      JsonNode result =
-          client.execute(Route.ENROLL_NODE, Json.createObject().put("code", code.toText()));
-      printRecord(result, JoinFiles.describeEnrollment(code, result.path("village").asText("")));
-    }
+  void joinNetwork(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "FILE", description = JoinFiles.CODE_DESCRIPTION) String source)
+      throws IOException {
+    EnrollmentCode code = JoinFiles.readCode(source);
+    JsonNode result = node.execute(Route.ENROLL_NODE, createObject().put("code", code.toText()));
+    node.printRecord(result, JoinFiles.describeEnrollment(code, result.path("village").asText("")));
   }
 
   @Command(name = "install", description = "Install a newer network file on a node by hand.")
-  static final class Install extends NodeCommand {
-    @Parameters(paramLabel = "FILE", description = "The operator's network.dpn.")
-    private Path file;
+  void installNetwork(
+      @Mixin NodeSession node,
+      @Parameters(paramLabel = "FILE", description = "The operator's network.dpn.") Path file)
+      throws IOException {
+    byte[] bytes = JoinFiles.readNetwork(file).encode();
+    JsonNode result = node.execute(Route.UPDATE_NETWORK, createObject().put("file", bytes));
+    node.printFields(result, "Installed network file %s.", "network_serial_number");
+  }
 
-    @Override
-    protected void execute(NodeClient client) throws IOException {
-      byte[] bytes = JoinFiles.readNetwork(file).encode();
-      JsonNode result =
-          client.execute(Route.UPDATE_NETWORK, Json.createObject().put("file", bytes));
-      printRecord(result, "Installed network file " + result.path("network_serial_number") + ".");
+  @Command(
+      name = "update",
+      description = "Sign the next network file. It spreads from your node through encounters.")
+  void updateNetwork(
+      @Mixin UpdateSigner signer,
+      @Mixin SettingOptions settings,
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "RELAYS.csv",
+              description =
+                  "The whole spreadsheet, with its changes. Default: the relays stay as they are.")
+          @Nullable Path spreadsheet,
+      @Option(
+              names = "--remove-missing",
+              description = "Remove and revoke the relays that the spreadsheet no longer lists.")
+          boolean removeMissing,
+      @Option(
+              names = "--rotate-key",
+              description =
+                  "Replace the worker and zone keys after an overlap. Revoked phones do not get the new ones.")
+          boolean rotateKeys)
+      throws IOException {
+    checkUsage(
+        spreadsheet != null || !settings.isEmpty() || rotateKeys,
+        "nothing to change: give RELAYS.csv, --set, --design or --rotate-key");
+    signer.signUpdate(
+        rotateKeys,
+        update -> {
+          settings.applyTo(update.getBuilder());
+          if (spreadsheet != null) {
+            replaceRows(update, spreadsheet, removeMissing);
+          }
+        });
+  }
+
+  private static void replaceRows(NetworkUpdate update, Path spreadsheet, boolean removeMissing) {
+    List<String> missingNames = update.replaceRows(RelaySpreadsheet.readRows(spreadsheet));
+    // A spreadsheet with only the new rows is a likely mistake, and would revoke every relay.
+    if (!missingNames.isEmpty() && !removeMissing) {
+      throw new RefusedException(
+          "%s lacks %s of the network's relays (%s); list them all, or give --remove-missing"
+              .formatted(spreadsheet, missingNames.size(), NameList.formatNames(missingNames)));
     }
   }
 
   @Command(
       name = "revoke",
       description = "Revoke a village's or a courier's enrollment code, and replace the keys.")
-  static final class Revoke extends SigningCommand {
-    @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages or couriers.")
-    private List<String> names;
-
-    @Override
-    boolean rotatesKeys() {
-      return true;
+  void revokeCodes(
+      @Mixin UpdateSigner signer,
+      @Parameters(arity = "1..*", paramLabel = "NAME", description = "Villages or couriers.")
+          List<String> names)
+      throws IOException {
+    if (signer.signUpdate(true, update -> names.forEach(update::revokeCode))) {
+      printFormatted(
+          "Revoked %s. Phones enrolled there need a new code from 'network enroll' before the switch.",
+          String.join("; ", names));
     }
+  }
 
-    @Override
-    void applyChanges(NetworkUpdate update) {
-      names.forEach(update::revokeCode);
-    }
-
-    @Override
-    void printOutcome() {
-      printLine(
-          "Revoked "
-              + String.join("; ", names)
-              + ". Phones enrolled there need a new code from 'network enroll' before the switch.");
+  @Command(
+      name = "health",
+      description =
+          "Print each relay's latest report and write a map. Exit with 1 if a relay needs attention.")
+  int printHealth(
+      @Mixin DirectoryOptions options,
+      @Option(
+              names = "--silent-after",
+              paramLabel = "DURATION",
+              defaultValue = "4d",
+              description =
+                  "The age of a relay's last report at which it counts as silent. Default: 4d.")
+          Duration silenceThreshold,
+      @Option(names = "--json", description = "Print one JSON object per relay.") boolean json)
+      throws IOException {
+    try (NetworkDirectory directory = options.openDirectory()) {
+      List<RelayHealth> relays = RelayHealth.assessRelays(directory, silenceThreshold);
+      HealthTable table = new HealthTable(relays, directory.getState().network());
+      Path mapFile = directory.getPath().resolve("health.html");
+      if (json) {
+        relays.forEach(relay -> printLine(relay.toJson().toString()));
+      } else {
+        table.formatLines().forEach(this::printLine);
+        printLine(table.formatTotals());
+        printLine("Map: " + mapFile);
+      }
+      String html = table.renderHtml(directory.getState().createLayout(), Instant.now());
+      PrivateFiles.replaceFile(mapFile, html.getBytes(UTF_8));
+      return relays.stream().anyMatch(RelayHealth::needsAttention)
+          ? ExitCode.SOFTWARE
+          : ExitCode.OK;
     }
   }
 }

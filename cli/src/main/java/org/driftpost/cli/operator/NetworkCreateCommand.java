@@ -3,6 +3,7 @@ package org.driftpost.cli.operator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.driftpost.cli.node.EncryptionOptions;
 import org.driftpost.cli.node.SecretOptions;
 import org.driftpost.core.model.RefusedException;
@@ -17,14 +18,13 @@ import org.driftpost.operator.plan.RelayRow;
 import org.driftpost.operator.plan.RelaySpreadsheet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code driftpost network create}. */
 @Command(name = "create", description = "Create a network from a spreadsheet of relays.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class NetworkCreateCommand extends OperatorCommand {
+final class NetworkCreateCommand extends OperatorSupport implements Callable<Integer> {
   /** Half of it, the inbox's share, holds 30 days of reports from 10,000 relays. */
   private static final long NODE_STORAGE_BYTES = 256_000_000;
 
@@ -53,7 +53,7 @@ final class NetworkCreateCommand extends OperatorCommand {
   @Mixin private final EncryptionOptions encryption = new EncryptionOptions();
 
   @Override
-  void execute() throws IOException {
+  public Integer call() throws IOException {
     if (OperatorState.existsIn(outputDirectory)) {
       throw new RefusedException(
           outputDirectory
@@ -88,5 +88,6 @@ final class NetworkCreateCommand extends OperatorCommand {
     printSummary(state);
     printFiles(outputDirectory);
     printLine("Your node:       " + nodePath + " (enrolled in " + office.name() + ")");
+    return ExitCode.OK;
   }
 }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.driftpost.operator.directory.NetworkDirectory;
 import org.driftpost.operator.directory.NetworkUpdate;
@@ -12,12 +14,15 @@ import org.driftpost.operator.directory.Provisioner;
 import org.driftpost.operator.directory.RelayEntry;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code driftpost network enroll}. */
 @Command(name = "enroll", description = "Write the enrollment code of a village or a courier.")
-final class NetworkEnrollCommand extends DirectoryCommand {
+final class NetworkEnrollCommand extends OperatorSupport implements Callable<Integer> {
+  @Mixin private DirectoryOptions options;
+
   @Parameters(
       arity = "0..1",
       paramLabel = "ZONE_OR_RELAY",
@@ -58,25 +63,22 @@ final class NetworkEnrollCommand extends DirectoryCommand {
   private boolean gateway;
 
   @Override
-  void checkUsage() {
-    if (Stream.of(villageName != null, all, courierName != null).filter(given -> given).count()
-        != 1) {
-      throw createUsageError("give one of ZONE_OR_RELAY, --all and --courier");
+  public Integer call() throws IOException {
+    long givenCount = Stream.of(villageName, courierName).filter(Objects::nonNull).count();
+    checkUsage(givenCount == (all ? 0 : 1), "give one of ZONE_OR_RELAY, --all and --courier");
+    checkUsage(
+        courierName == null ? route.isEmpty() && !gateway : !route.isEmpty(),
+        "--courier needs --route, and --route and --gateway need --courier");
+    checkUsage(!forRelay || villageName != null, "--for-relay needs the relay's name");
+    checkUsage(output != null || all, "--out FILE is required");
+    try (NetworkDirectory directory = options.openDirectory()) {
+      upgradeNetwork(directory);
+      writeCodes(directory);
     }
-    if ((courierName == null) != route.isEmpty() || (gateway && courierName == null)) {
-      throw createUsageError("--courier needs --route, and --route and --gateway need --courier");
-    }
-    if (forRelay && villageName == null) {
-      throw createUsageError("--for-relay needs the relay's name");
-    }
-    if (output == null && !all) {
-      throw createUsageError("--out FILE is required");
-    }
+    return ExitCode.OK;
   }
 
-  @Override
-  void execute(NetworkDirectory directory) throws IOException {
-    upgradeNetwork(directory);
+  private void writeCodes(NetworkDirectory directory) throws IOException {
     Path file = output == null ? directory.getPath().resolve("codes") : output;
     if (courierName != null) {
       writeCourierCode(directory, courierName, file);

@@ -101,7 +101,7 @@ class UpgradeTest {
           }
         };
     try (NetworkDirectory directory =
-        NetworkDirectory.open(root.resolve("operator"), SecretSource.NONE, failingNode)) {
+        new NetworkDirectory(root.resolve("operator"), SecretSource.NONE, failingNode, () -> {})) {
       assertThatIOException().isThrownBy(directory::upgradeIfNeeded);
     }
 

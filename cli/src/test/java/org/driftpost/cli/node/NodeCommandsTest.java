@@ -272,6 +272,23 @@ class NodeCommandsTest {
         .contains(root.resolve("absent") + " does not exist");
   }
 
+  @Test
+  void usageErrorFromTheConfigurationNamesTheWholeCommand() throws IOException {
+    Path file = Files.writeString(root.resolve("node.toml"), "discovery_port = 99999");
+    TestNode.create(root, "a").checkFailure(2, "'driftpost run --help'", "run", "--config=" + file);
+  }
+
+  @Test
+  void exportWithoutThePassphraseLeavesNoOutputFile() throws IOException {
+    Path passphrase = Files.writeString(root.resolve("passphrase"), "cool box");
+    Path names = Files.writeString(root.resolve("names.csv"), "name\nRam");
+    Path output = root.resolve("invitations.csv");
+    TestNode.create(root, "a", "--passphrase-file=" + passphrase)
+        .checkFailure(
+            1, "a passphrase is needed", "invite", "export", names.toString(), "--out=" + output);
+    assertThat(output).doesNotExist();
+  }
+
   private void checkConfiguration(TestNode node, String toml, String expectedError)
       throws IOException {
     Path file = Files.writeString(root.resolve("node.toml"), toml);

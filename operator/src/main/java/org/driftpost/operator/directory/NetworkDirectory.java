@@ -38,16 +38,29 @@ public final class NetworkDirectory implements Closeable {
   private final DirectoryLock lock;
   private final StateFile stateFile;
   private final OperatorNode node;
+  private final Closeable nodeConnection;
   private OperatorState state;
 
-  private NetworkDirectory(
-      Path path, DirectoryLock lock, SecretSource secretSource, OperatorNode node)
+  /** Closing the directory, or a failure to open it, also closes {@code nodeConnection}. */
+  public NetworkDirectory(
+      Path path, SecretSource secretSource, OperatorNode node, Closeable nodeConnection)
       throws IOException {
+    DirectoryLock acquired = DirectoryLock.tryAcquire(path);
+    if (acquired == null) {
+      throw new RefusedException(path + " is in use by another command");
+    }
+    lock = acquired;
     this.path = path;
-    this.lock = lock;
     this.node = node;
+    this.nodeConnection = nodeConnection;
     stateFile = new StateFile(path);
-    state = stateFile.readState(secretSource);
+    try {
+      state = stateFile.readState(secretSource);
+      finishPublication();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
   }
 
   /** Plans a new network with new keys. {@code configurer} applies the operator's settings. */
@@ -79,23 +92,6 @@ public final class NetworkDirectory implements Closeable {
 
   public static void checkExists(Path path) {
     new StateFile(path).checkExists();
-  }
-
-  public static NetworkDirectory open(Path path, SecretSource secretSource, OperatorNode node)
-      throws IOException {
-    checkExists(path);
-    DirectoryLock lock = DirectoryLock.tryAcquire(path);
-    if (lock == null) {
-      throw new RefusedException(path + " is in use by another command");
-    }
-    try {
-      NetworkDirectory directory = new NetworkDirectory(path, lock, secretSource, node);
-      directory.finishPublication();
-      return directory;
-    } catch (IOException | RuntimeException e) {
-      lock.close();
-      throw e;
-    }
   }
 
   public Path getPath() {
@@ -191,7 +187,9 @@ public final class NetworkDirectory implements Closeable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    try (lock) {
+      nodeConnection.close();
+    }
   }
 
   private static void writeDerivedFiles(Path path, OperatorState state) throws IOException {
