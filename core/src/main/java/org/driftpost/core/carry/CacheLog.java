@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.zip.CRC32;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +80,8 @@ final class CacheLog {
   CacheLog(SharedStorage storage, long capacityBytes, List<CopyIndex> indexes) {
     this.storage = storage;
     this.indexes = indexes;
-    segmentBytes =
-        (int)
-            Math.max(
-                4 * CacheItem.MAX_BYTES,
-                Math.min(MAX_BYTES, capacityBytes) / SEGMENTS_PER_CAPACITY);
+    int targetBytes = (int) (Math.min(MAX_BYTES, capacityBytes) / SEGMENTS_PER_CAPACITY);
+    segmentBytes = Math.max(4 * CacheItem.MAX_BYTES, targetBytes);
     withHeaders = capacityBytes >= MIN_CAPACITY_WITH_HEADERS;
     marginBytes = Math.min(capacityBytes / 8, 80_000 + capacityBytes / 64);
   }
@@ -110,7 +108,7 @@ final class CacheLog {
    * {@code minSequence} or later.
    */
   void findSegments(long minSequence) {
-    for (String name : storage.listCacheFiles()) {
+    for (String name : storage.listCacheFiles(SharedStorage.CACHE_PREFIX)) {
       String digits = name.substring(SharedStorage.CACHE_PREFIX.length()).replace(SUFFIX, "");
       if (name.endsWith(SUFFIX) && digits.matches("[0-9]{10}")) {
         nextSequence = Long.parseLong(digits);
@@ -370,11 +368,7 @@ final class CacheLog {
   }
 
   Segment getSegment(int location) {
-    Segment segment = segmentsBySlot[getSegmentSlot(location)];
-    if (segment == null) {
-      throw new IllegalStateException("cache location " + location + " has no segment");
-    }
-    return segment;
+    return Objects.requireNonNull(segmentsBySlot[getSegmentSlot(location)], "segment was removed");
   }
 
   static int computeChecksum(byte[] bytes, int start, int end) {

@@ -50,8 +50,8 @@ final class CacheState {
 
   private final LongLongHashMap attributesByCountedKey = new LongLongHashMap();
   private final TreeMap<Long, SavedSegment> segmentsBySequence = new TreeMap<>();
-  private long stayId = Long.MIN_VALUE;
-  private byte[] stayState = {};
+  long stayId = Long.MIN_VALUE;
+  byte[] stayState = {};
 
   /** Reads the saved state, which is empty if the file is missing or damaged. */
   CacheState(StateLog file) {
@@ -81,13 +81,10 @@ final class CacheState {
       index.getUnsavedSlots().set(0, snapshot ? index.getSize() : 0);
       collectEntries(index, i % 2 == 0 ? 0 : PRIVATE_BIT, log, counted);
     }
-    ByteBuffer output =
-        StateLog.allocateBatch(
-            SEGMENT_HEADER_BYTES * (1 + log.getSegments().size())
-                + stayState.length
-                + ENTRY_BYTES
-                    * log.getSegments().stream().mapToInt(s -> s.unsavedEntries.size()).sum()
-                + COUNTED_ENTRY_BYTES * counted.size() / 2);
+    int entryCount = log.getSegments().stream().mapToInt(s -> s.unsavedEntries.size()).sum();
+    int entryBytes = ENTRY_BYTES * entryCount + COUNTED_ENTRY_BYTES * counted.size() / 2;
+    int headerBytes = SEGMENT_HEADER_BYTES * (1 + log.getSegments().size()) + stayState.length;
+    ByteBuffer output = StateLog.allocateBatch(headerBytes + entryBytes);
     output.putLong(stayId).put((byte) stayState.length).put(stayState).putInt(counted.size() / 2);
     for (int i = 0; i < counted.size(); i += 2) {
       output.putLong(counted.get(i)).putInt((int) counted.get(i + 1));
@@ -108,14 +105,6 @@ final class CacheState {
   static long createEntry(int location, long attributes) {
     long unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
     return unit << (BACKOFF_BITS + Integer.SIZE) | attributes;
-  }
-
-  long getStayId() {
-    return stayId;
-  }
-
-  byte[] getStayState() {
-    return stayState;
   }
 
   /** Returns the sequence from which a new segment cannot be taken for one that is covered. */

@@ -195,10 +195,16 @@ public final class CopyIndex {
 
   /** Returns the slot of {@code address}, or {@link #ABSENT}. */
   public int find(long address) {
+    return findMasked(address, -1L);
+  }
+
+  /** Compares the tag and the address bits in {@code mask}. With none, it reads no address. */
+  private int findMasked(long address, long mask) {
     int tag = getTag(address);
     for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
       int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag && addresses[slot] == address) {
+      if ((table[i] & ~SLOT_MASK) == tag
+          && (mask == 0 || ((addresses[slot] ^ address) & mask) == 0)) {
         return slot;
       }
     }
@@ -227,32 +233,19 @@ public final class CopyIndex {
       sum += table[getHomeIndex((long) prefix << Integer.SIZE)];
     }
     for (int i = 0; i < slots.length; i++) {
-      slots[i] = findPrefix(prefixes[i], false);
+      slots[i] = findMasked((long) prefixes[i] << Integer.SIZE, 0);
     }
     for (int i = 0; i < slots.length; i++) {
       int slot = slots[i];
       if (slot != ABSENT) {
         sum += (long) weights[slot] + zones[slot] + expiriesAndHints[slot] + flagsAndLengths[slot];
         if (getPrefix(addresses[slot]) != prefixes[i]) {
-          slots[i] = findPrefix(prefixes[i], true);
+          slots[i] = findMasked((long) prefixes[i] << Integer.SIZE, -1L << Integer.SIZE);
         }
       }
     }
     prefetchedSum = sum;
     return slots;
-  }
-
-  /** Unless {@code exact}, it compares only the tag, and reads no address. */
-  private int findPrefix(int prefix, boolean exact) {
-    long address = (long) prefix << Integer.SIZE;
-    int tag = getTag(address);
-    for (int i = getHomeIndex(address); table[i] != 0; i = getNextIndex(i)) {
-      int slot = (table[i] & SLOT_MASK) - 1;
-      if ((table[i] & ~SLOT_MASK) == tag && (!exact || getPrefix(addresses[slot]) == prefix)) {
-        return slot;
-      }
-    }
-    return ABSENT;
   }
 
   /** Returns whether so many addresses share the prefix of this one that they must be forged. */

@@ -3,13 +3,8 @@ package org.driftpost.core.carry;
 import java.util.function.IntToLongFunction;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
-import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.network.ZoneMap;
-import org.driftpost.core.platform.Platform;
-import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
-import org.driftpost.core.time.NodeClock;
 
 /** Builds a {@link CopyStore} from the durable records, the cache files and the saved state. */
 public final class CopyLoader {
@@ -25,38 +20,24 @@ public final class CopyLoader {
   private final Label defaultLabel;
   private boolean labelsMixed;
 
-  private CopyLoader(
-      CopyStore store, CacheState state, long stayId, boolean blindRelay, boolean gateway) {
+  private CopyLoader(CopyStore store, long stayId, boolean blindRelay, boolean gateway) {
     this.store = store;
-    this.state = state;
-    sameStay = state.getStayId() == stayId && !blindRelay;
+    state = new CacheState(store.stateLog);
+    sameStay = state.stayId == stayId && !blindRelay;
     defaultLabel = gateway ? Label.LOCAL : Label.PRIVATE;
   }
 
-  /** What a store is loaded from. */
-  public record Sources(
-      SharedStorage storage, RecordStore records, NodeClock clock, ZoneMap zones) {}
-
   /**
-   * Loads the copies. Those saved in another stay than {@code stayId} are private.
+   * Fills the empty {@code store}, and returns the stay state that was saved with {@code stayId},
+   * or no bytes. Copies that were saved in another stay are private.
    *
    * @param blindRelay whether the node is a blind relay, whose copies are all private
    * @param gateway whether the node is a stationary courier. It has no earlier stay to hide, and
    *     its remote link sees no private copy, so a copy whose label was lost is local
    */
-  public static CopyStore load(
-      Sources sources,
-      Platform platform,
-      Counters counters,
-      long stayId,
-      boolean blindRelay,
-      boolean gateway) {
-    CopyStore store =
-        new CopyStore(
-            sources.storage, sources.records, sources.clock, sources.zones, platform, counters);
-    CopyLoader loader =
-        new CopyLoader(store, new CacheState(store.stateLog), stayId, blindRelay, gateway);
-    sources.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
+  public static byte[] load(CopyStore store, long stayId, boolean blindRelay, boolean gateway) {
+    CopyLoader loader = new CopyLoader(store, stayId, blindRelay, gateway);
+    store.records.forEach(RecordType.ENVELOPE, loader::loadCounted);
     // Before the merge, whose removals a listener must see as changes to these counts.
     loader.reportCounts();
     if (loader.labelsMixed) {
@@ -65,10 +46,7 @@ public final class CopyLoader {
     store.log.findSegments(loader.state.getEndSequence());
     store.log.getSegments().forEach(loader::loadSegment);
     store.indexes.forEach(CopyIndex::trimToSize);
-    if (loader.sameStay) {
-      store.loadedStayState = loader.state.getStayState();
-    }
-    return store;
+    return loader.sameStay ? loader.state.stayState : new byte[0];
   }
 
   private void loadCounted(int id, byte[] buffer, int offset, int length) {

@@ -30,6 +30,7 @@ public final class CopyStore {
   /** Urgent envelopes take at most this fraction of the cache, half of it under each label. */
   private static final int URGENT_DIVISOR = 10;
 
+  final RecordStore records;
   final CountedRecords counted;
   final CacheLog log;
   final StateLog stateLog;
@@ -38,10 +39,7 @@ public final class CopyStore {
   /** Local copies, private copies, local vaccines, private vaccines. */
   final List<CopyIndex> indexes;
 
-  byte[] loadedStayState = {};
-
   private final SharedStorage storage;
-  private final RecordStore records;
   private final NodeClock clock;
   private final ZoneMap zones;
   private final Counters counters;
@@ -49,7 +47,7 @@ public final class CopyStore {
   private int scannedHour;
 
   /** Creates an empty store, which {@link CopyLoader} fills. */
-  CopyStore(
+  public CopyStore(
       SharedStorage storage,
       RecordStore records,
       NodeClock clock,
@@ -65,8 +63,7 @@ public final class CopyStore {
     counted = new CountedRecords(records);
     long seed = platform.random().nextLong();
     indexes =
-        Arrays.asList(
-            new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
+        List.of(new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed), new CopyIndex(seed));
     log = new CacheLog(storage, records.getCapacityBytes(), indexes);
     stateLog = new StateLog(storage);
   }
@@ -166,16 +163,10 @@ public final class CopyStore {
     }
   }
 
-  /** Stages that another device has the authored envelope; returns whether it was unsent. */
-  public boolean markSent(long address) {
-    CopyIndex index = getCopies(Label.PRIVATE);
-    int slot = index.find(address);
-    boolean changed = slot != CopyIndex.ABSENT && isUnsent(index, slot);
-    if (changed) {
-      counted.markSent(index.getLocation(slot));
-      index.setFlag(slot, CopyIndex.UNSENT, false);
-    }
-    return changed;
+  /** Stages that another device has the unsent envelope. */
+  public void markSent(CopyIndex index, int slot) {
+    counted.markSent(index.getLocation(slot));
+    index.setFlag(slot, CopyIndex.UNSENT, false);
   }
 
   /** Returns the addresses of the counted copies that {@code filter} accepts, oldest first. */
@@ -198,8 +189,7 @@ public final class CopyStore {
     if (location == CacheLog.NO_LOCATION) {
       return CopyIndex.ABSENT;
     }
-    reportStored(buffer, offset);
-    countPayload(buffer, offset);
+    reportStored(buffer, offset, true);
     return indexEnvelope(getCopies(label), buffer, offset, location, 0);
   }
 
@@ -221,14 +211,11 @@ public final class CopyStore {
   int addCounted(CopyIndex index, byte[] buffer, int offset, int count, int flags) {
     long address = Envelope.getAddress(buffer, offset);
     int id = counted.insert(buffer, offset, count, flags != 0, clock.getNowSeconds());
-    if (flags == 0) {
-      countPayload(buffer, offset);
-    }
+    reportStored(buffer, offset, flags == 0);
     int cachedSlot = index.find(address);
     if (cachedSlot != CopyIndex.ABSENT) {
       discard(index, cachedSlot);
     }
-    reportStored(buffer, offset);
     int slot = indexEnvelope(index, buffer, offset, id, flags | CopyIndex.COUNTED);
     reportCount(address);
     return slot;
@@ -371,11 +358,6 @@ public final class CopyStore {
     CacheState.save(stateLog, log, indexes, stayId, stayState);
   }
 
-  /** Returns the {@code stayState} that was last saved in the stay of loading, or no bytes. */
-  public byte[] getLoadedStayState() {
-    return loadedStayState;
-  }
-
   int indexEnvelope(CopyIndex index, byte[] buffer, int offset, int location, int flags) {
     return index.add(
         Envelope.getAddress(buffer, offset),
@@ -429,18 +411,15 @@ public final class CopyStore {
     listener.onCountChanged(address, getTotalCount(address));
   }
 
-  private void countPayload(byte[] buffer, int offset) {
+  private void reportStored(byte[] buffer, int offset, boolean received) {
     long address = Envelope.getAddress(buffer, offset);
-    if (getCopies(Label.LOCAL).find(address) == CopyIndex.ABSENT
-        && getCopies(Label.PRIVATE).find(address) == CopyIndex.ABSENT) {
+    if (received
+        && !getCopies(Label.LOCAL).contains(address)
+        && !getCopies(Label.PRIVATE).contains(address)) {
       counters.add(Counter.PAYLOAD_BYTES_RECEIVED, Envelope.getLength(buffer[offset]));
     }
-  }
-
-  private void reportStored(byte[] buffer, int offset) {
     counters.add(Counter.ENVELOPES_STORED, 1);
-    listener.onEnvelopeStored(
-        Envelope.getAddress(buffer, offset), Envelope.getZone(buffer, offset));
+    listener.onEnvelopeStored(address, Envelope.getZone(buffer, offset));
   }
 
   /** A retired zone is replaced by its successor, and one that this node does not know by 0. */

@@ -2,6 +2,8 @@ package org.driftpost.core.carry;
 
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.ForwardingStorage;
@@ -66,9 +68,9 @@ public final class SharedStorage extends ForwardingStorage {
     return cacheBytes;
   }
 
-  /** Returns the names of the cache files in ascending order. */
-  public String[] listCacheFiles() {
-    return cacheNames.toArray(new String[0]);
+  /** Returns the names of the cache files that start with {@code prefix}, ascending. */
+  public List<String> listCacheFiles(String prefix) {
+    return new ArrayList<>(cacheNames.subSet(prefix, prefix + Character.MAX_VALUE));
   }
 
   /** Returns the size of a file without I/O, or 0 if it does not exist. */
@@ -144,7 +146,7 @@ public final class SharedStorage extends ForwardingStorage {
 
   /** Deletes every cache file, so that no power loss brings one back. */
   void eraseCacheFiles() throws IOException {
-    for (String name : listCacheFiles()) {
+    for (String name : listCacheFiles(CACHE_PREFIX)) {
       delete(name);
     }
     syncDirectory();

@@ -38,7 +38,7 @@ final class StateLog {
   /** Returns the batches of the newest file with an intact snapshot, up to any damaged one. */
   List<Batch> readBatches() {
     List<Batch> batches = List.of();
-    for (String name : listFiles()) {
+    for (String name : storage.listCacheFiles(PREFIX)) {
       String digits = name.substring(PREFIX.length());
       fileNumber = digits.matches("[0-9]{10}") ? Long.parseLong(digits) : fileNumber;
       List<Batch> found = readFile(name);
@@ -77,7 +77,7 @@ final class StateLog {
 
   /** Writes the next file, and then deletes the earlier ones; before, if both do not fit. */
   void writeSnapshot(ByteBuffer batch) {
-    List<String> oldNames = listFiles();
+    List<String> oldNames = storage.listCacheFiles(PREFIX);
     fileName = String.format(Locale.ROOT, "%s%010d", PREFIX, ++fileNumber);
     fileBytes = 0;
     try {
@@ -120,15 +120,5 @@ final class StateLog {
       start = end + Integer.BYTES;
     }
     return batches;
-  }
-
-  private List<String> listFiles() {
-    List<String> names = new ArrayList<>();
-    for (String name : storage.listCacheFiles()) {
-      if (name.startsWith(PREFIX)) {
-        names.add(name);
-      }
-    }
-    return names;
   }
 }

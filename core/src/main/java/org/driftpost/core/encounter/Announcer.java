@@ -7,6 +7,7 @@ import org.driftpost.core.crypto.AddressPrf;
 import org.driftpost.core.encounter.wire.Page;
 import org.driftpost.core.encounter.wire.Request;
 import org.driftpost.core.policy.Selection;
+import org.jspecify.annotations.Nullable;
 
 /** The holder's side of one announcement: sends its pages, and finds the requested entries. */
 final class Announcer {
@@ -28,11 +29,10 @@ final class Announcer {
     valueBits = Page.getValueBits(values.length, marginBits);
   }
 
-  boolean hasPage() {
-    return !complete;
-  }
-
-  byte[] createNextPage() {
+  byte @Nullable [] pollPage() {
+    if (complete) {
+      return null;
+    }
     long[] hashes = new long[Math.min(Page.ENTRY_COUNT, values.length - sentCount)];
     long[] addresses = selection.getAddresses();
     for (int i = 0, position = sentCount; i < hashes.length; i++, position++) {

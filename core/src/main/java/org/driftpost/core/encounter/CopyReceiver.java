@@ -1,36 +1,190 @@
 package org.driftpost.core.encounter;
 
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.function.IntSupplier;
+import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.carry.CopyIndex;
+import org.driftpost.core.carry.CopyStore;
+import org.driftpost.core.carry.Label;
+import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.envelope.Vaccine;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.network.NetworkFile;
+import org.driftpost.core.network.Setting;
+import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.time.NodeClock;
 
-/** What the node does with the items that its encounters bring. */
-public interface CopyReceiver {
+/** Delivers, stores and vaccinates what encounters bring. Every envelope is delivered from here. */
+public final class CopyReceiver {
+  /** A periodic scan also covers a restart, a corrected clock and a full inbox. */
+  private static final long SCAN_PERIOD_SECONDS = 3600;
+
+  /**
+   * A private copy that is at most this much heavier than a new local one is not worth its space.
+   */
+  private static final float REDUNDANT_WEIGHT_RATIO = 4;
+
+  private final CopyStore copies;
+  private final RoutingPolicy policy;
+  private final Endpoint endpoint;
+  private final IntSupplier ownChangeCount;
+  private final Committer committer;
+  private final NodeClock clock;
+  private final int zoneCount;
+  private final boolean privacyEnabled;
+  private int changeCount;
+  private int scannedKeyVersion;
+  private long scannedPeriod = -1;
+
+  /** {@code ownChangeCount} changes with each envelope that the node writes. */
+  public CopyReceiver(
+      NetworkFile network,
+      CopyStore copies,
+      RoutingPolicy policy,
+      Endpoint endpoint,
+      IntSupplier ownChangeCount,
+      Committer committer,
+      NodeClock clock) {
+    this.copies = copies;
+    this.policy = policy;
+    this.endpoint = endpoint;
+    this.ownChangeCount = ownChangeCount;
+    this.committer = committer;
+    this.clock = clock;
+    zoneCount = network.getZoneMap().getZoneCount();
+    privacyEnabled = network.getInt(Setting.PRIVACY_DELAY_SECONDS) > 0;
+  }
+
   /** Stages the delivery of the envelope if it is for this node. */
-  void deliverIfOwn(byte[] buffer, int offset);
+  public void deliverIfOwn(byte[] buffer, int offset) {
+    if (endpoint.acceptEnvelope(buffer, offset)) {
+      committer.requestCommit();
+      // The delivery may bring the addresses of carried envelopes into the window.
+      scannedPeriod = -1;
+      // With privacy on, a new round would tell the holder that a request was no decoy.
+      changeCount += privacyEnabled ? 0 : 1;
+    }
+  }
+
+  /**
+   * Delivers the node's envelopes among those that it carries. One that came before its handshake,
+   * or before the earlier messages of its burst, was not recognized on arrival. Cheap if not due.
+   */
+  public void deliverCarriedIfDue() {
+    long period = clock.getNowSeconds() / SCAN_PERIOD_SECONDS;
+    if (scannedPeriod != period || scannedKeyVersion != endpoint.getKeyVersion()) {
+      LongHashSet triedAddresses = new LongHashSet();
+      while (deliverCarried(triedAddresses)) {
+        committer.requestCommit();
+      }
+      scannedPeriod = period;
+      scannedKeyVersion = endpoint.getKeyVersion();
+    }
+  }
+
+  private boolean deliverCarried(LongHashSet triedAddresses) {
+    LongArrayList addresses = new LongArrayList();
+    endpoint.collectExpectedAddresses(Role.RELAY, addresses);
+    endpoint.collectListAddresses(addresses);
+    byte[] envelope = new byte[CacheItem.MAX_BYTES];
+    boolean delivered = false;
+    for (int i = 0; i < addresses.size(); i++) {
+      for (Label label : Label.VALUES) {
+        CopyIndex index = copies.getCopies(label);
+        int slot = index.find(addresses.get(i));
+        if (slot != CopyIndex.ABSENT
+            && copies.read(index, slot, envelope, 0) > 0
+            && CacheItem.isEnvelope(envelope[0])
+            && endpoint.acceptEnvelope(envelope, 0)) {
+          delivered |= triedAddresses.add(addresses.get(i));
+        }
+      }
+    }
+    return delivered;
+  }
 
   /** Returns whether the envelope's expiry and zone are plausible. */
-  boolean isAdmissible(byte[] buffer, int offset);
+  public boolean isAdmissible(byte[] buffer, int offset) {
+    long remainingSeconds = Envelope.getExpirySeconds(buffer, offset) - clock.getNowSeconds();
+    return remainingSeconds > 0
+        && (remainingSeconds <= Envelope.MAX_REMAINING_SECONDS || !clock.isTrusted())
+        && Envelope.getZone(buffer, offset) < zoneCount
+        && !copies.getCopies(Label.LOCAL).isCrowded(Envelope.getAddress(buffer, offset));
+  }
 
   /**
    * Stores a local cache copy that will have {@code weight}, and returns its slot. That is the slot
    * of an existing local copy, or {@link CopyIndex#ABSENT} if the node does not keep it.
    */
-  int storeCached(byte[] buffer, int offset, float weight);
+  public int storeCached(byte[] buffer, int offset, float weight) {
+    long address = Envelope.getAddress(buffer, offset);
+    int slot = copies.getCopies(Label.LOCAL).find(address);
+    if (slot != CopyIndex.ABSENT
+        || !isAdmissible(buffer, offset)
+        || copies.getVaccines(Label.LOCAL).contains(address)
+        || !policy.reserveCached(Envelope.getLength(buffer[offset]))) {
+      return slot;
+    }
+    CopyIndex privateCopies = copies.getCopies(Label.PRIVATE);
+    int privateSlot = privateCopies.find(address);
+    if (privateSlot != CopyIndex.ABSENT
+        && !privateCopies.hasFlag(privateSlot, CopyIndex.COUNTED)
+        && privateCopies.getWeight(privateSlot) <= REDUNDANT_WEIGHT_RATIO * weight) {
+      copies.removeRedundant(privateCopies, privateSlot);
+    }
+    changeCount++;
+    return copies.addCached(Label.LOCAL, buffer, offset);
+  }
 
+  /** Each label keeps the vaccine only for a copy of its own, so neither shows in the other. */
   /** Deletes the copies that a vaccine matches, and keeps it if there was one. */
-  void applyVaccine(byte[] buffer, int offset);
+  public void applyVaccine(byte[] buffer, int offset) {
+    if (!policy.getCopyRules().caching()) {
+      return;
+    }
+    long address = Vaccine.computeAddress(buffer, offset);
+    boolean kept = false;
+    for (Label label : Label.VALUES) {
+      CopyIndex index = copies.getCopies(label);
+      int slot = index.find(address);
+      if (slot == CopyIndex.ABSENT) {
+        continue;
+      }
+      int expiryHour = index.getExpiryHour(slot);
+      boolean authored = index.hasFlag(slot, CopyIndex.AUTHORED);
+      if (!copies.applyVaccine(label, address, buffer, offset)) {
+        continue;
+      }
+      if (authored) {
+        endpoint.handleVaccine(address);
+        committer.requestCommit();
+      }
+      // A private vaccine takes the space of its copy: a reservation could evict local ones.
+      if (!kept && (label == Label.PRIVATE || policy.reserveCached(CacheItem.VACCINE_BYTES))) {
+        copies.addVaccine(label, buffer, offset, expiryHour, 0);
+        kept = true;
+      }
+    }
+  }
 
   /** Stages that the copy has left the node, if it is an own envelope. */
-  void markSent(CopyIndex index, int slot);
-
-  /** Commits if one of the calls above has staged something that must not be lost. */
-  void commitIfDue();
-
-  /** Commits everything that is staged. */
-  void commit();
+  public void markSent(CopyIndex index, int slot) {
+    if (copies.isUnsent(index, slot)) {
+      copies.markSent(index, slot);
+      endpoint.handleEnvelopeSent(index.getAddress(slot));
+      committer.requestCommit();
+    }
+  }
 
   /** Records that the node has something new for its peers. */
-  void handleChange();
+  public void handleChange() {
+    changeCount++;
+  }
 
   /** Returns a number that {@link #handleChange} changes. */
-  int getChangeCount();
+  public int getChangeCount() {
+    return changeCount + ownChangeCount.getAsInt();
+  }
 }

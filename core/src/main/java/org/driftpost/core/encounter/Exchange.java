@@ -124,7 +124,7 @@ final class Exchange implements Link.Handler {
     } catch (BufferUnderflowException e) {
       throw new MalformedDataException("record of " + length + " bytes is truncated");
     }
-    node.receiver().commitIfDue();
+    node.committer().commitIfDue();
   }
 
   private void dispatchRecord(byte kind, ByteBuffer body) {
@@ -208,7 +208,7 @@ final class Exchange implements Link.Handler {
     byte[] record = selectRecord();
     drained = record == null;
     if (record != null) {
-      node.receiver().commitIfDue();
+      node.committer().commitIfDue();
       timer.handleRecord(record[0], record.length);
       node.counters().add(getCounter(record[0]), record.length);
       listener.onRecord(getSession().handshakeHash(), true, record, 0, record.length);

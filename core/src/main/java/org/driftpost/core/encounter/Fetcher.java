@@ -153,6 +153,6 @@ final class Fetcher {
   }
 
   byte @Nullable [] pollPage() {
-    return announcer != null && announcer.hasPage() ? announcer.createNextPage() : null;
+    return announcer == null ? null : announcer.pollPage();
   }
 }

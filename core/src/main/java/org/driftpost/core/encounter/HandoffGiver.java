@@ -59,7 +59,7 @@ final class HandoffGiver {
         node.ledger().releaseReservation(handoff);
       }
     }
-    node.receiver().commit();
+    node.committer().commit();
     answers.accept(new BatchAnswer(keptBits).encode(RecordKind.CONFIRMATION));
   }
 

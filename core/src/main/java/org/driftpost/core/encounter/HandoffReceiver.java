@@ -50,7 +50,7 @@ final class HandoffReceiver {
       storeCopy(batch, item, forwarding);
     }
     node.counters().add(Counter.ENVELOPES_DECLINED, handoffs.length - Integer.bitCount(storedBits));
-    node.receiver().commit();
+    node.committer().commit();
     answers.accept(new BatchAnswer(storedBits).encode(RecordKind.ACKNOWLEDGMENT));
   }
 

@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter;
 
+import java.util.function.BooleanSupplier;
 import org.driftpost.core.link.Link;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Counter;
@@ -44,22 +45,12 @@ public final class LinkEncounter implements Encounter {
 
   /** Handles a frame, and returns whether it was authentic. */
   public boolean tryHandleFrame(byte[] frame, int length) {
-    if (isClosed()) {
-      return false;
+    boolean authentic = runStep(() -> link.handleFrame(frame, length));
+    if (authentic) {
+      node.counters().add(Counter.FRAME_BYTES_RECEIVED, length);
+      host.handleFrame(properties, length);
     }
-    node.clock().update();
-    try {
-      boolean authentic = link.handleFrame(frame, length);
-      node.counters().add(Counter.FRAME_BYTES_RECEIVED, authentic ? length : 0);
-      host.handleFrame(properties, authentic ? length : 0);
-      closeIfLapsed();
-      return authentic;
-    } catch (MalformedDataException e) {
-      handleProtocolError();
-      return false;
-    } catch (RuntimeException e) {
-      throw closeAfter(e);
-    }
+    return authentic;
   }
 
   @Override
@@ -96,26 +87,34 @@ public final class LinkEncounter implements Encounter {
 
   @Override
   public void handleTimeout() {
+    runStep(
+        () -> {
+          if (clock.getMonotonicMillis() >= getRoundDeadlineMillis()) {
+            exchange.startRound();
+          }
+          link.handleTimeout();
+          return true;
+        });
+  }
+
+  /** Returns the result of {@code step}; false if already closed, or on a protocol error. */
+  private boolean runStep(BooleanSupplier step) {
     if (isClosed()) {
-      return;
+      return false;
     }
     node.clock().update();
     try {
-      if (clock.getMonotonicMillis() >= getRoundDeadlineMillis()) {
-        exchange.startRound();
+      boolean result = step.getAsBoolean();
+      if (link.isClosed() || exchange.hasLapsed()) {
+        close();
       }
-      link.handleTimeout();
+      return result;
     } catch (MalformedDataException e) {
-      handleProtocolError();
+      node.counters().add(Counter.PROTOCOL_ERRORS, 1);
+      close();
+      return false;
     } catch (RuntimeException e) {
       throw closeAfter(e);
-    }
-    closeIfLapsed();
-  }
-
-  private void closeIfLapsed() {
-    if (link.isClosed() || exchange.hasLapsed()) {
-      close();
     }
   }
 
@@ -156,10 +155,5 @@ public final class LinkEncounter implements Encounter {
       failure.addSuppressed(e);
     }
     return failure;
-  }
-
-  private void handleProtocolError() {
-    node.counters().add(Counter.PROTOCOL_ERRORS, 1);
-    close();
   }
 }

@@ -5,6 +5,7 @@ import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.bouncycastle.util.Arrays;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.encounter.wire.Hello;
@@ -117,12 +118,8 @@ public final class LinkProof {
   }
 
   private byte[] createMessage(boolean prover) {
-    return ByteBuffer.allocate(SIGNATURE_LABEL.length + handshakeHash.length + 1 + Integer.BYTES)
-        .put(SIGNATURE_LABEL)
-        .put(handshakeHash)
-        .put(toByte(prover))
-        .putInt(zone)
-        .array();
+    return Arrays.concatenate(
+        SIGNATURE_LABEL, handshakeHash, toByte(prover), Pack.intToBigEndian(zone));
   }
 
   private static byte[] toByte(boolean value) {

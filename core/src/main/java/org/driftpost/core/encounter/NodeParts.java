@@ -25,6 +25,7 @@ public record NodeParts(
     HandoffLedger ledger,
     Endpoint endpoint,
     CopyReceiver receiver,
+    Committer committer,
     NodeClock clock,
     Platform platform,
     Counters counters) {

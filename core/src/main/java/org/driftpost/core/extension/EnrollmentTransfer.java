@@ -17,24 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Redeems a one-time code in an encounter: the new phone sends a claim, and the issuer replies with
  * its own enrollment code. Not thread-safe.
+ *
+ * @param installer receives the code that redeems this node's one-time code
  */
-public final class EnrollmentTransfer implements Extension.Factory {
+public record EnrollmentTransfer(
+    Enroller enroller, Runnable committer, Consumer<EnrollmentCode> installer)
+    implements Extension.Factory {
   private static final byte CLAIM = 1;
   private static final byte CHUNK = 2;
   private static final byte LAST_CHUNK = 3;
   private static final int CHUNK_BYTES = 208;
-
-  private final Enroller enroller;
-  private final Runnable committer;
-  private final Consumer<EnrollmentCode> installer;
-
-  /** {@code installer} receives the code that redeems this node's one-time code. */
-  public EnrollmentTransfer(
-      Enroller enroller, Runnable committer, Consumer<EnrollmentCode> installer) {
-    this.enroller = enroller;
-    this.committer = committer;
-    this.installer = installer;
-  }
 
   @Override
   public Extension create(byte[] handshakeHash, boolean initiator, Role peerRole) {

@@ -52,7 +52,7 @@ final class FountainCode {
 
   /** Incremental Gaussian elimination. It keeps at most one symbol per block. */
   static final class Decoder {
-    private final int fileLength;
+    final int fileLength;
 
     /** Row i selects block i and only higher ones besides; it is null until a symbol fills it. */
     private final BitSet[] rows;

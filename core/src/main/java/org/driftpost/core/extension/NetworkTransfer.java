@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -73,8 +75,6 @@ public final class NetworkTransfer implements Extension.Factory {
     }
   }
 
-  private record Download(FileOffer offer, FountainCode.Decoder decoder) {}
-
   private final Keyring keyring;
   private final NetworkFile network;
   private final LongSupplier nowSeconds;
@@ -83,7 +83,8 @@ public final class NetworkTransfer implements Extension.Factory {
   private final Consumer<NetworkFile> installer;
 
   /** The unfinished downloads, the most recently offered last. */
-  private final ArrayDeque<Download> downloads = new ArrayDeque<>(MAX_DOWNLOAD_COUNT);
+  private final Map<FileOffer, FountainCode.Decoder> downloads =
+      new LinkedHashMap<>(MAX_DOWNLOAD_COUNT, 1, /* accessOrder= */ true);
 
   /**
    * {@code currentPosition} is null without a valid fix. {@code installer} receives each verified
@@ -155,18 +156,11 @@ public final class NetworkTransfer implements Extension.Factory {
     return zone == senderZone || Arrays.binarySearch(map.getNeighbors(zone), senderZone) >= 0;
   }
 
-  private Download resumeDownload(FileOffer offer) {
-    Download download =
-        downloads.stream()
-            .filter(old -> old.offer().equals(offer))
-            .findFirst()
-            .orElseGet(() -> new Download(offer, new FountainCode.Decoder(offer.fileLength())));
-    downloads.remove(download);
-    if (downloads.size() == MAX_DOWNLOAD_COUNT) {
-      downloads.removeFirst();
+  private FountainCode.Decoder resumeDownload(FileOffer offer) {
+    if (downloads.size() == MAX_DOWNLOAD_COUNT && !downloads.containsKey(offer)) {
+      downloads.remove(downloads.keySet().iterator().next());
     }
-    downloads.addLast(download);
-    return download;
+    return downloads.computeIfAbsent(offer, key -> new FountainCode.Decoder(key.fileLength()));
   }
 
   private boolean tryInstall(byte[] file) {
@@ -199,7 +193,7 @@ public final class NetworkTransfer implements Extension.Factory {
     private int servedRequestCount;
     private int pendingSymbolCount;
 
-    private @Nullable Download download;
+    private FountainCode.@Nullable Decoder download;
     private byte[] requestRecord = {REQUEST};
     private int sentRequestCount;
     private int expectedSymbolCount;
@@ -335,18 +329,17 @@ public final class NetworkTransfer implements Extension.Factory {
     }
 
     private void handleSymbol(ByteBuffer record) {
-      Download current = download;
-      if (current == null || expectedSymbolCount == 0) {
+      if (download == null || expectedSymbolCount == 0) {
         return;
       }
       expectedSymbolCount--;
       int seed = record.getInt();
       byte[] symbol = RecordKind.readBytes(record, FountainCode.BLOCK_BYTES);
-      byte[] file = current.decoder().addSymbol(seed, symbol);
+      byte[] file = download.addSymbol(seed, symbol);
       if (file != null && tryInstall(file)) {
         download = null;
       } else if (expectedSymbolCount == 0) {
-        requestSymbols(current.offer().fileLength());
+        requestSymbols(download.fileLength);
       }
     }
   }

@@ -28,17 +28,17 @@ public final class RicePage {
     return (int) ((COUNT_BITS + (long) count * (riceBits + 1) + quotientBits + 7) / Byte.SIZE);
   }
 
-  /** Encodes {@code count} values below 2^{@code valueBits}, in any order. Duplicates are kept. */
-  public static byte[] encode(int[] values, int offset, int count, int valueBits) {
-    if (count < 0 || count > MAX_VALUES || !isValidWidth(valueBits)) {
+  /** Encodes values below 2^{@code valueBits}, in any order. Duplicates are kept. */
+  public static byte[] encode(int[] values, int valueBits) {
+    int count = values.length;
+    if (count > MAX_VALUES || !isValidWidth(valueBits)) {
       throw new IllegalArgumentException(
           "count " + count + " must be 0 to 1024, and valueBits " + valueBits + " 12 to 31");
     }
-    int[] sorted = sortValues(values, offset, count, valueBits);
+    int[] sorted = sortValues(values, valueBits);
     int riceBits = getRiceBits(count, valueBits);
     int remainderMask = (1 << riceBits) - 1;
-    byte[] page = new byte[getMaxEncodedBytes(count, valueBits) + Long.BYTES];
-    ByteBuffer output = wrapBytes(page);
+    ByteBuffer output = allocatePadded(getMaxEncodedBytes(count, valueBits));
     output.putLong(0, count);
     // Between values, pendingBits holds the bitCount < 8 bits that are written at byteIndex.
     int byteIndex = COUNT_BITS / Byte.SIZE;
@@ -62,30 +62,25 @@ public final class RicePage {
       pendingBits >>>= bitCount & ~7;
       bitCount &= 7;
     }
-    return Arrays.copyOf(page, byteIndex + (bitCount > 0 ? 1 : 0));
+    return Arrays.copyOf(output.array(), byteIndex + (bitCount > 0 ? 1 : 0));
   }
 
-  /**
-   * Writes a page's values to {@code output} in ascending order, and returns their count.
-   *
-   * @throws MalformedDataException unless the {@code length} bytes are exactly one page whose
-   *     values fit in {@code output}
-   */
-  public static int decode(byte[] buffer, int offset, int length, int valueBits, int[] output) {
+  /** Returns the ascending values of the page that is exactly the rest of {@code body}. */
+  public static int[] decode(ByteBuffer body, int valueBits) {
     if (!isValidWidth(valueBits)) {
       throw new MalformedDataException("valueBits is " + valueBits + ", expected 12 to 31");
     }
-    byte[] padded = new byte[length + Long.BYTES];
-    System.arraycopy(buffer, offset, padded, 0, length);
-    ByteBuffer input = wrapBytes(padded);
+    int length = body.remaining();
+    ByteBuffer input = allocatePadded(length).put(body);
     int count = (int) input.getLong(0) & ((1 << COUNT_BITS) - 1);
-    if (count > Math.min(MAX_VALUES, output.length)) {
+    if (count > MAX_VALUES) {
       throw new MalformedDataException("a Rice page has too many values: " + count);
     }
     int riceBits = getRiceBits(count, valueBits);
     long remainderMask = (1L << riceBits) - 1;
     int endBit = length * Byte.SIZE;
     int bitIndex = COUNT_BITS;
+    int[] output = new int[count];
     long value = 0;
     for (int i = 0; i < count; i++) {
       long word = loadBits(input, bitIndex, endBit);
@@ -106,7 +101,7 @@ public final class RicePage {
         || loadBits(input, bitIndex, endBit) != 0) {
       throw new MalformedDataException("a Rice page has trailing bits or a value out of range");
     }
-    return count;
+    return output;
   }
 
   private static long loadBits(ByteBuffer input, int bitIndex, int endBit) {
@@ -122,16 +117,16 @@ public final class RicePage {
   }
 
   /** A counting sort on the top bits leaves little for the insertion sort of uniform values. */
-  private static int[] sortValues(int[] values, int offset, int count, int valueBits) {
+  private static int[] sortValues(int[] values, int valueBits) {
+    int count = values.length;
     int bucketBits = Math.min(33 - Integer.numberOfLeadingZeros(count), MIN_VALUE_BITS);
     int shift = valueBits - bucketBits;
     char[] bucketEnds = new char[1 << bucketBits];
-    for (int i = offset; i < offset + count; i++) {
-      if (values[i] >>> valueBits != 0) {
-        throw new IllegalArgumentException(
-            "value " + values[i] + " exceeds valueBits " + valueBits);
+    for (int value : values) {
+      if (value >>> valueBits != 0) {
+        throw new IllegalArgumentException("value " + value + " exceeds valueBits " + valueBits);
       }
-      bucketEnds[values[i] >>> shift]++;
+      bucketEnds[value >>> shift]++;
     }
     int total = 0;
     for (int i = 0; i < bucketEnds.length; i++) {
@@ -139,8 +134,8 @@ public final class RicePage {
       bucketEnds[i] = (char) total;
     }
     int[] sorted = new int[count];
-    for (int i = offset; i < offset + count; i++) {
-      sorted[--bucketEnds[values[i] >>> shift]] = values[i];
+    for (int value : values) {
+      sorted[--bucketEnds[value >>> shift]] = value;
     }
     for (int i = 1; i < count; i++) {
       int value = sorted[i];
@@ -157,7 +152,7 @@ public final class RicePage {
     return valueBits >= MIN_VALUE_BITS && valueBits <= MAX_VALUE_BITS;
   }
 
-  private static ByteBuffer wrapBytes(byte[] bytes) {
-    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private static ByteBuffer allocatePadded(int length) {
+    return ByteBuffer.allocate(length + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

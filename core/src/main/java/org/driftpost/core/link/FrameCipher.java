@@ -2,6 +2,7 @@ package org.driftpost.core.link;
 
 import org.bouncycastle.crypto.macs.SipHash;
 import org.bouncycastle.crypto.params.KeyParameter;
+import org.bouncycastle.util.Bytes;
 import org.driftpost.core.crypto.ChaChaPoly;
 import org.driftpost.core.crypto.Kdf;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,7 @@ final class FrameCipher {
   /** Returns a secret that both sides share, and that reveals neither transport key. */
   byte[] deriveSessionKey() {
     byte[] combined = sendKey.clone();
-    for (int i = 0; i < combined.length; i++) {
-      combined[i] ^= receiveKey[i];
-    }
+    Bytes.xorTo(combined.length, receiveKey, combined);
     return Kdf.derive(combined, "driftpost/1/link/session");
   }
 

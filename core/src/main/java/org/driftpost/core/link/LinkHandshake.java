@@ -3,6 +3,8 @@ package org.driftpost.core.link;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.Objects;
+import org.bouncycastle.util.Bytes;
 import org.driftpost.core.crypto.ChaChaPoly;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.NoiseHandshake;
@@ -125,23 +127,15 @@ final class LinkHandshake {
   }
 
   byte[] getHandshakeHash() {
-    if (noise == null) {
-      throw new IllegalStateException("the handshake has not started");
-    }
-    return noise.getHandshakeHash();
+    return Objects.requireNonNull(noise, "the handshake has not started").getHandshakeHash();
   }
 
   private NoiseHandshake createNoise(boolean asInitiator) {
     byte[] ephemeralKey = random.nextBytes(X25519.KEY_BYTES);
+    // Noise section 14: a pre-shared key must have no use outside Noise.
+    byte[] sharedKey = Kdf.derive(networkKey, "driftpost/3/link/psk");
     return new NoiseHandshake(
-        NoiseHandshake.Pattern.NN_PSK0,
-        asInitiator,
-        PROLOGUE,
-        ephemeralKey,
-        null,
-        null,
-        // Noise section 14: a pre-shared key must have no use outside Noise.
-        Kdf.derive(networkKey, "driftpost/3/link/psk"));
+        NoiseHandshake.Pattern.NN_PSK0, asInitiator, PROLOGUE, ephemeralKey, null, null, sharedKey);
   }
 
   /** Masks or unmasks the ephemeral key, since a curve point can be told from random bytes. */
@@ -149,9 +143,7 @@ final class LinkHandshake {
     byte[] sample = Arrays.copyOfRange(input, X25519.KEY_BYTES, FRAME_BYTES);
     byte[] mask = Kdf.derive(networkKey, "driftpost/1/link/handshake-mask", sample);
     byte[] output = input.clone();
-    for (int i = 0; i < X25519.KEY_BYTES; i++) {
-      output[i] ^= mask[i];
-    }
+    Bytes.xorTo(X25519.KEY_BYTES, mask, output);
     return output;
   }
 }

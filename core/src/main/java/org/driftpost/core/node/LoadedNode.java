@@ -8,6 +8,8 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.SharedStorage;
 import org.driftpost.core.channel.Endpoint;
+import org.driftpost.core.encounter.Committer;
+import org.driftpost.core.encounter.CopyReceiver;
 import org.driftpost.core.encounter.EncounterHost;
 import org.driftpost.core.encounter.EncounterTable;
 import org.driftpost.core.encounter.Extension;
@@ -28,7 +30,6 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
-import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.policy.UsageMeter;
 import org.driftpost.core.routing.MovementTracker;
@@ -65,7 +66,7 @@ public final class LoadedNode implements EncounterHost {
   private final UsageMeter usage;
   private final RoutingPolicy policy;
   private final OwnCopies ownCopies;
-  private final ReceivedCopies receivedCopies;
+  private final CopyReceiver receivedCopies;
   private final NodeParts parts;
   private List<Extension.Factory> extensions = List.of();
   private Preferences preferences;
@@ -96,20 +97,14 @@ public final class LoadedNode implements EncounterHost {
     keyring = new Keyring(records, network, role, platform.random());
     movement = new MovementTracker(network, role, records, clock, platform.clock());
     restorePosition();
-    copies =
-        CopyLoader.load(
-            new CopyLoader.Sources(storage, records, clock, network.getZoneMap()),
-            platform,
-            counters,
-            movement.getStayId(),
-            Policies.isBlindRelay(network, role),
-            keyring.isCourier() && preferences.stationaryPosition() != null);
+    copies = new CopyStore(storage, records, clock, network.getZoneMap(), platform, counters);
+    boolean gateway = keyring.isCourier() && preferences.stationaryPosition() != null;
+    boolean blindRelay = RoutingPolicy.isBlindRelay(network, role);
+    byte[] stayState = CopyLoader.load(copies, movement.getStayId(), blindRelay, gateway);
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
     usage.setLimits(preferences.limits());
-    restoreStay(ByteBuffer.wrap(copies.getLoadedStayState()));
-    policy =
-        Policies.createRoutingPolicy(
-            network, role, records, clock, copies, movement, usage, platform);
+    restoreStay(ByteBuffer.wrap(stayState));
+    policy = RoutingPolicy.create(network, role, records, clock, copies, movement, usage, platform);
     policy.setPrivateTravel(preferences.privateTravel());
     HandoffLedger ledger =
         new HandoffLedger(
@@ -131,7 +126,8 @@ public final class LoadedNode implements EncounterHost {
             counters,
             ownCopies);
     receivedCopies =
-        new ReceivedCopies(network, copies, policy, endpoint, ownCopies, committer, clock);
+        new CopyReceiver(
+            network, copies, policy, endpoint, ownCopies::getChangeCount, committer, clock);
     parts =
         new NodeParts(
             network,
@@ -142,6 +138,7 @@ public final class LoadedNode implements EncounterHost {
             ledger,
             endpoint,
             receivedCopies,
+            committer,
             clock,
             platform,
             counters);
@@ -276,7 +273,7 @@ public final class LoadedNode implements EncounterHost {
 
   private void startStay() {
     staying = !needsPosition();
-    if (!Policies.isBlindRelay(network, role)) {
+    if (!RoutingPolicy.isBlindRelay(network, role)) {
       copies.endStay();
       policy.handleStayEnded();
       relayLinks.handleStayEnded();

@@ -10,20 +10,10 @@ import org.driftpost.core.link.LinkProperties;
  * Plain stochastic binary spray-and-wait, the reference: announce everything, give half of the
  * count to each peer that lacks the envelope, and evict the oldest.
  */
-final class SprayPolicy implements RoutingPolicy, Forwarding {
+record SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount)
+    implements RoutingPolicy, Forwarding {
   private static final int MARGIN_BITS = 12;
   private static final int FIRST_OFFER_COUNT = 256;
-
-  private final CopyStore copies;
-  private final CountedEviction eviction;
-  private final CopyRules rules;
-
-  SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount) {
-    this.copies = copies;
-    this.eviction = eviction;
-    CopyRules.NewCopy copy = new CopyRules.NewCopy(initialCount, /* adjusted= */ false, 1);
-    rules = new CopyRules(/* caching= */ false, copy, copy, HandoffLedger.MAX_GIVEN_COUNT, 0);
-  }
 
   @Override
   public boolean hasLinkClasses() {
@@ -32,7 +22,8 @@ final class SprayPolicy implements RoutingPolicy, Forwarding {
 
   @Override
   public CopyRules getCopyRules() {
-    return rules;
+    CopyRules.NewCopy copy = new CopyRules.NewCopy(initialCount, /* adjusted= */ false, 1);
+    return new CopyRules(/* caching= */ false, copy, copy, HandoffLedger.MAX_GIVEN_COUNT, 0);
   }
 
   @Override

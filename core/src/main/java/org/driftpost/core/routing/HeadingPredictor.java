@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.driftpost.core.routing.MovementHistory.Visit;
 
 /** Predicts a phone's next zone from what followed its own earlier visits to the current one. */
-final class HeadingPredictor {
+record HeadingPredictor(MovementHistory history, RouteTable routes, long nowSeconds) {
   private static final float STATED_TRIP_PROBABILITY = 0.9f;
 
   /** A visitor who has stayed this long is half as likely to go home next. */
@@ -24,16 +24,14 @@ final class HeadingPredictor {
   /** The evidence of a visit that had another origin, or was much shorter than this one. */
   private static final float DISSIMILAR_EVIDENCE = 0.2f;
 
-  private HeadingPredictor() {}
-
-  static Heading predict(MovementHistory history, RouteTable routes, long nowSeconds) {
+  Heading predictHeading() {
     int zone = history.getCurrentZone();
     int tripZone = history.getStatedTripZone(nowSeconds);
     if (tripZone != NO_ZONE && tripZone != zone) {
       return new Heading(routes.getNextHop(zone, tripZone), STATED_TRIP_PROBABILITY);
     }
     Map<Integer, Float> evidenceByZone = new TreeMap<>();
-    float moveEvidence = collectMoves(history, nowSeconds, evidenceByZone);
+    float moveEvidence = collectMoves(evidenceByZone);
     float totalEvidence;
     if (zone == history.getHomeZone()) {
       float observedDays =
@@ -41,9 +39,7 @@ final class HeadingPredictor {
       totalEvidence = Math.max(observedDays + 1, moveEvidence + 0.5f);
     } else {
       evidenceByZone.merge(
-          routes.getNextHop(zone, history.getHomeZone()),
-          getReturnEvidence(history, routes, nowSeconds),
-          Float::sum);
+          routes.getNextHop(zone, history.getHomeZone()), getReturnEvidence(), Float::sum);
       totalEvidence = moveEvidence + 1;
     }
     Heading best = Heading.NONE;
@@ -56,8 +52,7 @@ final class HeadingPredictor {
   }
 
   /** Adds the evidence of each earlier departure from the current zone, and returns its sum. */
-  private static float collectMoves(
-      MovementHistory history, long nowSeconds, Map<Integer, Float> evidenceByZone) {
+  private float collectMoves(Map<Integer, Float> evidenceByZone) {
     List<Visit> visits = history.getVisits();
     long dwellSeconds = nowSeconds - history.getArrivalSeconds();
     float sum = 0;
@@ -78,8 +73,7 @@ final class HeadingPredictor {
     return sum;
   }
 
-  private static float getReturnEvidence(
-      MovementHistory history, RouteTable routes, long nowSeconds) {
+  private float getReturnEvidence() {
     long dwellSeconds = nowSeconds - history.getArrivalSeconds();
     float[] costsFromHome = routes.getCosts(history.getHomeZone());
     boolean outbound =

@@ -216,7 +216,7 @@ public final class MovementTracker {
   public Heading predictHeading() {
     return stationary || history.getCurrentZone() == NO_ZONE
         ? Heading.NONE
-        : HeadingPredictor.predict(history, routes, clock.getNowSeconds());
+        : new HeadingPredictor(history, routes, clock.getNowSeconds()).predictHeading();
   }
 
   public RouteTable getRoutes() {

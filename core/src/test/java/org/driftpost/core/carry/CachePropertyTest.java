@@ -168,13 +168,14 @@ class CachePropertyTest {
     NodeClock clock = new NodeClock(network.clock, records);
     clock.update();
     store =
-        CopyLoader.load(
-            new CopyLoader.Sources(storage, records, clock, network.file.getZoneMap()),
+        new CopyStore(
+            storage,
+            records,
+            clock,
+            network.file.getZoneMap(),
             new Platform(disk, network.clock, random, NodeListener.NONE),
-            new Counters(),
-            stayId,
-            false,
-            false);
+            new Counters());
+    CopyLoader.load(store, stayId, false, false);
   }
 
   /** Also checks every payload. */

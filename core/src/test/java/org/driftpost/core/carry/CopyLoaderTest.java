@@ -109,12 +109,13 @@ class CopyLoaderTest {
     RecordStore records = storage.openRecordStore(NodeListener.NONE);
     NodeClock clock = new NodeClock(network.clock, records);
     store =
-        CopyLoader.load(
-            new CopyLoader.Sources(storage, records, clock, network.file.getZoneMap()),
+        new CopyStore(
+            storage,
+            records,
+            clock,
+            network.file.getZoneMap(),
             new Platform(disk, network.clock, network.random, NodeListener.NONE),
-            new Counters(),
-            0,
-            false,
-            false);
+            new Counters());
+    CopyLoader.load(store, 0, false, false);
   }
 }

@@ -1,5 +1,6 @@
 package org.driftpost.core.filter;
 
+import java.nio.ByteBuffer;
 import java.util.Random;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
@@ -14,14 +15,14 @@ public class FilterBenchmark {
   static final int PAGE_VALUES = 512;
   private static final int VALUE_BITS = 25;
 
-  private final int[] values =
-      new Random(1).ints(PAGE_COUNT * PAGE_VALUES, 0, 1 << VALUE_BITS).toArray();
+  private final int[][] values = new int[PAGE_COUNT][];
   private final byte[][] pages = new byte[PAGE_COUNT][];
-  private final int[] output = new int[PAGE_VALUES];
 
   public FilterBenchmark() {
+    Random random = new Random(1);
     for (int i = 0; i < PAGE_COUNT; i++) {
-      pages[i] = RicePage.encode(values, i * PAGE_VALUES, PAGE_VALUES, VALUE_BITS);
+      values[i] = random.ints(PAGE_VALUES, 0, 1 << VALUE_BITS).toArray();
+      pages[i] = RicePage.encode(values[i], VALUE_BITS);
     }
   }
 
@@ -29,7 +30,7 @@ public class FilterBenchmark {
   public int encodeRice() {
     int byteCount = 0;
     for (int i = 0; i < PAGE_COUNT; i++) {
-      byteCount += RicePage.encode(values, i * PAGE_VALUES, PAGE_VALUES, VALUE_BITS).length;
+      byteCount += RicePage.encode(values[i], VALUE_BITS).length;
     }
     return byteCount;
   }
@@ -38,7 +39,7 @@ public class FilterBenchmark {
   public int decodeRice() {
     int count = 0;
     for (byte[] page : pages) {
-      count += RicePage.decode(page, 0, page.length, VALUE_BITS, output);
+      count += RicePage.decode(ByteBuffer.wrap(page), VALUE_BITS).length;
     }
     return count;
   }

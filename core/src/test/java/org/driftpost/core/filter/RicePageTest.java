@@ -3,6 +3,7 @@ package org.driftpost.core.filter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -21,38 +22,37 @@ class RicePageTest {
       @ForAll @IntRange(max = 31) int clusterBits) {
     int[] values =
         new Random(seed)
-            .ints(count + 1)
+            .ints(count)
             .map(value -> (value | ((1 << clusterBits) - 1)) >>> (32 - valueBits))
             .toArray();
-    byte[] page = RicePage.encode(values, 1, count, valueBits);
-    int[] decoded = new int[count];
-    assertThat(RicePage.decode(page, 0, page.length, valueBits, decoded)).isEqualTo(count);
-    assertThat(decoded).isEqualTo(Arrays.stream(values).skip(1).sorted().toArray());
+    byte[] page = RicePage.encode(values, valueBits);
+    int[] decoded = RicePage.decode(ByteBuffer.wrap(page), valueBits);
+    assertThat(decoded).isEqualTo(Arrays.stream(values).sorted().toArray());
     assertThat(page.length).isLessThanOrEqualTo(RicePage.getMaxEncodedBytes(count, valueBits));
   }
 
   @Test
   void encodesTheDocumentedExample() {
-    assertThat(RicePage.encode(new int[] {3000, 5}, 0, 2, 12))
-        .asHexString()
-        .isEqualTo("0258006707");
+    assertThat(RicePage.encode(new int[] {3000, 5}, 12)).asHexString().isEqualTo("0258006707");
   }
 
   @Test
-  void rejectsTruncatedAndExtendedPagesAndASmallOutput() {
-    byte[] page = RicePage.encode(new Random(1).ints(100, 0, 1 << 22).toArray(), 0, 100, 22);
+  void rejectsTruncatedAndExtendedPagesAndTooManyValues() {
+    byte[] page = RicePage.encode(new Random(1).ints(100, 0, 1 << 22).toArray(), 22);
     byte[] extended = Arrays.copyOf(page, page.length + 1);
     for (int i = 0; i <= extended.length; i++) {
-      int length = i;
-      int[] output = new int[length == page.length ? 99 : 100];
-      assertThatThrownBy(() -> RicePage.decode(extended, 0, length, 22, output))
+      ByteBuffer body = ByteBuffer.wrap(extended.clone(), 0, i);
+      if (i == page.length) {
+        body.putShort(0, (short) -1);
+      }
+      assertThatThrownBy(() -> RicePage.decode(body, 22))
           .isInstanceOf(MalformedDataException.class);
     }
   }
 
   @Test
   void refusesAValueOutOfRange() {
-    assertThatThrownBy(() -> RicePage.encode(new int[] {4096}, 0, 1, 12))
+    assertThatThrownBy(() -> RicePage.encode(new int[] {4096}, 12))
         .hasMessage("value 4096 exceeds valueBits 12");
   }
 }

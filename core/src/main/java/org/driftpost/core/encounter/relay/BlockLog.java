@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeSet;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.SharedStorage;
@@ -130,8 +131,9 @@ final class BlockLog {
   BlockLog(NodeParts node, SharedStorage storage) {
     this.node = node;
     this.storage = storage;
-    TreeSet<String> unusedNames = new TreeSet<>(Arrays.asList(storage.listCacheFiles()));
-    for (String name : storage.listCacheFiles()) {
+    Set<String> unusedNames = new TreeSet<>(storage.listCacheFiles(BLOCK_PREFIX));
+    for (String name : storage.listCacheFiles(INDEX_PREFIX)) {
+      unusedNames.add(name);
       if (name.matches(INDEX_PREFIX + "[0-9]{10}")) {
         nextSegmentNumber = Long.parseLong(name.substring(INDEX_PREFIX.length()));
         Segment segment = loadSegment(name);
@@ -140,9 +142,7 @@ final class BlockLog {
         }
       }
     }
-    unusedNames.stream()
-        .filter(name -> name.startsWith(BLOCK_PREFIX) || name.startsWith(INDEX_PREFIX))
-        .forEach(storage::tryDelete);
+    unusedNames.forEach(storage::tryDelete);
     WrappedItemMigration.migrate(storage, this);
   }
 

@@ -31,7 +31,7 @@ final class WrappedItemMigration {
 
   /** Moves the wrapped envelopes of the cache files to {@code log}, and deletes those files. */
   static void migrate(SharedStorage storage, BlockLog log) {
-    for (String name : storage.listCacheFiles()) {
+    for (String name : storage.listCacheFiles(SharedStorage.CACHE_PREFIX)) {
       if (name.matches(SharedStorage.CACHE_PREFIX + "[0-9]{10}\\.log")) {
         migrateFile(ByteBuffer.wrap(storage.readFile(name)), () -> storage.tryDelete(name), log);
       }

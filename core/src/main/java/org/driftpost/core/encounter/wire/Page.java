@@ -1,7 +1,6 @@
 package org.driftpost.core.encounter.wire;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.driftpost.core.filter.RicePage;
 import org.driftpost.core.model.MalformedDataException;
 
@@ -26,7 +25,7 @@ public record Page(boolean last, int valueBits, int[] values) {
   }
 
   public byte[] encode() {
-    byte[] content = RicePage.encode(values, 0, values.length, valueBits);
+    byte[] content = RicePage.encode(values, valueBits);
     return ByteBuffer.allocate(2 + content.length)
         .put(RecordKind.PAGE)
         .put((byte) (valueBits | (last ? LAST_FLAG : 0)))
@@ -38,12 +37,11 @@ public record Page(boolean last, int valueBits, int[] values) {
   public static Page decode(ByteBuffer body) {
     int header = body.get() & 0xff;
     int valueBits = header & ~LAST_FLAG;
-    int[] values = new int[ENTRY_COUNT];
-    int count = RicePage.decode(body.array(), body.position(), body.remaining(), valueBits, values);
+    int[] values = RicePage.decode(body, valueBits);
     boolean last = (header & LAST_FLAG) != 0;
-    if (count < ENTRY_COUNT && !last) {
-      throw new MalformedDataException("a page of " + count + " values is not the last");
+    if (values.length < ENTRY_COUNT && !last) {
+      throw new MalformedDataException("a page of " + values.length + " values is not the last");
     }
-    return new Page(last, valueBits, count == ENTRY_COUNT ? values : Arrays.copyOf(values, count));
+    return new Page(last, valueBits, values);
   }
 }

@@ -21,7 +21,7 @@ public record Query(int[] zones, boolean announcementWanted, int[] values) {
   private static final int NO_ZONE = 0xffff;
 
   public byte[] encode() {
-    byte[] page = RicePage.encode(values, 0, values.length, VALUE_BITS);
+    byte[] page = RicePage.encode(values, VALUE_BITS);
     ByteBuffer record = ByteBuffer.allocate(2 + MAX_ZONE_COUNT * Short.BYTES + page.length);
     record.put(RecordKind.QUERY).put((byte) (announcementWanted ? 1 : 0));
     for (int i = 0; i < MAX_ZONE_COUNT; i++) {
@@ -35,12 +35,7 @@ public record Query(int[] zones, boolean announcementWanted, int[] values) {
     boolean announcementWanted = body.get() != 0;
     int[] zones = new int[MAX_ZONE_COUNT];
     Arrays.setAll(zones, i -> body.getShort() & NO_ZONE);
-    int[] values = new int[MAX_VALUE_COUNT];
-    int count =
-        RicePage.decode(body.array(), body.position(), body.remaining(), VALUE_BITS, values);
-    return new Query(
-        Arrays.stream(zones).filter(zone -> zone != NO_ZONE).toArray(),
-        announcementWanted,
-        Arrays.copyOf(values, count));
+    int[] namedZones = Arrays.stream(zones).filter(zone -> zone != NO_ZONE).toArray();
+    return new Query(namedZones, announcementWanted, RicePage.decode(body, VALUE_BITS));
   }
 }

@@ -18,13 +18,9 @@ public final class RecordBuilder {
   private int size = 1;
 
   public RecordBuilder(byte kind, LinkProperties link) {
-    targetBytes =
-        (int)
-            Math.max(
-                MAX_ITEM_BYTES,
-                Math.min(
-                    Link.MAX_RECORD_BYTES - MAX_ITEM_BYTES,
-                    link.bytesPerSecond() * RECORD_SECONDS));
+    int maxBytes = Link.MAX_RECORD_BYTES - MAX_ITEM_BYTES;
+    int airtimeBytes = (int) (link.bytesPerSecond() * RECORD_SECONDS);
+    targetBytes = Math.max(MAX_ITEM_BYTES, Math.min(maxBytes, airtimeBytes));
     buffer = new byte[targetBytes + MAX_ITEM_BYTES];
     buffer[0] = kind;
   }

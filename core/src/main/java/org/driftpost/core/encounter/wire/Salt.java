@@ -1,6 +1,6 @@
 package org.driftpost.core.encounter.wire;
 
-import java.nio.ByteBuffer;
+import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Sha256;
 
 /** Derives the salts of an encounter, which bind each announcement to its link and direction. */
@@ -17,12 +17,7 @@ public final class Salt {
   }
 
   private static byte[] derive(byte[] handshakeHash, char purpose, boolean initiator, int round) {
-    byte[] context =
-        ByteBuffer.allocate(6)
-            .put((byte) purpose)
-            .put((byte) (initiator ? 1 : 0))
-            .putInt(round)
-            .array();
-    return Sha256.hash(handshakeHash, context);
+    byte[] context = {(byte) purpose, (byte) (initiator ? 1 : 0)};
+    return Sha256.hash(handshakeHash, context, Pack.intToBigEndian(round));
   }
 }

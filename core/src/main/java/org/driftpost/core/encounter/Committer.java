@@ -1,36 +1,36 @@
-package org.driftpost.core.node;
+package org.driftpost.core.encounter;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.store.RecordStore;
 
 /** The one place at which the node and its encounters commit. */
-final class Committer {
+public final class Committer {
   private final RecordStore records;
   private final List<Runnable> dependentActions = new ArrayList<>();
   private boolean due;
 
-  Committer(RecordStore records) {
+  public Committer(RecordStore records) {
     this.records = records;
   }
 
   /** Notes that something staged must be durable before the next record leaves. */
-  void requestCommit() {
+  public void requestCommit() {
     due = true;
   }
 
   /** Runs {@code action} once what is staged now is durable, and never if that fails. */
-  void runAfterCommit(Runnable action) {
+  public void runAfterCommit(Runnable action) {
     dependentActions.add(action);
   }
 
-  void commitIfDue() {
+  public void commitIfDue() {
     if (due) {
       commit();
     }
   }
 
-  void commit() {
+  public void commit() {
     due = false;
     records.commit();
     if (!dependentActions.isEmpty()) {
