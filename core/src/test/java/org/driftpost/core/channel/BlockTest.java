@@ -214,4 +214,29 @@ class BlockTest extends GroupFixture {
     cai.fetch(report);
     assertThat(cai.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_OFFERED);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unblockedMemberGetsNoTeamMessageThatWaitedDuringItsBlock(boolean catchesUp) {
+    connect(ben, "ben", cai, "cai");
+    long benId = cai.getContact("ben").id();
+    if (catchesUp) {
+      createGroup(false, "ben", "cai");
+      restore(cai, cai.storage.copy());
+    } else {
+      alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+      inFlight.addAll(alice.takeEnvelopes());
+      for (int index = 0; cai.getMessenger().findContact("group") == null; index++) {
+        cai.fetch(inFlight.subList(index, index + 1));
+      }
+      acceptGroup(cai);
+    }
+    cai.send("group", "not for ben");
+    cai.getMessenger().removeContact("ben");
+    cai.getMessenger().unblockContact(benId);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(describeInbox(alice)).containsExactly("group: not for ben");
+    assertThat(describeInbox(ben)).isEmpty();
+  }
 }

@@ -431,4 +431,23 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(2 * RECEIPT_HOURS);
     assertThat(listMemberNames(ben)).containsExactly("alice", "carol");
   }
+
+  @Test
+  void restoredMemberDoesNotWriteToARosterFromOldEnvelopes() {
+    MemoryStorage backup = ben.storage.copy();
+    createGroup(false, "ben", "carol");
+    List<byte[]> oldEnvelopes = List.copyOf(inFlight);
+    replaceDevice("carol");
+    exchangeAll(RECEIPT_HOURS);
+    restore(ben, backup);
+    ben.fetch(oldEnvelopes);
+    acceptGroup(ben);
+    long id = ben.send("group", "later");
+    inFlight.addAll(ben.takeEnvelopes());
+    assertThat(listStates(ben, id)).containsExactly("alice QUEUED", "carol QUEUED");
+
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeInbox(alice)).containsExactly("group: later");
+    assertThat(describeInbox(carol)).isEmpty();
+  }
 }

@@ -124,6 +124,13 @@ public record ContactManager(
       throw createRefusal("nothing_pending", channel, "is not blocked");
     }
     prepareHandshake();
+    // The rest of a roster must not add this contact to what was written before the unblock.
+    for (OutboxEntry entry : outbox().entries.select(outbox()::isPending)) {
+      if (entry.progress != null && entry.progress.awaitsRoster) {
+        entry.progress.awaitsRoster = false;
+        outbox().saveProgress(entry);
+      }
+    }
     channel.setRestriction(null);
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
       channels().reinstate(channel, "contact");

@@ -111,15 +111,29 @@ public record GroupSender(
     Channel channel = entry.channel;
     Group group = channel.getGroup();
     GroupProgress progress = entry.getProgress();
+    if (group.announceOnly && !group.isCatchingUp() && entry.getTransmission().sessionId == 0) {
+      lists.seal(entry);
+    }
+    boolean changed = false;
+    for (int index : progress.listOutstanding()) {
+      changed |= !isRecipient(group.members.get(index)) && progress.dropRecipient(index);
+    }
     if (group.isCatchingUp()) {
       // The copies from the backup may be for members that were removed since.
       new ArrayList<>(progress.copies.values()).forEach(outbox()::remove);
-      return;
+    } else {
+      changed |= progress.awaitsRoster && addLearnedRecipients(entry);
+      updateCopies(entry);
     }
-    if (group.announceOnly && entry.getTransmission().sessionId == 0) {
-      lists.seal(entry);
+    if (changed) {
+      outbox().saveProgress(entry);
     }
-    boolean changed = progress.awaitsRoster && addLearnedRecipients(entry);
+  }
+
+  private void updateCopies(OutboxEntry entry) {
+    Channel channel = entry.channel;
+    Group group = channel.getGroup();
+    GroupProgress progress = entry.getProgress();
     for (OutboxEntry copy : new ArrayList<>(progress.copies.values())) {
       int index = group.findIndex(copy.channel.id);
       if (index < 0
@@ -131,17 +145,13 @@ public record GroupSender(
     for (int index : progress.listOutstanding()) {
       GroupMember member = group.members.get(index);
       Channel contact = notices.findRecipient(channel, member);
-      if (!canSendTo(group, member)) {
-        changed |= !isRecipient(member) && progress.dropRecipient(index);
-      } else if (contact != null
+      if (canSendTo(group, member)
+          && contact != null
           && !progress.copies.containsKey(contact.id)
           && (!progress.isCovered(index)
               || timeouts().getOverdueSeconds(entry, contact) <= clock().getNowSeconds())) {
         sendCopy(entry, index, contact);
       }
-    }
-    if (changed) {
-      outbox().saveProgress(entry);
     }
   }
 

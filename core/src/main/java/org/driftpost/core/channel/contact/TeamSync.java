@@ -132,6 +132,10 @@ public record TeamSync(
       return;
     }
     Group team = channel.getGroup();
+    if (known == null && Group.getVersionSeconds(version) < identity().restoreSeconds) {
+      // Carriers repeat old notices, whose roster may be as outdated as a backup's.
+      team.handleRestore(identity().restoreSeconds);
+    }
     if (team.creatorName.isEmpty() && (known == null || findPeer(team, sender) != null)) {
       team.creatorName = GroupNotices.toValidName(creatorName, "");
     }
