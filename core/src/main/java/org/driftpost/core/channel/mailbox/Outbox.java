@@ -112,12 +112,7 @@ public final class Outbox {
     requireSpace(messageCount, bodyLength, true);
   }
 
-  /** The new message takes over a retained original's share, so a full outbox accepts it. */
-  public void requireResendSpace(OutboxEntry original, int bodyLength) {
-    requireSpace(1, bodyLength, !isRetained(original));
-  }
-
-  private void requireSpace(int messageCount, int bodyLength, boolean enforceQuota) {
+  public void requireSpace(int messageCount, int bodyLength, boolean enforceQuota) {
     int overheadBytes = OutboxEntry.TYPICAL_OVERHEAD_BYTES + ContactNames.MAX_CHARACTERS;
     int bytes = messageCount * RecordStore.getRecordBytes(overheadBytes) + bodyLength;
     long quotaBytes = getQuotaBytes();
@@ -219,13 +214,25 @@ public final class Outbox {
     }
   }
 
-  /** Stages an authenticated receipt from {@code channel}, also if the message has expired. */
-  public void handleAcknowledgment(Channel channel, int acknowledgment) {
-    OutboxEntry entry = findAnswered(channel, acknowledgment);
+  /** Stages a receipt or a refusal from {@code channel}, also if the message has expired. */
+  public void handleAnswer(Channel channel, int shortId, boolean accepted) {
+    OutboxEntry entry = byAcknowledgment.get(shortId);
     if (entry != null && entry.progress != null) {
-      recordAnswer(entry, channel, true);
-    } else if (entry != null) {
+      if (!entry.progress.copies.containsKey(channel.id)) {
+        recordAnswer(entry, channel, accepted);
+        return;
+      }
+      entry = entry.progress.copies.get(channel.id);
+    }
+    if (entry == null || !channel.equals(entry.channel)) {
+      return;
+    }
+    if (accepted) {
       markDelivered(entry, 0);
+    } else if (!entry.hasAnyFlag(OutboxEntry.FINISHED)) {
+      // A group's notice is applied also if it may be a duplicate.
+      confirmNotice(entry);
+      finish(entry, OutboxEntry.REFUSED);
     }
   }
 
@@ -235,26 +242,6 @@ public final class Outbox {
       entry.channel.markAnswered();
       markDelivered(entry, address);
     }
-  }
-
-  public void handleRefusal(Channel channel, int refusal) {
-    OutboxEntry entry = findAnswered(channel, refusal);
-    if (entry != null && entry.progress != null) {
-      recordAnswer(entry, channel, false);
-    } else if (entry != null && !entry.hasAnyFlag(OutboxEntry.FINISHED)) {
-      // A group's notice is applied also if it may be a duplicate.
-      confirmNotice(entry);
-      finish(entry, OutboxEntry.REFUSED);
-    }
-  }
-
-  /** Returns {@code channel}'s entry with this ID; for a group, its copy or else the message. */
-  private @Nullable OutboxEntry findAnswered(Channel channel, int acknowledgment) {
-    OutboxEntry entry = byAcknowledgment.get(acknowledgment);
-    if (entry != null && entry.progress != null) {
-      return entry.progress.copies.getOrDefault(channel.id, entry);
-    }
-    return entry != null && channel.equals(entry.channel) ? entry : null;
   }
 
   /** Stages the end of the entry's sending, with {@code flags} as the reason. A copy is removed. */
@@ -333,9 +320,7 @@ public final class Outbox {
   public void forgetCancellations(Channel channel) {
     for (OutboxEntry message :
         entries.select(entry -> entry.channel.equals(channel) && entry.needsCancellation())) {
-      entries
-          .select(entry -> entry.isCancellation() && entry.hasSamePosition(message))
-          .forEach(this::remove);
+      entries.select(entry -> entry.cancels(message)).forEach(this::remove);
     }
     cancellationScanSeconds = 0;
   }
@@ -350,7 +335,7 @@ public final class Outbox {
     List<OutboxEntry> due = entries.select(OutboxEntry::needsCancellation);
     for (OutboxEntry notice : entries.select(OutboxEntry::isCancellation)) {
       if (notice.hasAnyFlag(OutboxEntry.FINISHED) || notice.isPending(nowSeconds)) {
-        due.removeIf(notice::hasSamePosition);
+        due.removeIf(notice::cancels);
       }
     }
     return due;
@@ -397,7 +382,7 @@ public final class Outbox {
   }
 
   /** A refused message stays until it expires, because its entry is the only report of the loss. */
-  private boolean isRetained(OutboxEntry entry) {
+  public boolean isRetained(OutboxEntry entry) {
     return isPending(entry)
         || (entry.isListed()
             && entry.isRefused()

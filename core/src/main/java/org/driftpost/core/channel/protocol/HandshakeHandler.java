@@ -76,7 +76,8 @@ public record HandshakeHandler(
     channels().markRekeyed(session.channel);
     // Release 0.1.0 let two nodes accept each other's invitations for one channel.
     PendingHandshake crossed = session.findHandshake(ReceiveChain.Kind.INVITATION);
-    if (crossed != null && StaticKeys.hasLowerKey(session, noise.getRemoteStaticKey())) {
+    if (crossed != null
+        && StaticKeys.isLower(identity().getPublicKey(), noise.getRemoteStaticKey())) {
       handshaker.queueHandshake(session, crossed);
       return true;
     }

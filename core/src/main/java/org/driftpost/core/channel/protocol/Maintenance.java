@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
@@ -140,17 +141,11 @@ public final class Maintenance implements ChannelService {
       return;
     }
     Set<Channel> used = new HashSet<>();
-    for (InboxEntry entry :
-        inbox()
-            .selectMessages(
-                candidate -> candidate.channel.removed || candidate.getConversation().removed)) {
+    for (InboxEntry entry : inbox().selectMessages(candidate -> true)) {
       used.add(entry.channel);
       used.add(entry.getConversation());
     }
-    outbox()
-        .entries
-        .select(entry -> entry.channel.removed && entry.isListed())
-        .forEach(entry -> used.add(entry.channel));
+    outbox().entries.select(OutboxEntry::isListed).forEach(entry -> used.add(entry.channel));
     for (Channel channel : new ArrayList<>(channels().getRemoved())) {
       if (!used.contains(channel)) {
         channels().forget(channel);

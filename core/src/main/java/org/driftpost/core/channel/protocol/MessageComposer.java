@@ -70,7 +70,8 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
     Channel channel = original.channel;
     checkWritable(channel);
     byte[] text = original.readText(store());
-    outbox().requireResendSpace(original, text.length);
+    // The new message takes over a retained original's share, so a full outbox accepts it.
+    outbox().requireSpace(1, text.length, !outbox().isRetained(original));
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setIdempotencyKey(getResendKey(original));
     entry.setUrgent(original.urgent);

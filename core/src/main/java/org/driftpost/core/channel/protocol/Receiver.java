@@ -120,10 +120,10 @@ public record Receiver(
   public void applyStatus(Channel channel, Packet packet) {
     channel.markAnswered();
     for (int acknowledgment : packet.acknowledgments) {
-      outbox().handleAcknowledgment(channel, acknowledgment);
+      outbox().handleAnswer(channel, acknowledgment, true);
     }
     for (int refusal : packet.refusals) {
-      outbox().handleRefusal(channel, refusal);
+      outbox().handleAnswer(channel, refusal, false);
     }
     zoneUpdater.applyZones(channel, packet);
   }

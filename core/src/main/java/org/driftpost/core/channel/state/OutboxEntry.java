@@ -123,8 +123,11 @@ public final class OutboxEntry extends MessageEntry {
         && channel.sendOrder.getWireSequence(stream, sequence) > 0;
   }
 
-  public boolean hasSamePosition(OutboxEntry other) {
-    return channel.equals(other.channel) && stream == other.stream && sequence == other.sequence;
+  public boolean cancels(OutboxEntry other) {
+    return isCancellation()
+        && channel.equals(other.channel)
+        && stream == other.stream
+        && sequence == other.sequence;
   }
 
   public boolean isPending(long nowSeconds) {

@@ -25,11 +25,6 @@ public final class StaticKeys {
         : X25519.generatePublicKey(deriveImportedKey(session, !session.firstInitiator));
   }
 
-  /** Returns whether this node's handshake wins when two cross. */
-  public static boolean hasLowerKey(Session session, byte[] peerKey) {
-    return isLower(X25519.generatePublicKey(getPrivateKey(session)), peerKey);
-  }
-
   /** Returns 30 digits that are equal on both sides, or null before the handshake. */
   public static @Nullable String formatSafetyNumber(Session session, Identity identity) {
     String label = "driftpost safety number";

@@ -191,7 +191,12 @@ public final class Packet {
       if (packet.kind != Kind.RECEIPT) {
         packet.body = Fields.getVariable(input);
       }
-      packet.decodeOptions(input);
+      // Options end at the padding's first zero, or at a tag of a later release.
+      for (boolean known = true; known && input.hasRemaining(); ) {
+        known = packet.decodeOption(Fields.getUnsignedByte(input), input);
+      }
+      packet.sealedSeconds =
+          packet.sealedSeconds == 0 ? packet.createdSeconds : packet.sealedSeconds;
       boolean valid =
           packet.body.length <= Messenger.MAX_MESSAGE_BYTES
               && packet.sequence >= 0
@@ -231,17 +236,6 @@ public final class Packet {
     }
     if (signature != null) {
       output.put((byte) TAG_SIGNATURE).put(signature);
-    }
-  }
-
-  /** Stops at the padding's first zero, or at a tag of a later release. */
-  private void decodeOptions(ByteBuffer input) {
-    boolean known = true;
-    while (known && input.hasRemaining()) {
-      known = decodeOption(Fields.getUnsignedByte(input), input);
-    }
-    if (sealedSeconds == 0) {
-      sealedSeconds = createdSeconds;
     }
   }
 
