@@ -129,10 +129,6 @@ final class Owners {
           if (group.creator == phone && entry != null && entry.removalUnsigned) {
             entry.witnesses.clear();
           }
-          if (!group.isRemovedAt(phone, owner)) {
-            listPosts(post -> post.author == phone && post.group == group)
-                .forEach(post -> post.forbiddenReaders.remove(other));
-          }
         }
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
