@@ -13,7 +13,6 @@ import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.ZoneMap;
-import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.store.RecordStore;
@@ -42,7 +41,7 @@ public enum AdversaryKeys {
       SimulatedDisk disk = new SimulatedDisk(pool);
       Platform platform =
           new Platform(
-              disk, new StartClock(), new SplittableRandom(0)::nextLong, NodeListener.NONE);
+              disk, new VirtualClock(0), new SplittableRandom(0)::nextLong, NodeListener.NONE);
       Node node = Node.create(platform, role, STORE_BYTES, network);
       if (role == Role.PHONE && !network.areKeysDerived()) {
         node.enroll(issueCode(scenario, network));
@@ -67,17 +66,5 @@ public enum AdversaryKeys {
             .max(Comparator.comparingInt(relay -> phoneCounts[relay]))
             .orElseThrow();
     return authority.issueVillageCode(zones.findSitePosition(scenario.getHome(largestRelay)));
-  }
-
-  private static final class StartClock implements Clock {
-    @Override
-    public long getWallMillis() {
-      return VirtualClock.START_SECONDS * 1000;
-    }
-
-    @Override
-    public long getMonotonicMillis() {
-      return 0;
-    }
   }
 }

@@ -6,10 +6,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.driftpost.replay.adversary.Visit.Evidence;
 
@@ -30,7 +27,7 @@ final class ContactEvidence {
   private final List<List<Visit>> visitsByPhone;
   private final List<List<FrameTrace>> tracesByPhone;
   private final List<float[]> volumesByPhone;
-  private final Map<Evidence, Index> indexes = new EnumMap<>(Evidence.class);
+  private final Index[] indexes = new Index[Evidence.values().length];
 
   /** The evidence of one kind, by phone and by item. */
   private static final class Index {
@@ -60,30 +57,25 @@ final class ContactEvidence {
     int nodeCount = geography.scenario.getNodeCount();
     visitsByPhone = Stream.<List<Visit>>generate(ArrayList::new).limit(nodeCount).toList();
     visits.forEach(visit -> visitsByPhone.get(visit.phone).add(visit));
-    for (Evidence kind : Evidence.values()) {
-      indexes.put(kind, new Index(kind, visitsByPhone));
-    }
+    Arrays.setAll(indexes, ordinal -> new Index(Evidence.values()[ordinal], visitsByPhone));
   }
 
   List<FloatArrayList> computeRows(int sender, List<Integer> candidates) {
     List<float[]> scores = new ArrayList<>();
     for (Evidence senderKind : SENDER_KINDS) {
-      for (Evidence recipientKind : RECIPIENT_KINDS) {
-        // Replies and receipts go the other way.
-        float[] pairScores = new float[visitsByPhone.size()];
-        addSharedItems(sender, senderKind, recipientKind, pairScores);
-        addSharedItems(sender, recipientKind, senderKind, pairScores);
-        scores.add(pairScores);
-      }
+      RECIPIENT_KINDS.forEach(kind -> scores.add(computeScores(sender, senderKind, kind)));
     }
     // Phones that meet often hold the same heavy copies.
-    for (Evidence kind : SENDER_KINDS) {
-      float[] pairScores = new float[visitsByPhone.size()];
-      addSharedItems(sender, kind, Evidence.HEAVY, pairScores);
-      addSharedItems(sender, Evidence.HEAVY, kind, pairScores);
-      scores.add(pairScores);
-    }
+    SENDER_KINDS.forEach(kind -> scores.add(computeScores(sender, kind, Evidence.HEAVY)));
     return candidates.stream().map(candidate -> computeRow(sender, candidate, scores)).toList();
+  }
+
+  /** Returns a score for each phone. Replies and receipts go the other way, so both ways count. */
+  private float[] computeScores(int sender, Evidence firstKind, Evidence secondKind) {
+    float[] scores = new float[visitsByPhone.size()];
+    addSharedItems(sender, firstKind, secondKind, scores);
+    addSharedItems(sender, secondKind, firstKind, scores);
+    return scores;
   }
 
   private FloatArrayList computeRow(int sender, int candidate, List<float[]> scores) {
@@ -99,7 +91,7 @@ final class ContactEvidence {
     row.add(volumesByPhone.get(candidate));
     float visitCount = Math.max(1, visitsByPhone.get(candidate).size());
     for (Evidence kind : Evidence.values()) {
-      row.add(getIndex(kind).itemsByPhone.get(candidate).length / visitCount);
+      row.add(indexes[kind.ordinal()].itemsByPhone.get(candidate).length / visitCount);
     }
     return row;
   }
@@ -139,16 +131,12 @@ final class ContactEvidence {
 
   /** Each item adds 1 in all, divided among the pairs of phones that it points to. */
   private void addSharedItems(int phone, Evidence ownKind, Evidence otherKind, float[] scores) {
-    Index own = getIndex(ownKind);
+    Index own = indexes[ownKind.ordinal()];
     for (long item : own.itemsByPhone.get(phone)) {
-      IntArrayList others = getIndex(otherKind).phonesByItem.get(item);
+      IntArrayList others = indexes[otherKind.ordinal()].phonesByItem.get(item);
       for (int i = 0; others != null && i < others.size(); i++) {
         scores[others.get(i)] += 1f / (others.size() * own.phonesByItem.get(item).size());
       }
     }
-  }
-
-  private Index getIndex(Evidence kind) {
-    return Objects.requireNonNull(indexes.get(kind));
   }
 }

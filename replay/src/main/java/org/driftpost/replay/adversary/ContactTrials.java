@@ -19,6 +19,9 @@ import org.driftpost.replay.scenario.Scenario;
  * messages, names that contact. The relays know which phone each peer is.
  */
 final class ContactTrials {
+  static final String SENDER_RECIPIENT = "sender_recipient";
+  static final String SAME_ZONE = "same_zone";
+
   private static final int MIN_MESSAGE_COUNT = 5;
 
   /** Larger zones are sampled, which bounds the rows of one metric. */
@@ -29,7 +32,7 @@ final class ContactTrials {
   private final Map<Integer, List<Integer>> residentsByZone;
   private final List<Question> questions = new ArrayList<>();
 
-  private record Question(int sender, int contact) {}
+  private record Question(int sender, int contact, boolean sameZone) {}
 
   ContactTrials(ContactEvidence evidence, Geography geography) {
     this.geography = geography;
@@ -52,7 +55,7 @@ final class ContactTrials {
             && scenario.isPhone(sender)
             && scenario.isPhone(contact)
             && messageCounts.get(toPair(sender, contact)) >= MIN_MESSAGE_COUNT) {
-          questions.add(new Question(sender, contact));
+          questions.add(new Question(sender, contact, sameZone));
         }
       }
     }
@@ -79,14 +82,7 @@ final class ContactTrials {
     List<Question> asked = new ArrayList<>();
     int rowCount = 0;
     for (Question question :
-        TrialSet.sampleQuestions(
-            questions.stream()
-                .filter(
-                    question ->
-                        sameZone
-                            == (geography.getTrialZone(question.sender)
-                                == geography.getTrialZone(question.contact)))
-                .toList())) {
+        TrialSet.sampleQuestions(questions, candidate -> candidate.sameZone == sameZone)) {
       rowCount += getResidents(question).size();
       if (rowCount <= MAX_ROW_COUNT) {
         asked.add(question);

@@ -4,12 +4,8 @@ import com.carrotsearch.hppc.FloatArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.link.LinkProperties;
 import org.driftpost.replay.engine.EncounterHook;
-import org.driftpost.replay.engine.Participant;
 import org.driftpost.replay.scenario.LinkSettings;
-import org.jspecify.annotations.Nullable;
 
 /** The lengths and the order of the frames on one phone's side of a link with another phone. */
 final class FrameTrace {
@@ -67,80 +63,14 @@ final class FrameTrace {
     return row.toArray();
   }
 
-  private void addFrame(int direction, int length) {
+  void addFrame(boolean sent, int length) {
+    int direction = sent ? 0 : 1;
     burstIndex += direction == lastDirection ? 0 : 1;
     lastDirection = direction;
     totalBytes[direction] += length;
-    shortFrameCount += direction == 0 && length < link.mtuBytes() ? 1 : 0;
+    shortFrameCount += sent && length < link.mtuBytes() ? 1 : 0;
     if (burstIndex >= FIRST_BURST && burstIndex < FIRST_BURST + BURST_COUNT) {
       burstBytes[(burstIndex - FIRST_BURST) / 2 * 2 + direction] += length;
-    }
-  }
-
-  /** Returns a participant that behaves like {@code original}, and records its frames here. */
-  Participant wrapParticipant(Participant original) {
-    return new Participant() {
-      @Override
-      public @Nullable Encounter startEncounter(LinkProperties properties) {
-        Encounter encounter = original.startEncounter(properties);
-        return encounter == null ? null : new TracedEncounter(encounter);
-      }
-
-      @Override
-      public @Nullable Encounter acceptEncounter(
-          LinkProperties properties, byte[] frame, int length) {
-        addFrame(1, length);
-        Encounter encounter = original.acceptEncounter(properties, frame, length);
-        return encounter == null ? null : new TracedEncounter(encounter);
-      }
-    };
-  }
-
-  private final class TracedEncounter implements Encounter {
-    private final Encounter encounter;
-
-    TracedEncounter(Encounter encounter) {
-      this.encounter = encounter;
-    }
-
-    @Override
-    public void handleFrame(byte[] frame, int length) {
-      addFrame(1, length);
-      encounter.handleFrame(frame, length);
-    }
-
-    @Override
-    public int pollTransmit(byte[] frame) {
-      int length = encounter.pollTransmit(frame);
-      if (length > 0) {
-        addFrame(0, length);
-      }
-      return length;
-    }
-
-    @Override
-    public long getDeadlineMillis() {
-      return encounter.getDeadlineMillis();
-    }
-
-    @Override
-    public void handleTimeout() {
-      encounter.handleTimeout();
-    }
-
-    @Override
-    public boolean isIdle() {
-      return encounter.isIdle();
-    }
-
-    @Override
-    public boolean isClosed() {
-      return encounter.isClosed();
-    }
-
-    @Override
-    public void close() {
-      encounter.close();
     }
   }
 }

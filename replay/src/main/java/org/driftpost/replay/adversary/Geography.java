@@ -33,16 +33,18 @@ final class Geography {
   private static final int RANGE_METRES = 100;
 
   final Scenario scenario;
+  final Keyring keyring;
   final ZoneMap trialMap;
   final int[] relays;
+  final boolean[] privateTravellers;
 
   private final int[] trialZones;
   private final int[] networkZones;
   private final BitSet couriers = new BitSet();
   private final BitSet keyedNodes = new BitSet();
-  private final boolean[] privateTravellers;
 
   Geography(AdversaryReplay.Input input, Keyring keyring) {
+    this.keyring = keyring;
     scenario = input.scenario();
     trialMap = ScenarioNetwork.create(scenario, Design.ZONED, Map.of()).getZoneMap();
     relays = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isRelay).toArray();
@@ -92,10 +94,6 @@ final class Geography {
       }
     }
     return NO_RELAY;
-  }
-
-  void markPrivateTraveller(int phone) {
-    privateTravellers[phone] = true;
   }
 
   /** Returns the groups of a trial about {@code phone} that ends in the zone of {@code node}. */

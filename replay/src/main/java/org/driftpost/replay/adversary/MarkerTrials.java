@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.driftpost.replay.scenario.ScenarioSettings;
 
 /** Names the zone in which a marked phone, having left its own, spends most of the next day. */
@@ -17,6 +18,7 @@ final class MarkerTrials {
   private static final int TIME_FEATURE_COUNT = 5;
   private static final int PRIOR_FEATURE_COUNT = TIME_FEATURE_COUNT + 2;
 
+  private final List<Visit> visits;
   private final Geography geography;
 
   /** By zone that has a relay, its visits in time order. */
@@ -28,7 +30,8 @@ final class MarkerTrials {
 
   private record Question(Visit marked, int destination) {}
 
-  private MarkerTrials(List<Visit> visits, Geography geography) {
+  MarkerTrials(List<Visit> visits, Geography geography) {
+    this.visits = visits;
     this.geography = geography;
     for (Visit visit : visits) {
       visitsByZone.computeIfAbsent(visit.trialZone, zone -> new ArrayList<>()).add(visit);
@@ -40,9 +43,7 @@ final class MarkerTrials {
     }
   }
 
-  static TrialSet createTrials(
-      List<Visit> visits, List<Itinerary> itineraries, Geography geography) {
-    MarkerTrials source = new MarkerTrials(visits, geography);
+  TrialSet createTrials(List<Itinerary> itineraries) {
     ScenarioSettings settings = geography.scenario.getSettings();
     List<Question> questions = new ArrayList<>();
     for (Visit visit : visits) {
@@ -50,17 +51,18 @@ final class MarkerTrials {
       int endSeconds = visit.timeSeconds + Itinerary.DAY_SECONDS;
       int destination =
           itineraries.get(visit.phone).findLongestOtherZone(visit.trialZone, visit.timeSeconds);
-      if (geography.isProtected(visit.phone)
-          && endSeconds >= settings.measureFromSeconds()
+      if (endSeconds >= settings.measureFromSeconds()
           && endSeconds <= settings.durationSeconds()
-          && source.visitsByZone.containsKey(destination)) {
+          && visitsByZone.containsKey(destination)) {
         questions.add(new Question(visit, destination));
       }
     }
-    return new TrialSet(
-        TrialSet.sampleQuestions(questions).parallelStream().map(source::createTrial).toList(),
-        TIME_FEATURE_COUNT,
-        PRIOR_FEATURE_COUNT);
+    List<Trial> trials =
+        TrialSet.sampleQuestions(questions, asked -> geography.isProtected(asked.marked.phone))
+            .parallelStream()
+            .map(this::createTrial)
+            .toList();
+    return new TrialSet(trials, TIME_FEATURE_COUNT, PRIOR_FEATURE_COUNT);
   }
 
   private LongStream listHeldTracers(Visit visit) {
@@ -71,7 +73,7 @@ final class MarkerTrials {
     Visit marked = question.marked;
     List<List<Visit>> zones =
         visitsByZone.values().stream()
-            .filter(visits -> visits.get(0).trialZone != marked.trialZone)
+            .filter(zoneVisits -> zoneVisits.get(0).trialZone != marked.trialZone)
             .toList();
     List<List<Visit>> related = listRelatedVisits(marked);
     List<FloatArrayList> rows =
@@ -116,9 +118,9 @@ final class MarkerTrials {
     row.add(
         geography.trialMap.getPopulation(zone), geography.trialMap.getPopulation(marked.trialZone));
     row.add(marked.timeSeconds % Itinerary.DAY_SECONDS, zoneVisits.size(), marked.enrolled ? 1 : 0);
-    for (List<Visit> visits : related) {
+    for (List<Visit> relatedVisits : related) {
       int[] delays =
-          visits.stream()
+          relatedVisits.stream()
               .filter(visit -> visit.trialZone == zone)
               .mapToInt(visit -> visit.timeSeconds - marked.timeSeconds)
               .toArray();
@@ -136,11 +138,9 @@ final class MarkerTrials {
     row.add(observed.findLongestOtherZone(marked.trialZone, marked.timeSeconds) == zone ? 1 : 0);
     int networkZone = geography.getNetworkZone(relay);
     row.add(marked.getHeadingProbability(networkZone), marked.hasQueried(networkZone) ? 1 : 0);
-    row.add(
-        (float)
-            marked.track.stream()
-                .mapToDouble(visit -> visit.getHeadingProbability(networkZone))
-                .sum());
+    Stream<Float> headings =
+        marked.track.stream().map(visit -> visit.getHeadingProbability(networkZone));
+    row.add((float) headings.mapToDouble(Float::doubleValue).sum());
     row.add((float) marked.track.stream().filter(visit -> visit.hasQueried(networkZone)).count());
     return row;
   }

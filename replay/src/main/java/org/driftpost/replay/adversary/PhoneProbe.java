@@ -28,7 +28,7 @@ import org.driftpost.replay.adversary.Visit.Trait;
  * them without keys too, so a phone that answered an unproved peer would show in the metrics.
  */
 final class PhoneProbe {
-  private static final int MAX_WANTED_COUNT = 64;
+  private static final int MAX_REQUEST_COUNT = 64;
 
   /** A claim that makes the phone offer little, since few copies have this admission value. */
   private static final Claim FULL_CLAIM = new Claim(false, Heading.NONE, 1, 0, 0);
@@ -84,10 +84,10 @@ final class PhoneProbe {
     try (ProbeLink link = openLink(new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1))) {
       link.addRecord(new Query(new int[0], true, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
-      for (int wantedCount = MAX_WANTED_COUNT; !offers.isEmpty(); wantedCount = 0) {
+      for (int requestCount = MAX_REQUEST_COUNT; !offers.isEmpty(); requestCount = 0) {
         Offer offer = Offer.decode(offers.get(0));
         recorder.addShownPrefixes(offer.prefixes());
-        link.addRecord(answerOffer(offer.shares(), wantedCount));
+        link.addRecord(answerOffer(offer.shares(), requestCount));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
       }
@@ -135,13 +135,13 @@ final class PhoneProbe {
   }
 
   /** The answer "vaccinated" leaves the weights of the other entries as they are. */
-  private static byte[] answerOffer(byte[] shares, int wantedCount) {
+  private static byte[] answerOffer(byte[] shares, int requestCount) {
     byte[] answers = new byte[shares.length];
     Arrays.fill(answers, (byte) Offer.VACCINATED);
-    IntStream.range(0, wantedCount == 0 ? 0 : shares.length)
+    IntStream.range(0, requestCount == 0 ? 0 : shares.length)
         .boxed()
         .sorted(Comparator.comparingDouble(i -> -Share.decode(shares[i]).weight()))
-        .limit(wantedCount)
+        .limit(requestCount)
         .forEach(i -> answers[i] = Offer.WANTED);
     return Offer.encodeAnswers(answers);
   }
@@ -156,7 +156,7 @@ final class PhoneProbe {
 
   private ProbeLink openLink(Claim claim) {
     ProbeLink link = channel.openLink();
-    LinkProof proof = recorder.createProof(link.getHandshakeHash(), true);
+    LinkProof proof = recorder.createProof(link.handshakeHash, true);
     link.addHello(Role.PHONE, proof.createCodes(random));
     byte[] signature =
         Objects.requireNonNullElse(proof.createSignature(), new byte[ZoneKey.SIGNATURE_BYTES]);

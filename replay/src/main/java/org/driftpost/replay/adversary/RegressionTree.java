@@ -65,18 +65,10 @@ final class RegressionTree {
       splitFeatures[node] = best.feature;
       splitBins[node] = best.bin;
       byte[] column = bins[best.feature];
-      growNode(
-          2 * node,
-          Arrays.stream(rows).filter(row -> column[row] <= best.bin).toArray(),
-          bins,
-          gradients,
-          hessians);
-      growNode(
-          2 * node + 1,
-          Arrays.stream(rows).filter(row -> column[row] > best.bin).toArray(),
-          bins,
-          gradients,
-          hessians);
+      int[] leftRows = Arrays.stream(rows).filter(row -> column[row] <= best.bin).toArray();
+      int[] rightRows = Arrays.stream(rows).filter(row -> column[row] > best.bin).toArray();
+      growNode(2 * node, leftRows, bins, gradients, hessians);
+      growNode(2 * node + 1, rightRows, bins, gradients, hessians);
     }
   }
 

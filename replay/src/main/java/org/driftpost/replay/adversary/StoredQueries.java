@@ -2,7 +2,6 @@ package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.cursors.LongIntCursor;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,18 +15,15 @@ final class StoredQueries {
   private StoredQueries() {}
 
   static void addEvidence(Collection<Site> sites, List<Visit> visits) {
-    Map<Integer, LongHashSet> addressesByZone = new HashMap<>();
+    Map<Integer, LongHashSet> setsByZone = new HashMap<>();
     for (Site site : sites) {
       for (LongIntCursor envelope : site.destinations) {
-        addressesByZone
-            .computeIfAbsent(envelope.value, zone -> new LongHashSet())
-            .add(envelope.key);
+        setsByZone.computeIfAbsent(envelope.value, zone -> new LongHashSet()).add(envelope.key);
       }
     }
-    Map<Integer, long[]> arraysByZone = new HashMap<>();
-    addressesByZone.forEach(
-        (zone, set) -> arraysByZone.put(zone, Arrays.stream(set.toArray()).sorted().toArray()));
-    visits.parallelStream().forEach(visit -> matchQuery(visit, arraysByZone));
+    Map<Integer, long[]> addressesByZone = new HashMap<>();
+    setsByZone.forEach((zone, set) -> addressesByZone.put(zone, set.toArray()));
+    visits.parallelStream().forEach(visit -> matchQuery(visit, addressesByZone));
   }
 
   private static void matchQuery(Visit visit, Map<Integer, long[]> addressesByZone) {

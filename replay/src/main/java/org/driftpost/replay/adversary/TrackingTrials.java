@@ -18,46 +18,39 @@ final class TrackingTrials {
   private final Geography geography;
   private final List<Question> questions = new ArrayList<>();
 
-  private static final class Block {
-    final List<Visit> visits = new ArrayList<>(BLOCK_SIZE);
-  }
+  private record Question(Visit query, List<Visit> block) {}
 
-  private record Question(Visit query, Block block) {}
-
-  /** Trials start at {@code fromSeconds}, when the stores have filled. */
-  TrackingTrials(List<Visit> visits, Geography geography, int fromSeconds) {
+  /** Trials start with the measured period, when the stores have filled. */
+  TrackingTrials(List<Visit> visits, Geography geography) {
     this.geography = geography;
-    Map<Integer, Block> openBlocks = new HashMap<>();
+    int fromSeconds = geography.scenario.getSettings().measureFromSeconds();
+    Map<Integer, List<Visit>> openBlocks = new HashMap<>();
     Map<Integer, List<Visit>> unansweredByPhone = new HashMap<>();
     for (Visit visit : visits) {
-      Block block =
-          openBlocks.compute(
-              visit.relay,
-              (relay, open) ->
-                  open == null || open.visits.size() == BLOCK_SIZE ? new Block() : open);
-      block.visits.add(visit);
+      List<Visit> block = openBlocks.computeIfAbsent(visit.relay, relay -> new ArrayList<>());
+      block.add(visit);
+      if (block.size() == BLOCK_SIZE) {
+        openBlocks.remove(visit.relay);
+      }
       List<Visit> unanswered =
           unansweredByPhone.computeIfAbsent(visit.phone, phone -> new ArrayList<>());
       if (!unanswered.isEmpty() && unanswered.get(0).trialZone != visit.trialZone) {
         int earliestSeconds = Math.max(fromSeconds, visit.timeSeconds - Itinerary.DAY_SECONDS);
         unanswered.stream()
             .filter(query -> query.timeSeconds >= earliestSeconds)
+            .filter(query -> geography.isProtected(query.phone))
             .forEach(query -> questions.add(new Question(query, block)));
         unanswered.clear();
       }
       unanswered.add(visit);
     }
-    questions.removeIf(
-        question ->
-            question.block.visits.size() < BLOCK_SIZE
-                || !geography.isProtected(question.query.phone));
+    questions.removeIf(question -> question.block.size() < BLOCK_SIZE);
   }
 
   /** Creates the trials whose given visit passes {@code filter}. */
   TrialSet createTrials(Predicate<Visit> filter) {
     List<Question> asked =
-        TrialSet.sampleQuestions(
-            questions.stream().filter(question -> filter.test(question.query)).toList());
+        TrialSet.sampleQuestions(questions, question -> filter.test(question.query));
     Trial[] trials = new Trial[asked.size()];
     // The questions of one block share its decoded announcements.
     IntStream.range(0, trials.length)
@@ -67,21 +60,20 @@ final class TrackingTrials {
         .parallelStream()
         .forEach(
             entry -> {
-              TrackingFeatures features = new TrackingFeatures(geography, entry.getKey().visits);
-              entry
-                  .getValue()
-                  .forEach(index -> trials[index] = createTrial(asked.get(index), features));
+              TrackingFeatures features = new TrackingFeatures(geography, entry.getKey());
+              for (int index : entry.getValue()) {
+                trials[index] = createTrial(asked.get(index), features);
+              }
             });
     return new TrialSet(
         List.of(trials), TrackingFeatures.TIME_FEATURE_COUNT, TrackingFeatures.PRIOR_FEATURE_COUNT);
   }
 
   private Trial createTrial(Question question, TrackingFeatures features) {
-    List<Visit> block = question.block.visits;
     return Trial.create(
         question.query.phone,
-        geography.listGroups(question.query.phone, block.get(0).relay),
+        geography.listGroups(question.query.phone, question.block.get(0).relay),
         features.computeRows(question.query),
-        i -> block.get(i).phone == question.query.phone);
+        i -> question.block.get(i).phone == question.query.phone);
   }
 }

@@ -18,9 +18,9 @@ record TrialSet(List<Trial> trials, int timeFeatureCount, int priorFeatureCount)
   /** Bounds the time and memory of fitting. */
   private static final int MAX_TRIAL_COUNT = 6_000;
 
-  /** Returns a sample of {@code questions}, in a random order that is the same in every run. */
-  static <T> List<T> sampleQuestions(List<T> questions) {
-    List<T> shuffled = new ArrayList<>(questions);
+  /** Returns a sample of the {@code questions} that pass {@code filter}, equal in every run. */
+  static <T> List<T> sampleQuestions(List<T> questions, Predicate<T> filter) {
+    List<T> shuffled = new ArrayList<>(questions.stream().filter(filter).toList());
     Collections.shuffle(shuffled, new Random(0));
     return shuffled.subList(0, Math.min(MAX_TRIAL_COUNT, shuffled.size()));
   }

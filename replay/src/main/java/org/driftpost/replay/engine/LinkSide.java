@@ -97,6 +97,7 @@ final class LinkSide {
   private void receiveFrame(Turn.FrameSlot frame) {
     advanceTo(frame.arrivalMicros);
     frameBytes += frame.length;
+    participant.handleFrame(false, frame.length);
     if (encounter != null) {
       encounter.handleFrame(frame.buffer, frame.length);
     } else if (!initiator) {
@@ -129,6 +130,7 @@ final class LinkSide {
   }
 
   private boolean tryTransmit(Turn.FrameSlot frame) {
+    participant.handleFrame(true, frame.length);
     long packetMicros = model.computePacketMicros(frame.length);
     long deviceMicros = startMillis * 1000 + nowMicros;
     if (!budget.canSpend(packetMicros, deviceMicros)) {

@@ -12,6 +12,9 @@ public interface Participant {
   /** Called on the other side for each frame, until it returns an encounter. */
   @Nullable Encounter acceptEncounter(LinkProperties properties, byte[] frame, int length);
 
+  /** Receives the length of each frame that this side sends or receives. */
+  default void handleFrame(boolean sent, int length) {}
+
   /** Receives each plaintext record that the real node sends or receives in this encounter. */
   default void handleRecord(
       byte[] handshakeHash, boolean sent, byte[] buffer, int offset, int length) {}

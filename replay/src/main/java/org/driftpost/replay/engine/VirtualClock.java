@@ -12,7 +12,7 @@ public final class VirtualClock implements Clock {
   private long elapsedMillis;
 
   /** The wall clock is {@code skewMillis} ahead of the true time. */
-  VirtualClock(long skewMillis) {
+  public VirtualClock(long skewMillis) {
     this.skewMillis = skewMillis;
   }
 

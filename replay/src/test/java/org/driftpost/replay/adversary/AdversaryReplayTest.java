@@ -160,7 +160,7 @@ class AdversaryReplayTest {
     Keyring keyring =
         keys.createKeyring(
             input.scenario(), NetworkFile.decode(input.settings().network()), directory);
-    RelayObserver observer = new RelayObserver(new Geography(input, keyring), keyring, true, 1);
+    RelayObserver observer = new RelayObserver(new Geography(input, keyring), true, 1);
     DeviceOptions devices =
         new DeviceOptions(
             Hardware.SCENARIO, 0, 0, 0, 0, 0, 0, privateTravelShare, 0, true, false, 1);
