@@ -1,6 +1,7 @@
 package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.FloatArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,8 +23,15 @@ final class Ranker {
 
   private static final int VALIDATION_DIVISOR = 5;
 
+  /** Each member of the ensemble validates on other phones. Their rows together stay below this. */
+  private static final int MAX_ENSEMBLE_ROW_COUNT = 800_000;
+
+  /** One phone's trials are nearly alike, so together they weigh as much as this many at most. */
+  private static final double MAX_PHONE_WEIGHT = 3;
+
   private final float[][] thresholds;
-  private final List<RegressionTree> trees = new ArrayList<>();
+  private final int memberCount;
+  private final List<RegressionTree> ensemble = new ArrayList<>();
 
   /**
    * Fits one stage for each of the ascending {@code featureCounts}, on that many leading features.
@@ -36,16 +44,23 @@ final class Ranker {
             .parallel()
             .mapToObj(feature -> findThresholds(trials, feature))
             .toArray(float[][]::new);
-    // One phone's trials share candidates, so on both sides they would hide overfitting.
-    Predicate<Trial> validates = trial -> trial.phone() % VALIDATION_DIVISOR == 0;
-    Rows validation = new Rows(trials.stream().filter(validates).toList());
-    Rows training = new Rows(trials.stream().filter(validates.negate()).toList());
-    for (int featureCount : featureCounts) {
-      fitStage(training, validation, featureCount);
+    int rowCount = trials.stream().mapToInt(trial -> trial.correct().length).sum();
+    memberCount = Math.max(1, Math.min(VALIDATION_DIVISOR, MAX_ENSEMBLE_ROW_COUNT / rowCount));
+    for (int remainder : IntStream.range(0, memberCount).toArray()) {
+      // One phone's trials share candidates, so on both sides they would hide overfitting.
+      Predicate<Trial> validates = trial -> trial.phone() % VALIDATION_DIVISOR == remainder;
+      List<Trial> validation = trials.stream().filter(validates).toList();
+      List<Trial> training = trials.stream().filter(validates.negate()).toList();
+      List<RegressionTree> member = new ArrayList<>();
+      for (int featureCount : featureCounts) {
+        fitStage(member, new Rows(training, member), new Rows(validation, member), featureCount);
+      }
+      ensemble.addAll(member);
     }
   }
 
-  private void fitStage(Rows training, Rows validation, int featureCount) {
+  private static void fitStage(
+      List<RegressionTree> trees, Rows training, Rows validation, int featureCount) {
     byte[][] bins = Arrays.copyOf(training.bins, featureCount);
     int maxCount = trees.size() + MAX_TREE_COUNT;
     double bestLikelihood = validation.updateGradients();
@@ -74,8 +89,7 @@ final class Ranker {
   record Guess(double success, double confidence) {}
 
   Guess guessAnswer(Trial trial) {
-    Rows rows = new Rows(List.of(trial));
-    trees.forEach(rows::addTree);
+    Rows rows = new Rows(List.of(trial), ensemble);
     double top = Arrays.stream(rows.scores).max().orElseThrow();
     double success =
         IntStream.range(0, rows.scores.length)
@@ -83,8 +97,9 @@ final class Ranker {
             .map(row -> trial.correct()[row] ? 1 : 0)
             .average()
             .orElseThrow();
-    return new Guess(
-        success, 1 / Arrays.stream(rows.scores).map(score -> Math.exp(score - top)).sum());
+    double sum =
+        Arrays.stream(rows.scores).map(score -> Math.exp((score - top) / memberCount)).sum();
+    return new Guess(success, 1 / sum);
   }
 
   /**
@@ -116,13 +131,15 @@ final class Ranker {
   /** The candidates of some trials, binned, with their scores so far. */
   private final class Rows {
     final List<Trial> trials;
+    final IntIntHashMap trialCountsByPhone = new IntIntHashMap();
     final byte[][] bins;
     final double[] scores;
     final double[] gradients;
     final double[] hessians;
 
-    Rows(List<Trial> trials) {
+    Rows(List<Trial> trials, List<RegressionTree> trees) {
       this.trials = trials;
+      trials.forEach(trial -> trialCountsByPhone.addTo(trial.phone(), 1));
       List<float[]> rows =
           trials.stream().flatMap(trial -> Arrays.stream(trial.features())).toList();
       bins = new byte[thresholds.length][rows.size()];
@@ -135,6 +152,7 @@ final class Ranker {
       scores = new double[rows.size()];
       gradients = new double[rows.size()];
       hessians = new double[rows.size()];
+      trees.forEach(this::addTree);
     }
 
     void addTree(RegressionTree tree) {
@@ -154,6 +172,7 @@ final class Ranker {
             Arrays.stream(scores, first, first + correct.length)
                 .map(score -> Math.exp(score - top))
                 .toArray();
+        double trialWeight = Math.min(1, MAX_PHONE_WEIGHT / trialCountsByPhone.get(trial.phone()));
         double sum = Arrays.stream(weights).sum();
         double correctSum =
             Double.MIN_NORMAL
@@ -162,10 +181,11 @@ final class Ranker {
                     .sum();
         for (int i = 0; i < correct.length; i++) {
           double probability = weights[i] / sum;
-          gradients[first + i] = (correct[i] ? weights[i] / correctSum : 0) - probability;
-          hessians[first + i] = probability * (1 - probability);
+          double target = correct[i] ? weights[i] / correctSum : 0;
+          gradients[first + i] = trialWeight * (target - probability);
+          hessians[first + i] = trialWeight * probability * (1 - probability);
         }
-        likelihood += Math.log(correctSum / sum);
+        likelihood += trialWeight * Math.log(correctSum / sum);
         first += correct.length;
       }
       return likelihood;
