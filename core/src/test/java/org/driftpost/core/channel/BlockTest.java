@@ -134,6 +134,40 @@ class BlockTest extends GroupFixture {
   }
 
   @Test
+  void restoredNodeThatAnswersAPairHandshakeAgainShowsNothingTwice() {
+    connect(ben, "ben", cai, "cai");
+    MemoryStorage backup = ben.storage.copy();
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    exchangeAll(1);
+    cai.getMessenger().unblockContact(benId);
+    cai.send("ben", "once");
+    inFlight.addAll(cai.takeEnvelopes());
+    ben.fetch(inFlight);
+    assertThat(ben.deliveredIds).hasSize(1);
+
+    restore(ben, backup);
+    clock.advanceSeconds(12 * HOUR_SECONDS);
+    ben.fetch(cai.takeEnvelopes());
+    ben.fetch(inFlight);
+
+    assertThat(ben.deliveredIds).hasSize(1);
+  }
+
+  @Test
+  void unblockInTheSecondOfTheFirstHandshakeReconnectsAtOnce() {
+    cai.getMessenger().acceptInvitation("ben", ben.getMessenger().createInvitation("cai"));
+    ben.fetch(cai.takeEnvelopes());
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    cai.getMessenger().unblockContact(benId);
+    ben.fetch(cai.takeEnvelopes());
+    cai.fetch(ben.takeEnvelopes());
+
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
   void contactsConnectWhicheverOfTwoIntroductionsEachSawLast() {
     alice.getMessenger().introduceContacts("ben", "cai");
     List<byte[]> first = alice.takeEnvelopes();

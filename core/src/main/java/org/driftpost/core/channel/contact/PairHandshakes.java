@@ -121,9 +121,11 @@ public record PairHandshakes(
     long sessionId = HandshakeKeys.getSessionId(packet.body);
     PendingHandshake reply = session.findHandshake(Kind.REPLY);
     PendingHandshake own = session.findHandshake(Kind.INVITATION);
+    // Within one second, a pair handshake follows that of an invitation, and may precede another.
+    long staleSeconds = channel.zones.peerSeconds - (session.usedInvitation == null ? 0 : 1);
     if (reply != null && reply.sessionId == sessionId) {
       handshaker.queueHandshake(session, reply);
-    } else if (packet.sealedSeconds <= channel.zones.peerSeconds
+    } else if (packet.sealedSeconds <= staleSeconds
         || session.findReceiveChain(Kind.EARLY, sessionId) != null) {
       // The device has used this channel since, by its own clock.
       return Outcome.REFUSED;
@@ -165,7 +167,10 @@ public record PairHandshakes(
     channel.zones.startWithZones(zones().getOwnZones());
     channel.zones.acceptPeerZones(packet.senderZones, packet.sealedSeconds);
     handshaker.awaitInitiation(session, createInvitation(key, 0, key));
-    session.recovery.markOriginal();
+    if (identity().restoreSeconds == 0) {
+      // A restored node's lost disk may have answered an earlier copy, and shown its messages.
+      session.recovery.markOriginal();
+    }
     Outcome outcome =
         handshakes.handlePacket(
             Objects.requireNonNull(session.findReceiveChain(Kind.INVITATION, 0)), packet);
