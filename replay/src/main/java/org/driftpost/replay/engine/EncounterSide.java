@@ -1,5 +1,7 @@
 package org.driftpost.replay.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.core.link.LinkProperties;
@@ -47,7 +49,7 @@ public final class EncounterSide {
       visitRandom = batched ? RandomStream.VISIT.create(settings.seed(), slice.id(), 0) : null;
       device.linkRandom = visitRandom;
       device.travelTo(slice);
-      VirtualClock clock = batched ? device.clock.createCopy() : device.clock;
+      VirtualClock clock = batched ? device.state.clock.createCopy() : device.state.clock;
       clock.advanceTo(slice.timeSeconds() * 1000L);
       device.callNode(node -> begin(node, clock, settings, hook));
     }
@@ -61,7 +63,8 @@ public final class EncounterSide {
             new NodeParticipant(node, clock));
     device.observer.participant = participant;
     LinkSettings model = settings.scenario().getLink(slice.link());
-    bootCount = device.bootCount;
+    bootCount = device.state.bootCount;
+    TransmitBudget budget = device.state.budgets.get(slice.link());
     link =
         new LinkSide(
             participant,
@@ -69,7 +72,7 @@ public final class EncounterSide {
             model,
             slice.airtimeMillis(),
             clock,
-            visitRandom == null ? device.getBudget(slice.link()) : new TransmitBudget(model),
+            visitRandom == null ? requireNonNull(budget) : new TransmitBudget(model),
             RandomStream.LOSS.create(settings.seed(), slice.id(), peer));
   }
 
@@ -78,7 +81,7 @@ public final class EncounterSide {
     synchronized (device) {
       device.linkRandom = visitRandom;
       try {
-        if (link != null && bootCount == device.bootCount) {
+        if (link != null && bootCount == device.state.bootCount) {
           return link.takeTurn(incoming);
         }
       } catch (RuntimeException e) {
@@ -94,7 +97,7 @@ public final class EncounterSide {
   public void end() {
     synchronized (device) {
       device.linkRandom = visitRandom;
-      LinkSide endedLink = bootCount == device.bootCount ? link : null;
+      LinkSide endedLink = bootCount == device.state.bootCount ? link : null;
       if (endedLink != null) {
         device.log.addUsage(Usage.getAirtime(slice.link()), endedLink.airtimeMicros);
         device.log.addUsage(Usage.FRAME_BYTES, endedLink.frameBytes);

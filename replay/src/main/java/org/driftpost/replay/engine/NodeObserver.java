@@ -13,28 +13,18 @@ final class NodeObserver implements NodeListener {
   private static final int FULLY_TRACED_NODES = 64;
 
   private final NodeLog log;
-  private final VirtualClock clock;
-  private final PositionSensors sensors;
+  private final DeviceState state;
   private final ScenarioSettings scenario;
   private final long sampleMask;
   private long createdMessageId;
   private long createdAddress;
   @Nullable Participant participant;
-  private int deliveryCount;
 
-  NodeObserver(NodeLog log, VirtualClock clock, PositionSensors sensors, RunSettings settings) {
-    this.sensors = sensors;
+  NodeObserver(NodeLog log, DeviceState state, RunSettings settings) {
+    this.state = state;
     this.log = log;
-    this.clock = clock;
     scenario = settings.scenario();
     sampleMask = Integer.highestOneBit(Math.max(1, settings.nodeCount() / FULLY_TRACED_NODES)) - 1L;
-  }
-
-  /** Returns how many messages have been delivered since the last call. */
-  int takeDeliveryCount() {
-    int result = deliveryCount;
-    deliveryCount = 0;
-    return result;
   }
 
   /** Logs the envelope that the node has just created for {@code send}. */
@@ -48,7 +38,7 @@ final class NodeObserver implements NodeListener {
 
   @Override
   public void onMessageDelivered(long messageId) {
-    deliveryCount++;
+    state.unreadCount++;
   }
 
   @Override
@@ -60,9 +50,9 @@ final class NodeObserver implements NodeListener {
   @Override
   public void onEnvelopeStored(long address, int destinationZone) {
     if (isTraced(address)) {
-      Position position = sensors.getLastPosition();
+      Position position = state.lastPosition;
       long xAndY = NodeLog.pack(position.xMetres(), position.yMetres());
-      log.get(Table.ENVELOPE_STORED).add(address, xAndY, clock.getElapsedSeconds());
+      log.get(Table.ENVELOPE_STORED).add(address, xAndY, state.clock.getElapsedSeconds());
     }
   }
 
@@ -70,7 +60,7 @@ final class NodeObserver implements NodeListener {
   public void onEnvelopeRemoved(long address, RemovalReason reason) {
     if (isTraced(address)) {
       log.get(Table.ENVELOPE_REMOVED)
-          .add(address, NodeLog.pack(reason.ordinal(), clock.getElapsedSeconds()));
+          .add(address, NodeLog.pack(reason.ordinal(), state.clock.getElapsedSeconds()));
     }
   }
 
@@ -85,7 +75,7 @@ final class NodeObserver implements NodeListener {
     if ((address & sampleMask) != 0) {
       return false;
     }
-    int seconds = clock.getElapsedSeconds();
+    int seconds = state.clock.getElapsedSeconds();
     return seconds >= scenario.measureFromSeconds()
         && seconds < scenario.measureToSeconds() + scenario.messageTtlSeconds();
   }

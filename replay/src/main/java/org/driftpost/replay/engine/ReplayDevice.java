@@ -8,11 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.ReceivedMessage;
@@ -29,8 +25,6 @@ import org.driftpost.replay.disk.SimulatedDisk;
 import org.driftpost.replay.engine.NodeLog.Table;
 import org.driftpost.replay.scenario.DeviceKind;
 import org.driftpost.replay.scenario.Hardware;
-import org.driftpost.replay.scenario.LinkSettings;
-import org.driftpost.replay.scenario.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,23 +37,20 @@ public final class ReplayDevice {
   public final int index;
   public final SimulatedDisk disk;
   final Role role;
-  final VirtualClock clock;
+  final DeviceState state;
   final NodeLog log;
   final NodeObserver observer;
-  int bootCount;
   boolean logFrozen;
 
   /** The source from which the node draws during a visit of a batch; null selects its own. */
   @Nullable RandomSource linkRandom;
 
+  private final VirtualClock clock;
   private final NodeSpec spec;
   private final RunSettings settings;
   private final CodeIssuer issuer;
-  private final Residence residence = new Residence();
   private final PositionSensors sensors;
-  private final Map<LinkType, TransmitBudget> budgets = new EnumMap<>(LinkType.class);
   private @Nullable Node node;
-  private boolean destroyed;
 
   ReplayDevice(NodeSpec spec, RunSettings settings, CodeIssuer issuer, ChunkPool pool) {
     this.issuer = issuer;
@@ -67,19 +58,12 @@ public final class ReplayDevice {
     this.settings = settings;
     index = spec.index();
     role = spec.row().role();
-    sensors = new PositionSensors(settings, spec);
+    state = new DeviceState(spec, settings);
+    clock = state.clock;
+    sensors = new PositionSensors(settings, spec, state);
     disk = new SimulatedDisk(pool);
-    long skewMillis = settings.devices().clockSkewSeconds() * 1000L;
-    RandomGenerator random = RandomStream.CLOCK.createGenerator(settings.seed(), index, 0);
-    clock = new VirtualClock(random.nextLong(-skewMillis, skewMillis + 1));
-    Map<LinkType, LinkSettings> links = settings.scenario().links();
-    links.forEach((type, link) -> budgets.put(type, new TransmitBudget(link)));
     log = new NodeLog(index);
-    observer = new NodeObserver(log, clock, sensors, settings);
-  }
-
-  TransmitBudget getBudget(LinkType link) {
-    return Objects.requireNonNull(budgets.get(link));
+    observer = new NodeObserver(log, state, settings);
   }
 
   /** Creates the node at its home, with its channels. */
@@ -110,7 +94,7 @@ public final class ReplayDevice {
       created.setPrivateTravel(true);
     }
     if (settings.devices().reenrollment()) {
-      residence.startAt(issuer.network.getZoneMap().findZone(home));
+      state.residence.startAt(issuer.network.getZoneMap().findZone(home));
     }
   }
 
@@ -119,12 +103,12 @@ public final class ReplayDevice {
     Position position =
         spec.row().kind() == DeviceKind.GATEWAY ? spec.row().position() : slice.position();
     if (position != null && role == Role.PHONE) {
-      if (residence.handleVisit(
+      if (state.residence.handleVisit(
           issuer.network.getZoneMap().findZone(position), slice.timeSeconds())) {
         callNode(running -> running.enroll(issuer.getVillageCode(position)));
         log.addUsage(Usage.REENROLLMENTS, 1);
       }
-      callNode(running -> sensors.reportPosition(running, clock, position, slice));
+      callNode(running -> sensors.reportPosition(running, position, slice));
     }
   }
 
@@ -201,7 +185,8 @@ public final class ReplayDevice {
 
   /** Takes what has been delivered, as the owner's app would. */
   void receiveMessages() {
-    int deliveryCount = observer.takeDeliveryCount();
+    int deliveryCount = state.unreadCount;
+    state.unreadCount = 0;
     if (deliveryCount == 0) {
       return;
     }
@@ -221,14 +206,14 @@ public final class ReplayDevice {
 
   void applyFault(Event.PowerLoss fault) {
     advanceToStop(fault.timeSeconds());
-    destroyed |= fault.destroyed();
+    state.destroyed |= fault.destroyed();
     crash();
   }
 
   /** Cuts the power, and restarts the node unless the device is destroyed. */
   void crash() {
     dropNode();
-    if (destroyed) {
+    if (state.destroyed) {
       disk.erase();
     }
     disk.losePower();
@@ -274,7 +259,7 @@ public final class ReplayDevice {
   }
 
   public void boot() {
-    if (destroyed) {
+    if (state.destroyed) {
       return;
     }
     try {
@@ -290,24 +275,16 @@ public final class ReplayDevice {
   }
 
   public Snapshot createSnapshot() {
-    ByteBuf state = Unpooled.buffer();
-    state.writeLong(clock.getMonotonicMillis()).writeInt(bootCount).writeBoolean(destroyed);
-    budgets.values().forEach(budget -> budget.write(state));
-    residence.write(state);
-    sensors.write(state);
-    log.write(state);
-    byte[] bytes = new byte[state.readableBytes() + disk.getImageBytes()];
-    return new Snapshot(bytes, disk.writeImage(ByteBuffer.wrap(bytes).put(state.nioBuffer())));
+    ByteBuf header = Unpooled.buffer();
+    state.write(header);
+    log.write(header);
+    byte[] bytes = new byte[header.readableBytes() + disk.getImageBytes()];
+    return new Snapshot(bytes, disk.writeImage(ByteBuffer.wrap(bytes).put(header.nioBuffer())));
   }
 
   public void restore(byte[] snapshot) {
     ByteBuf source = Unpooled.wrappedBuffer(snapshot);
-    clock.advanceTo(source.readLong());
-    bootCount = source.readInt();
-    destroyed = source.readBoolean();
-    budgets.values().forEach(budget -> budget.read(source));
-    residence.read(source);
-    sensors.read(source);
+    state.read(source);
     log.read(source);
     disk.readImage(ByteBuffer.wrap(snapshot).position(source.readerIndex()));
     boot();
@@ -362,7 +339,7 @@ public final class ReplayDevice {
 
   /** Each boot has its own random stream, so a snapshot needs no generator state. */
   private Platform createPlatform() {
-    RandomSource random = RandomStream.NODE.create(settings.seed(), index, bootCount++);
+    RandomSource random = RandomStream.NODE.create(settings.seed(), index, state.bootCount++);
     return new Platform(
         new MeteredStorage(disk, log),
         clock,

@@ -1,6 +1,5 @@
 package org.driftpost.replay.engine;
 
-import io.netty.buffer.ByteBuf;
 import org.driftpost.replay.scenario.Nights;
 
 /**
@@ -42,18 +41,5 @@ final class Residence {
       enrolledZone = zone;
     }
     return enrolls;
-  }
-
-  void write(ByteBuf target) {
-    target.writeInt(enrolledZone).writeInt(lastZone).writeInt(lastSeconds);
-    target.writeInt(nightZone).writeInt(nightCount);
-  }
-
-  void read(ByteBuf source) {
-    enrolledZone = source.readInt();
-    lastZone = source.readInt();
-    lastSeconds = source.readInt();
-    nightZone = source.readInt();
-    nightCount = source.readInt();
   }
 }

@@ -1,6 +1,5 @@
 package org.driftpost.replay.engine;
 
-import io.netty.buffer.ByteBuf;
 import org.driftpost.replay.scenario.LinkSettings;
 
 /**
@@ -26,13 +25,5 @@ final class TransmitBudget {
 
   void spend(long airtimeMicros, long nowMicros) {
     refilledMicros = Math.max(refilledMicros, nowMicros) + (long) (airtimeMicros / share);
-  }
-
-  void write(ByteBuf target) {
-    target.writeLong(refilledMicros);
-  }
-
-  void read(ByteBuf source) {
-    refilledMicros = source.readLong();
   }
 }

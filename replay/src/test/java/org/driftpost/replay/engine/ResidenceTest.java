@@ -2,8 +2,6 @@ package org.driftpost.replay.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -11,18 +9,14 @@ class ResidenceTest {
   private static final int HOME = 0;
   private static final int AWAY = 1;
 
-  private Residence residence = new Residence();
+  private final Residence residence = new Residence();
 
   @Test
-  void ownerEnrollsOnceAfterTheSecondNightAwayAcrossASnapshot() {
+  void ownerEnrollsOnceAfterTheSecondNightAway() {
     residence.startAt(HOME);
     assertThat(
             List.of(visit(AWAY, 0, 18), visit(AWAY, 1, 7), visit(HOME, 1, 12), visit(AWAY, 1, 20)))
         .containsOnly(false);
-    ByteBuf snapshot = Unpooled.buffer();
-    residence.write(snapshot);
-    residence = new Residence();
-    residence.read(snapshot);
     assertThat(List.of(visit(AWAY, 2, 7), visit(AWAY, 2, 8), visit(AWAY, 3, 7)))
         .containsExactly(true, false, false);
   }
