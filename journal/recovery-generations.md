@@ -30,3 +30,11 @@ address that a carrier already holds does not move. The fault simulator, which a
   those addresses within a day of its last reset too.
 
 More addresses for every reset were rejected without a measurement: each costs every channel a test at every encounter.
+
+## Faults that the simulator found later
+
+| Fault | Tried | Chosen |
+|---|---|---|
+| Resets of lost disks held every address that an answer used that day (2 of about 2,000 runs) | Moving every second repeat to the spare addresses: a peer without a recent reset does not test them, and `RestoreTest` stalled | A repeated answer goes to one of tomorrow's spare addresses as well |
+| A cancellation expired, or its recipient was restored, and a false gap stayed (3 of 1,200 runs) | A daily repeat by the confirmed clock, which lags after a power loss | An hourly scan by the wall clock. A list with a silent member repeats the notice to all, every 3 days, until the retention ends |
+| A restore undid a cancellation whose resend had been shown under a new number | | Every resend keeps its position. If the resend of a cancelled message is lost, the recipient shows no gap, and the sender sees `unconfirmed` |
