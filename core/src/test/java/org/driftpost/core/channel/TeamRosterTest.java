@@ -450,4 +450,13 @@ class TeamRosterTest extends GroupFixture {
     assertThat(describeInbox(alice)).containsExactly("group: later");
     assertThat(describeInbox(carol)).isEmpty();
   }
+
+  @Test
+  void creatorLearnsOfALeaveThatReachedOnlyAnotherMember() {
+    createGroup(false, "ben", "carol");
+    carol.getMessenger().leaveGroup(carol.getContact("group").id());
+    ben.fetch(carol.takeEnvelopes());
+    exchangeAll(RECEIPT_HOURS, carol);
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+  }
 }

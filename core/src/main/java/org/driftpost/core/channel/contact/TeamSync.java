@@ -171,11 +171,11 @@ public record TeamSync(
         && (findPeer(team, sender) != null || subject.matches(sender) || isOwn)) {
       sendEntry(team, sender, subject);
     }
-    GroupMember peer = findPeer(team, sender);
-    if (peer != null
+    GroupMember creator = team.findMember(team::isCreator);
+    if (creator != null
         && team.computeDigest() != previousDigest
-        && mayHaveLost(sender, team, entry)) {
-      notices.repeat(team, peer, HEADER);
+        && mayCreatorLack(team, entry, sender)) {
+      notices.repeat(team, creator, HEADER);
     }
   }
 
@@ -269,12 +269,14 @@ public record TeamSync(
     return true;
   }
 
-  /** Returns whether {@code sender} signed the entry, and has restored a backup since. */
-  private static boolean mayHaveLost(Channel sender, Group team, RosterEntry entry) {
+  /**
+   * Returns false only if the creator sent the entry, and has restored no backup since signing it.
+   */
+  private static boolean mayCreatorLack(Group team, RosterEntry entry, Channel sender) {
     Recovery recovery = sender.session.recovery;
-    return sender.hasDevice(team.creatorKey)
-        && recovery.peerInstance != 0
-        && Group.getVersionSeconds(entry.version()) <= recovery.peerRestoreSeconds;
+    return !sender.hasDevice(team.creatorKey)
+        || (recovery.peerInstance != 0
+            && Group.getVersionSeconds(entry.version()) <= recovery.peerRestoreSeconds);
   }
 
   private static boolean hasDueEntry(GroupMember member) {

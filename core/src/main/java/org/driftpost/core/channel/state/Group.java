@@ -160,7 +160,7 @@ public final class Group {
         || (countEntries() >= expectedEntryCount && findMember(this::isCreator) != null);
   }
 
-  private boolean isCreator(GroupMember member) {
+  public boolean isCreator(GroupMember member) {
     return member.getEntry() != null && Arrays.equals(member.getEntry().staticKey(), creatorKey);
   }
 
