@@ -1,8 +1,12 @@
 package org.driftpost.android;
 
+import android.app.ActivityManager;
 import android.content.Context;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.function.Function;
 import org.driftpost.android.background.PositionTracker;
+import org.driftpost.android.background.RelayWifi;
 import org.driftpost.android.node.KeystoreKeyWrapper;
 import org.driftpost.android.node.NodeController;
 import org.driftpost.core.platform.Clock;
@@ -11,73 +15,56 @@ import org.jspecify.annotations.Nullable;
 
 /** What the app's screens and its service share for the life of the process. */
 public final class AppContext {
-  private final Clock clock;
-  private final KeystoreKeyWrapper keyWrapper;
-  private final Function<Runnable, @Nullable BleRadio> radioFactory;
-  private final AppSettings settings;
-  private final AppLock lock;
-  private final NodeController controller;
-  private volatile boolean chatVisible;
-  private volatile @Nullable PositionTracker positionTracker;
+  public final AppSettings settings;
+  public final AppLock lock;
+  public final NodeController controller;
 
-  /** {@code radioFactory} takes the radio's wake-up action, and returns null without BLE. */
+  /** Takes the radio's wake-up action, and returns null without BLE. */
+  public final Function<Runnable, @Nullable BleRadio> radioFactory;
+
+  public volatile boolean chatVisible;
+
+  /** Null unless the service is running. */
+  public volatile @Nullable PositionTracker positionTracker;
+
+  private final KeystoreKeyWrapper keyWrapper;
+
   AppContext(
       Context context,
       Clock clock,
       KeystoreKeyWrapper keyWrapper,
       Function<Runnable, @Nullable BleRadio> radioFactory) {
-    this.clock = clock;
     this.keyWrapper = keyWrapper;
     this.radioFactory = radioFactory;
     settings = new AppSettings(context);
     lock = new AppLock(settings, clock);
-    controller =
-        new NodeController(
-            context.getNoBackupFilesDir().toPath().resolve("node"), keyWrapper, clock);
+    Path directory = context.getNoBackupFilesDir().toPath().resolve("node");
+    controller = new NodeController(directory, keyWrapper, clock);
   }
 
   public static AppContext get(Context context) {
     return ((DriftpostApplication) context.getApplicationContext()).getAppContext();
   }
 
-  public Clock getClock() {
-    return clock;
-  }
+  /**
+   * Destroys the keys first, on the calling thread, since either step alone makes the store
+   * unreadable. Android then ends the process, and deletes its files and notifications.
+   */
+  public void wipeApp(Context context) {
 
-  public KeystoreKeyWrapper getKeyWrapper() {
-    return keyWrapper;
-  }
-
-  public @Nullable BleRadio createRadio(Runnable wakeUp) {
-    return radioFactory.apply(wakeUp);
-  }
-
-  public AppSettings getSettings() {
-    return settings;
-  }
-
-  public AppLock getLock() {
-    return lock;
-  }
-
-  public NodeController getController() {
-    return controller;
-  }
-
-  public boolean isChatVisible() {
-    return chatVisible;
-  }
-
-  public void setChatVisible(boolean chatVisible) {
-    this.chatVisible = chatVisible;
-  }
-
-  /** Returns null unless the service is running. */
-  public @Nullable PositionTracker getPositionTracker() {
-    return positionTracker;
-  }
-
-  public void setPositionTracker(@Nullable PositionTracker positionTracker) {
-    this.positionTracker = positionTracker;
+    try {
+      try {
+        keyWrapper.destroyKeys();
+      } finally {
+        controller.detachStore();
+      }
+      if (RelayWifi.isSupported()) {
+        RelayWifi.trySetSavedNetwork(context, false);
+      }
+    } catch (IOException e) {
+      controller.getLog().logWarning("a step of the wipe failed: " + e.getMessage());
+    } finally {
+      context.getSystemService(ActivityManager.class).clearApplicationUserData();
+    }
   }
 }

@@ -114,7 +114,7 @@ public final class InstalledApp {
       }
       // The second task follows whatever the first one's predecessors have queued.
       for (int i = 0; i < 2; i++) {
-        app.getController().submit(node -> node).exceptionally(failure -> null).join();
+        app.controller.submit(node -> node).exceptionally(failure -> null).join();
       }
     } while (!shadowOf(Looper.getMainLooper()).isIdle());
   }
@@ -124,8 +124,7 @@ public final class InstalledApp {
     if (process == null) {
       return;
     }
-    PhoneNode node =
-        process.app.getController().submit(open -> open).exceptionally(e -> null).join();
+    PhoneNode node = process.app.controller.submit(open -> open).exceptionally(e -> null).join();
     process.killed = true;
     if (node != null) {
       node.getLoop().wakeUp();
@@ -143,7 +142,7 @@ public final class InstalledApp {
     if (process != null && process.service != null) {
       // The loop polls between two calls.
       for (int i = 0; i < 2; i++) {
-        process.app.getController().submit(node -> node.getLoop().call(() -> true)).join();
+        process.app.controller.submit(node -> node.getLoop().call(() -> true)).join();
       }
     }
   }

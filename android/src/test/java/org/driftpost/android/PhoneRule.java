@@ -54,8 +54,8 @@ public final class PhoneRule extends TemporaryFolder {
   /** Returns a phone that has enrolled with the operator's code, and shows the chat page. */
   public InstalledApp addEnrolledPhone(String name) throws IOException {
     InstalledApp phone = addPhone(name);
-    phone.getApp().getController().createNode(TestValley::createEnrollmentCode).join();
-    phone.getApp().getSettings().setFlag(AppSettings.Flag.PERMISSIONS_SHOWN, true);
+    phone.getApp().controller.createNode(TestValley::createEnrollmentCode).join();
+    phone.getApp().settings.setFlag(AppSettings.Flag.PERMISSIONS_SHOWN, true);
     phone.openChat();
     return phone;
   }

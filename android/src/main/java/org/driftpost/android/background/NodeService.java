@@ -43,12 +43,10 @@ public final class NodeService extends Service {
   /** Written on the node's thread. */
   private volatile @Nullable PhoneTransport transport;
 
-  /**
-   * Starts the service if the phone is enrolled, or makes it read permissions and settings anew.
-   */
+  /** Starts the service if the phone is enrolled, or makes it reread permissions and settings. */
   public static void startIfEnrolled(Context context) {
     try {
-      if (AppContext.get(context).getController().hasNode()) {
+      if (AppContext.get(context).controller.hasNode()) {
         context.startForegroundService(new Intent(context, NodeService.class));
       }
     } catch (IllegalStateException ignored) {
@@ -67,7 +65,7 @@ public final class NodeService extends Service {
     filter.addAction(Intent.ACTION_SCREEN_ON);
     // The Bluetooth process is another app, and a spurious broadcast only causes a poll.
     registerReceiver(wakeUpReceiver, filter, Context.RECEIVER_EXPORTED);
-    app.getController().addChangeListener(notifier);
+    app.controller.addChangeListener(notifier);
   }
 
   @Override
@@ -89,9 +87,9 @@ public final class NodeService extends Service {
   @Override
   public void onDestroy() {
     unregisterReceiver(wakeUpReceiver);
-    app.getController().removeChangeListener(notifier);
+    app.controller.removeChangeListener(notifier);
     destroyed = true;
-    app.getController().submitAndLogFailure(this::updateTransport);
+    app.controller.submitAndLogFailure(this::updateTransport);
     super.onDestroy();
   }
 
@@ -107,11 +105,8 @@ public final class NodeService extends Service {
     }
     int type = ServiceInfo.FOREGROUND_SERVICE_TYPE_CONNECTED_DEVICE;
     try {
-      Api29.startForeground(
-          this,
-          Notifier.SERVICE_ID,
-          notification,
-          type | ServiceInfo.FOREGROUND_SERVICE_TYPE_LOCATION);
+      int types = type | ServiceInfo.FOREGROUND_SERVICE_TYPE_LOCATION;
+      Api29.startForeground(this, Notifier.SERVICE_ID, notification, types);
     } catch (SecurityException e) {
       // Without the location permission, the phone still carries and receives messages.
       Api29.startForeground(this, Notifier.SERVICE_ID, notification, type);
@@ -125,12 +120,10 @@ public final class NodeService extends Service {
     }
   }
 
-  /**
-   * Tries until the store opens: the Keystore can fail just after a boot, and a disk can be full.
-   */
+  /** Tries until the store opens: the Keystore can fail just after a boot, or the disk be full. */
   private void attachTransport() {
     if (!destroyed) {
-      app.getController().submitAndLogFailure(this::updateTransport);
+      app.controller.submitAndLogFailure(this::updateTransport);
       notifier.run();
       retryHandler.removeCallbacksAndMessages(null);
       retryHandler.postDelayed(

@@ -67,7 +67,7 @@ final class Notifier implements Runnable {
 
   @Override
   public void run() {
-    app.getController().submitAndLogFailure(this::updateNotification);
+    app.controller.submitAndLogFailure(this::updateNotification);
   }
 
   private int updateNotification(PhoneNode node) throws IOException {
@@ -77,7 +77,7 @@ final class Notifier implements Runnable {
     // After a fall, the notification could show the text of a message that is now deleted.
     if (unreadCount < lastUnreadCount) {
       notifications.cancel(MESSAGES_ID);
-    } else if (unreadCount > lastUnreadCount && !app.isChatVisible()) {
+    } else if (unreadCount > lastUnreadCount && !app.chatVisible) {
       notifications.notify(MESSAGES_ID, createMessageNotification(unread.path("newest")));
     }
     lastUnreadCount = unreadCount;
@@ -91,7 +91,7 @@ final class Notifier implements Runnable {
             .setCategory(Notification.CATEGORY_MESSAGE)
             .setVisibility(Notification.VISIBILITY_PRIVATE)
             .setAutoCancel(true);
-    if (app.getSettings().isSet(Flag.NOTIFICATION_TEXT) && !app.getSettings().isSet(Flag.LOCK)) {
+    if (app.settings.isSet(Flag.NOTIFICATION_TEXT) && !app.settings.isSet(Flag.LOCK)) {
       builder
           .setContentTitle(newest.path("from").asText())
           .setContentText(newest.path("text").asText());
@@ -109,6 +109,6 @@ final class Notifier implements Runnable {
   }
 
   private String getText(int stringId) {
-    return app.getSettings().localizeContext(context).getString(stringId);
+    return app.settings.localizeContext(context).getString(stringId);
   }
 }

@@ -41,19 +41,19 @@ final class PhoneTransport implements Transport {
     this.loop = loop;
     power = context.getSystemService(PowerManager.class);
     sleep = new SleepController(context, loop);
-    relayWifi = new RelayWifi(context, app.getSettings(), sleep::wakeUp);
+    relayWifi = new RelayWifi(context, app.settings, sleep::wakeUp);
     wifi = new WifiTransport(loop, relayWifi::getAddress);
     position =
         new PositionTracker(new AndroidPositionSensors(context, sleep::wakeUp), sleep::wakeUp);
     // First, so that an encounter starts with a current position.
     transports.add(position);
     transports.add(wifi);
-    BleRadio radio = app.createRadio(sleep::wakeUp);
+    BleRadio radio = app.radioFactory.apply(sleep::wakeUp);
     ble = radio == null ? null : new BleTransport(radio, new SecureRandomSource());
     if (ble != null) {
       transports.add(ble);
     }
-    app.setPositionTracker(position);
+    app.positionTracker = position;
     relayWifi.start();
   }
 
@@ -99,7 +99,7 @@ final class PhoneTransport implements Transport {
 
   @Override
   public void close() throws IOException {
-    app.setPositionTracker(null);
+    app.positionTracker = null;
     relayWifi.stop();
     try {
       for (Transport transport : transports) {

@@ -133,10 +133,8 @@ public final class PositionTracker implements Transport {
   }
 
   private void completeRequests(boolean fixed) {
-    for (CompletableFuture<Boolean> request = requests.poll();
-        request != null;
-        request = requests.poll()) {
-      request.complete(fixed);
+    while (!requests.isEmpty()) {
+      requests.remove().complete(fixed);
     }
   }
 }

@@ -71,10 +71,8 @@ final class WifiTransport implements Transport {
 
   @Override
   public void close() throws IOException {
-    UdpTransport closing = udp;
-    udp = null;
-    if (closing != null) {
-      closing.close();
+    try (UdpTransport unused = udp) {
+      udp = null;
     }
   }
 }

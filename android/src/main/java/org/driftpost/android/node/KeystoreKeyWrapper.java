@@ -21,21 +21,16 @@ import org.driftpost.host.storage.KeyWrapper;
  * one is destroyed, so that an earlier key file that survives in flash is useless.
  *
  * <p>The key needs no user authentication, since the node runs while the screen is locked.
+ *
+ * @param aliasPrefix the wrapper owns every key whose alias starts with it
  */
-public final class KeystoreKeyWrapper implements KeyWrapper {
+public record KeystoreKeyWrapper(String aliasPrefix) implements KeyWrapper {
   private static final String PROVIDER = "AndroidKeyStore";
   private static final String TRANSFORMATION = "AES/GCM/NoPadding";
   private static final int KEY_BITS = 256;
   private static final int TAG_BITS = 128;
   private static final int NONCE_BYTES = 12;
   private static final int HEADER_BYTES = Long.BYTES + NONCE_BYTES;
-
-  private final String aliasPrefix;
-
-  /** The wrapper owns every key whose alias starts with {@code aliasPrefix}. */
-  public KeystoreKeyWrapper(String aliasPrefix) {
-    this.aliasPrefix = aliasPrefix;
-  }
 
   @Override
   public byte[] wrap(byte[] keys) throws IOException {

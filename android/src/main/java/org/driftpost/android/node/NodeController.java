@@ -94,14 +94,12 @@ public final class NodeController {
   }
 
   public CompletableFuture<?> restoreNode(Callable<InputStream> backupSource, String passphrase) {
+    byte[] secret = PhoneNode.encodePassphrase(passphrase);
     return execute(
         () -> {
           try (InputStream input = backupSource.call()) {
-            StoredNode.restore(
-                directory,
-                wrapper,
-                clock,
-                Backup.read(input, "the file", () -> PhoneNode.encodePassphrase(passphrase)));
+            Backup backup = Backup.read(input, "the file", () -> secret);
+            StoredNode.restore(directory, wrapper, clock, backup);
           }
           return openNode();
         });

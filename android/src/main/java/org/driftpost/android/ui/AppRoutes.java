@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.driftpost.android.Requirement;
-import org.driftpost.android.Wiper;
 import org.driftpost.android.background.PositionTracker;
 import org.driftpost.android.node.PhoneNode;
 import org.driftpost.android.ui.PageView.PageRequest;
@@ -56,20 +55,16 @@ final class AppRoutes {
         String passphrase = getText(parameters, "passphrase");
         return startForResult(
             PickedFiles.createSaveIntent(BACKUP_FILE_NAME),
-            data ->
-                activity
-                    .app
-                    .getController()
-                    .submit(node -> saveBackup(node, requireNonNull(data.getData()), passphrase)));
+            data -> activity.app.controller.submit(node -> saveBackup(node, data, passphrase)));
       }
       case "POST /app/locate" -> {
         return locatePhone();
       }
       case "POST /app/share" -> shareText(getText(parameters, "text"));
       case "POST /app/settings" -> activity.openScreen(SettingsActivity.class);
-      case "POST /app/wipe" -> Wiper.wipeApp(activity);
+      case "POST /app/wipe" -> activity.app.wipeApp(activity);
       case "PUT /app/language" ->
-          activity.app.getSettings().setLanguage(getText(parameters, "language"));
+          activity.app.settings.setLanguage(getText(parameters, "language"));
       default -> throw new ApiError(404, "not_found", "no route " + request.path());
     }
     return completedFuture(Json.createObject());
@@ -85,7 +80,7 @@ final class AppRoutes {
   private JsonNode describeStatus() {
     ObjectNode status = Json.createObject();
     ArrayNode warnings = status.putArray("warnings");
-    Requirement.listWarningCodes(activity, activity.app.getSettings())
+    Requirement.listWarningCodes(activity, activity.app.settings)
         .forEach(code -> warnings.addObject().put("code", code));
     return status;
   }
@@ -104,7 +99,8 @@ final class AppRoutes {
                 : resultHandler.apply(data));
   }
 
-  private JsonNode saveBackup(PhoneNode node, Uri file, String passphrase) throws IOException {
+  private JsonNode saveBackup(PhoneNode node, Intent data, String passphrase) throws IOException {
+    Uri file = requireNonNull(data.getData());
     try (OutputStream output = activity.getContentResolver().openOutputStream(file)) {
       node.writeBackup(requireNonNull(output), passphrase);
     } catch (IOException | RuntimeException e) {
@@ -116,7 +112,7 @@ final class AppRoutes {
   }
 
   private CompletableFuture<JsonNode> locatePhone() {
-    PositionTracker tracker = activity.app.getPositionTracker();
+    PositionTracker tracker = activity.app.positionTracker;
     return (tracker == null ? completedFuture(false) : tracker.requestFix())
         .thenApply(
             fixed -> {

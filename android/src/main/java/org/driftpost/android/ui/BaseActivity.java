@@ -21,7 +21,7 @@ abstract class BaseActivity extends Activity {
   @Override
   protected void attachBaseContext(Context base) {
     app = AppContext.get(base);
-    super.attachBaseContext(app.getSettings().localizeContext(base));
+    super.attachBaseContext(app.settings.localizeContext(base));
   }
 
   @Override

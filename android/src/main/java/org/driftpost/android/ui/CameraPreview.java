@@ -4,6 +4,12 @@ import android.content.Context;
 import android.hardware.Camera;
 import android.view.SurfaceHolder;
 import android.view.SurfaceView;
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.PlanarYUVLuminanceSource;
+import com.google.zxing.ReaderException;
+import com.google.zxing.Result;
+import com.google.zxing.common.HybridBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -97,12 +103,19 @@ final class CameraPreview extends SurfaceView implements SurfaceHolder.Callback 
   private void requestFrame() {
     if (camera != null) {
       camera.setOneShotPreviewCallback(
-          (frame, source) -> ForkJoinPool.commonPool().execute(() -> decodeFrame(frame)));
+          (frame, source) ->
+              ForkJoinPool.commonPool().execute(() -> decodeFrame(frame, frameWidth, frameHeight)));
     }
   }
 
-  private void decodeFrame(byte[] frame) {
-    String text = QrDecoder.tryDecode(frame, frameWidth, frameHeight);
-    post(text == null ? this::requestFrame : () -> textListener.accept(text));
+  /** {@code frame} starts with its luminance plane. */
+  private void decodeFrame(byte[] frame, int width, int height) {
+    var source = new PlanarYUVLuminanceSource(frame, width, height, 0, 0, width, height, false);
+    try {
+      Result code = new QRCodeReader().decode(new BinaryBitmap(new HybridBinarizer(source)));
+      post(() -> textListener.accept(code.getText()));
+    } catch (ReaderException e) {
+      post(this::requestFrame);
+    }
   }
 }

@@ -25,16 +25,16 @@ public final class ChatActivity extends LockableActivity {
   @Override
   protected void onCreate(@Nullable Bundle state) {
     super.onCreate(state);
-    if (!app.getController().hasNode()) {
+    if (!app.controller.hasNode()) {
       openScreen(SetupActivity.class);
       finish();
       return;
     }
-    if (!app.getSettings().isSet(Flag.PERMISSIONS_SHOWN)) {
-      app.getSettings().setFlag(Flag.PERMISSIONS_SHOWN, true);
+    if (!app.settings.isSet(Flag.PERMISSIONS_SHOWN)) {
+      app.settings.setFlag(Flag.PERMISSIONS_SHOWN, true);
       openScreen(PermissionsActivity.class);
     }
-    app.getController().addChangeListener(changeListener);
+    app.controller.addChangeListener(changeListener);
     openNode();
   }
 
@@ -42,7 +42,7 @@ public final class ChatActivity extends LockableActivity {
   protected void onResume() {
     super.onResume();
     NodeService.startIfEnrolled(this);
-    app.setChatVisible(isContentShown());
+    app.chatVisible = isContentShown();
     if (page != null && isContentShown()) {
       page.onResume();
       page.sendChange();
@@ -51,7 +51,7 @@ public final class ChatActivity extends LockableActivity {
 
   @Override
   protected void onPause() {
-    app.setChatVisible(false);
+    app.chatVisible = false;
     if (page != null) {
       page.onPause();
     }
@@ -60,7 +60,7 @@ public final class ChatActivity extends LockableActivity {
 
   @Override
   protected void onDestroy() {
-    app.getController().removeChangeListener(changeListener);
+    app.controller.removeChangeListener(changeListener);
     destroyPage();
     super.onDestroy();
   }
@@ -83,10 +83,10 @@ public final class ChatActivity extends LockableActivity {
   private void openNode() {
     new ScreenLayout(this, R.string.please_wait).addView(new ProgressBar(this));
     awaitResult(
-        app.getController().submit(node -> node),
+        app.controller.submit(node -> node),
         node -> showPage(),
         failure -> {
-          app.getController().getLog().logBug(failure);
+          app.controller.getLog().logBug(failure);
           showFailure(R.string.store_failed)
               .addButton(R.string.wipe_open, () -> openScreen(WipeActivity.class));
         });
@@ -101,7 +101,7 @@ public final class ChatActivity extends LockableActivity {
     page = view;
     setContentView(R.layout.page);
     this.<ViewGroup>findViewById(R.id.page_frame).addView(view);
-    view.loadPage(app.getSettings().getLanguage());
+    view.loadPage(app.settings.getLanguage());
     if (!isContentShown()) {
       view.onPause();
     }
@@ -156,9 +156,8 @@ public final class ChatActivity extends LockableActivity {
     if (request.path().startsWith(AppRoutes.PREFIX)) {
       return appRoutes.execute(request).thenApply(body -> new Response(200, body.toString()));
     }
-    return app.getController()
-        .submit(
-            node -> node.handleRequest(request.method(), request.path(), request.parametersJson()));
+    return app.controller.submit(
+        node -> node.handleRequest(request.method(), request.path(), request.parametersJson()));
   }
 
   private static Response convertFailure(Throwable failure) {

@@ -45,7 +45,7 @@ public final class LockActivity extends BaseActivity {
   }
 
   private void unlockApp() {
-    app.getLock().unlock();
+    app.lock.unlock();
     finish();
   }
 }

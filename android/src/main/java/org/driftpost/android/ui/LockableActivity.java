@@ -13,7 +13,7 @@ abstract class LockableActivity extends BaseActivity {
   @Override
   protected void onResume() {
     super.onResume();
-    contentShown = app.getLock().tryShowScreen();
+    contentShown = app.lock.tryShowScreen();
     findViewById(android.R.id.content).setVisibility(contentShown ? View.VISIBLE : View.INVISIBLE);
     if (!contentShown) {
       openScreen(LockActivity.class);
@@ -24,7 +24,7 @@ abstract class LockableActivity extends BaseActivity {
   protected void onPause() {
     if (contentShown) {
       contentShown = false;
-      app.getLock().handleScreenHidden();
+      app.lock.handleScreenHidden();
     }
     super.onPause();
   }

@@ -3,6 +3,7 @@ package org.driftpost.android.ui;
 import android.content.Context;
 import android.net.Uri;
 import android.os.Handler;
+import android.os.Looper;
 import android.util.AndroidRuntimeException;
 import android.view.inputmethod.EditorInfo;
 import android.view.inputmethod.InputConnection;
@@ -34,22 +35,23 @@ final class PageView extends WebView {
   record PageRequest(int id, String method, String path, String parametersJson) {}
 
   /** The object that the page knows as DriftpostBridge. */
-  public static final class ScriptInterface {
-    private final Consumer<PageRequest> handler;
-
-    private ScriptInterface(Consumer<PageRequest> handler) {
-      this.handler = handler;
-    }
+  public final class ScriptInterface {
 
     @JavascriptInterface
     public void sendRequest(int id, String method, String path, String parametersJson) {
-      handler.accept(new PageRequest(id, method, path, parametersJson));
+      mainThread.post(() -> handler.accept(new PageRequest(id, method, path, parametersJson)));
     }
   }
+
+  private final Handler mainThread = new Handler(Looper.getMainLooper());
+  private final Consumer<PageRequest> handler;
+  private final Runnable crashListener;
 
   /** Both callbacks run on the main thread. After {@code crashListener}, the view is unusable. */
   PageView(Context context, Consumer<PageRequest> handler, Runnable crashListener) {
     super(context);
+    this.handler = handler;
+    this.crashListener = crashListener;
     WebSettings settings = getSettings();
     settings.setJavaScriptEnabled(true);
     settings.setDomStorageEnabled(true);
@@ -57,11 +59,8 @@ final class PageView extends WebView {
     settings.setAllowContentAccess(false);
     settings.setBlockNetworkLoads(true);
     setImportantForAutofill(IMPORTANT_FOR_AUTOFILL_NO_EXCLUDE_DESCENDANTS);
-    setWebViewClient(new PageClient(crashListener));
-    Handler mainThread = new Handler(context.getMainLooper());
-    addJavascriptInterface(
-        new ScriptInterface(request -> mainThread.post(() -> handler.accept(request))),
-        "DriftpostBridge");
+    setWebViewClient(new PageClient());
+    addJavascriptInterface(new ScriptInterface(), "DriftpostBridge");
   }
 
   /** Returns whether the phone's WebView is missing or too old for the page. */
@@ -75,11 +74,8 @@ final class PageView extends WebView {
   }
 
   void loadPage(String languageTag) {
-    loadUrl(
-        "https://"
-            + HOST
-            + "/index.html"
-            + (languageTag.isEmpty() ? "" : "?language=" + languageTag));
+    String query = languageTag.isEmpty() ? "" : "?language=" + languageTag;
+    loadUrl("https://" + HOST + "/index.html" + query);
   }
 
   void sendResponse(int id, Response response) {
@@ -101,12 +97,7 @@ final class PageView extends WebView {
     return connection;
   }
 
-  private static final class PageClient extends WebViewClient {
-    private final Runnable crashListener;
-
-    PageClient(Runnable crashListener) {
-      this.crashListener = crashListener;
-    }
+  private final class PageClient extends WebViewClient {
 
     @Override
     public WebResourceResponse shouldInterceptRequest(WebView view, WebResourceRequest request) {

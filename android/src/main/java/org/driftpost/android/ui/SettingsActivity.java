@@ -19,7 +19,7 @@ public final class SettingsActivity extends LockableActivity {
   private static final int CODE_FILE_REQUEST = 1;
 
   static void addWifiSwitch(BaseActivity activity, ScreenLayout layout) {
-    AppSettings settings = activity.app.getSettings();
+    AppSettings settings = activity.app.settings;
     layout.addSwitch(
         R.string.wifi_title,
         settings.isSet(Flag.RELAY_WIFI),
@@ -36,7 +36,7 @@ public final class SettingsActivity extends LockableActivity {
   @Override
   protected void onResume() {
     super.onResume();
-    AppSettings settings = app.getSettings();
+    AppSettings settings = app.settings;
     ScreenLayout layout = new ScreenLayout(this, R.string.settings_title);
     if (!Requirement.listWarningCodes(this, settings).isEmpty()) {
       layout.addError(R.string.requirements_missing);
@@ -78,14 +78,12 @@ public final class SettingsActivity extends LockableActivity {
       return;
     }
     awaitResult(
-        app.getController()
-            .submit(
-                node -> {
-                  String code =
-                      PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()));
-                  String parameters = Json.createObject().put("code", code).toString();
-                  return node.handleRequest("PUT", "/v1/enrollment", parameters).statusCode();
-                }),
+        app.controller.submit(
+            node -> {
+              String code = PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()));
+              String parameters = Json.createObject().put("code", code).toString();
+              return node.handleRequest("PUT", "/v1/enrollment", parameters).statusCode();
+            }),
         statusCode -> showToast(statusCode == 200 ? R.string.enrolled : R.string.code_invalid),
         failure -> showToast(R.string.setup_failed));
   }

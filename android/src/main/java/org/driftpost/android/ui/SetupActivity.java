@@ -33,7 +33,7 @@ public final class SetupActivity extends BaseActivity {
   @Override
   protected void onCreate(@Nullable Bundle state) {
     super.onCreate(state);
-    if (app.getController().hasNode()) {
+    if (app.controller.hasNode()) {
       leaveSetup();
     } else {
       showWelcome(NO_ERROR);
@@ -51,12 +51,11 @@ public final class SetupActivity extends BaseActivity {
     }
     enrolledFromFile = requestCode == CODE_FILE_REQUEST;
     awaitNode(
-        app.getController()
-            .createNode(
-                () ->
-                    requestCode == SCAN_REQUEST
-                        ? ScanActivity.getText(data)
-                        : PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()))),
+        app.controller.createNode(
+            () ->
+                requestCode == SCAN_REQUEST
+                    ? ScanActivity.getText(data)
+                    : PickedFiles.readEnrollmentCode(this, requireNonNull(data.getData()))),
         failure -> showWelcome(describeCodeFailure(failure)));
   }
 
@@ -112,7 +111,7 @@ public final class SetupActivity extends BaseActivity {
       button.setChecked(tag.equals(getString(R.string.language_tag)));
       button.setOnClickListener(
           view -> {
-            app.getSettings().setLanguage(tag);
+            app.settings.setLanguage(tag);
             recreate();
           });
     }
@@ -135,7 +134,7 @@ public final class SetupActivity extends BaseActivity {
   private void restoreBackup(Uri file, String passphrase) {
     enrolledFromFile = false;
     awaitNode(
-        app.getController().restoreNode(() -> PickedFiles.openFile(this, file), passphrase),
+        app.controller.restoreNode(() -> PickedFiles.openFile(this, file), passphrase),
         failure -> {
           if (failure instanceof RefusedException) {
             showRestoreForm(file, R.string.passphrase_wrong);

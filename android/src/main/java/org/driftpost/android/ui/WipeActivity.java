@@ -2,7 +2,6 @@ package org.driftpost.android.ui;
 
 import android.os.Bundle;
 import org.driftpost.android.R;
-import org.driftpost.android.Wiper;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms the wipe. It opens without the lock, also from the launcher's shortcut, to be quick. */
@@ -12,7 +11,7 @@ public final class WipeActivity extends BaseActivity {
     super.onCreate(state);
     ScreenLayout layout = new ScreenLayout(this, R.string.wipe_title);
     layout.addParagraph(R.string.wipe_text);
-    layout.addButton(R.style.DangerButton, R.string.wipe_confirm, () -> Wiper.wipeApp(this));
+    layout.addButton(R.style.DangerButton, R.string.wipe_confirm, () -> app.wipeApp(this));
     layout.addButton(R.string.cancel, this::finish);
   }
 }

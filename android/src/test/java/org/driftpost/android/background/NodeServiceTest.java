@@ -77,7 +77,7 @@ public class NodeServiceTest {
   public void udpRunsOnlyOnRelayWifiWithConsentAndInWindows() throws IOException {
     joinWifi("driftpost.internal");
     assertThat(isUdpRunning()).isFalse();
-    phone.getApp().getSettings().setFlag(Flag.RELAY_WIFI, true);
+    phone.getApp().settings.setFlag(Flag.RELAY_WIFI, true);
     joinWifi("home.invalid");
     assertThat(isUdpRunning()).isFalse();
 
@@ -97,14 +97,14 @@ public class NodeServiceTest {
     String invitation =
         phone.getPage().call("POST", "/v1/invitations", "name", "Bob").get("uri").asText();
     peer.getPage().call("POST", "/v1/contacts", "name", "Alice", "uri", invitation);
-    phone.getApp().getSettings().setFlag(Flag.NOTIFICATION_TEXT, true);
+    phone.getApp().settings.setFlag(Flag.NOTIFICATION_TEXT, true);
     phone.getPage().controller.pause();
 
     Notification first = awaitNotification(peer, "first");
     assertThat(shadowOf(first).getContentTitle()).isEqualTo("Bob");
     assertThat(shadowOf(first).getContentText()).isEqualTo("first");
 
-    phone.getApp().getSettings().setFlag(Flag.LOCK, true);
+    phone.getApp().settings.setFlag(Flag.LOCK, true);
     Notification second = awaitNotification(peer, "second");
     assertThat(shadowOf(second).getContentTitle()).isEqualTo("New message");
     assertThat(shadowOf(second).getContentText()).isNull();
@@ -164,7 +164,7 @@ public class NodeServiceTest {
   private Map<String, Long> getGauges() {
     return phone
         .getApp()
-        .getController()
+        .controller
         .submit(node -> node.getLoop().call(node.getLoop()::getGauges))
         .join();
   }

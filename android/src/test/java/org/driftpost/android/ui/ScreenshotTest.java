@@ -55,7 +55,7 @@ public class ScreenshotTest {
   private void captureScreens(String languageTag) throws IOException {
     language = languageTag;
     InstalledApp newPhone = phones.addPhone("new");
-    newPhone.getApp().getSettings().setLanguage(language);
+    newPhone.getApp().settings.setLanguage(language);
     Activity setup = newPhone.openScreen(SetupActivity.class).get();
     captureScreen("welcome", setup);
     Screens.tapButton(setup, R.string.restore_title);
@@ -73,7 +73,7 @@ public class ScreenshotTest {
     assertThat(Screens.isTextShown(scanner, R.string.camera_failed)).isTrue();
 
     InstalledApp phone = phones.addEnrolledPhone("enrolled");
-    phone.getApp().getSettings().setLanguage(language);
+    phone.getApp().settings.setLanguage(language);
     captureScreen("permissions", phone.openScreen(PermissionsActivity.class).get());
     captureScreen("settings", phone.openScreen(SettingsActivity.class).get());
     captureScreen("lock", phone.openScreen(LockActivity.class).get());

@@ -82,7 +82,7 @@ public class SettingsTest {
     chat.pause().stop();
     Activity lock = phone.openScreen(LockActivity.class).get();
     confirmCredential(lock, Activity.RESULT_CANCELED);
-    assertThat(phone.getApp().getLock().isLocked()).isTrue();
+    assertThat(phone.getApp().lock.isLocked()).isTrue();
     confirmCredential(lock, Activity.RESULT_OK);
     chat.restart().resume();
     assertThat(phone.getPage().getWebView().isShown()).isTrue();
@@ -150,11 +150,11 @@ public class SettingsTest {
     WifiManager wifi = getApplication().getSystemService(WifiManager.class);
     wifi.addNetworkSuggestions(
         List.of(new WifiNetworkSuggestion.Builder().setSsid("Driftpost").build()));
-    phone.getApp().getSettings().setFlag(Flag.RELAY_WIFI, true);
+    phone.getApp().settings.setFlag(Flag.RELAY_WIFI, true);
     phone.killProcess();
     phone.openChat();
 
-    assertThat(phone.getApp().getSettings().isSet(Flag.RELAY_WIFI)).isFalse();
+    assertThat(phone.getApp().settings.isSet(Flag.RELAY_WIFI)).isFalse();
     assertThat(Shadow.<SuggestionRemover>extract(wifi).removed)
         .isEqualTo(wifi.getNetworkSuggestions());
     Activity settings = phone.openScreen(SettingsActivity.class).get();
