@@ -15,6 +15,7 @@ import org.driftpost.host.api.ApiError;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Prints an expected failure as one line. Any other exception is a bug, and keeps its trace. */
@@ -34,7 +35,8 @@ final class ErrorReporter {
     return ExitCode.USAGE;
   }
 
-  static int reportFailure(Exception exception, CommandLine command) throws Exception {
+  static int reportFailure(Exception exception, CommandLine command, ParseResult parsed)
+      throws Exception {
     if (!(exception instanceof RefusedException
         || exception instanceof ApiError
         || exception instanceof MalformedDataException

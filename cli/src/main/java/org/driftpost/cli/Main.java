@@ -94,11 +94,8 @@ public final class Main {
   public static void main(String[] args) {
     System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
     System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
-    System.exit(
-        execute(
-            new PrintWriter(System.out, true, UTF_8),
-            new PrintWriter(System.err, true, UTF_8),
-            args));
+    PrintWriter out = new PrintWriter(System.out, true, UTF_8);
+    System.exit(execute(out, new PrintWriter(System.err, true, UTF_8), args));
   }
 
   /** Runs one command in this process, and returns its exit status. */
@@ -121,8 +118,7 @@ public final class Main {
             .setErr(err)
             .setExecutionStrategy(Main::runSubcommand)
             .setParameterExceptionHandler(ErrorReporter::reportUsageError)
-            .setExecutionExceptionHandler(
-                (exception, command, parsed) -> ErrorReporter.reportFailure(exception, command))
+            .setExecutionExceptionHandler(ErrorReporter::reportFailure)
             .execute(args);
     if (out.checkError() && status == ExitCode.OK) {
       err.println("driftpost: cannot write to standard output");

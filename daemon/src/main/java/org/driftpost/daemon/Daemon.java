@@ -12,13 +12,11 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.daemon.api.ApiCredentials;
-import org.driftpost.daemon.api.DaemonHost;
 import org.driftpost.daemon.api.EventStream;
 import org.driftpost.daemon.api.HttpApiServer;
 import org.driftpost.daemon.host.HostedNode;
@@ -43,7 +41,7 @@ public final class Daemon implements Closeable {
   private static final long LOCK_TIMEOUT_MILLIS = 10_000;
   // A daemon that has just been killed may hold the lock a little longer.
   private static final long OTHER_DAEMON_TIMEOUT_MILLIS = 1000;
-  // Expiry and key erasure have a resolution of an hour.
+
   private static final long RESTORE_RETRY_MILLIS = 30_000;
 
   /** Adds transports or periodic tasks to the loop, before the loop starts. */
@@ -81,12 +79,12 @@ public final class Daemon implements Closeable {
       for (Extension extension : extensions) {
         extension.attachTo(loop);
       }
-      DaemonHost apiHost = new DaemonHost(directory.getPath(), host, new DaemonLinks());
+      host.attachLinks(loop, udp);
       String token = directory.loadApiToken();
       writeMetricsToken(directory, token);
-      JsonNode status = new NodeApi(apiHost).execute(Route.GET_STATUS, Json.createObject());
+      JsonNode status = new NodeApi(host).execute(Route.GET_STATUS, Json.createObject());
       HttpApiServer server =
-          addResource(new HttpApiServer(settings.apiAddress(), token, loop, apiHost, events));
+          addResource(new HttpApiServer(settings.apiAddress(), token, loop, host, events));
       loop.start();
       directory.writeApiAddress(server.getBaseUrl());
       resources.push(
@@ -143,13 +141,10 @@ public final class Daemon implements Closeable {
   }
 
   private void logStart(JsonNode status, String apiUrl) {
-    log.logInfo(
-        status.path("role").asText()
-            + " listening on udp://"
-            + SocketAddresses.format(udp.getLocalAddress())
-            + (udp.isDiscovering() ? " with beacons" : " without beacons")
-            + ", API on "
-            + apiUrl);
+    String role = status.path("role").asText();
+    String address = SocketAddresses.format(udp.getLocalAddress());
+    String beacons = udp.isDiscovering() ? " with beacons" : " without beacons";
+    log.logInfo(role + " listening on udp://" + address + beacons + ", API on " + apiUrl);
     status.path("warnings").forEach(warning -> log.logWarning(warning.path("message").asText()));
   }
 
@@ -165,29 +160,10 @@ public final class Daemon implements Closeable {
       }
       boolean daemonRunning = directory.readApiAddress() != null;
       if (!(daemonRunning ? daemonTimer : lockTimer).awaitRetry()) {
+        String holder = daemonRunning ? "daemon" : "command";
         throw new RefusedException(
-            "data directory "
-                + directory.getPath()
-                + " is locked by another "
-                + (daemonRunning ? "daemon" : "command"));
+            "data directory " + directory.getPath() + " is locked by another " + holder);
       }
-    }
-  }
-
-  private final class DaemonLinks implements DaemonHost.Links {
-    @Override
-    public Map<String, Long> getGauges() {
-      return loop.getGauges();
-    }
-
-    @Override
-    public InetSocketAddress getListenAddress() {
-      return udp.getLocalAddress();
-    }
-
-    @Override
-    public void setStaticPeers(List<InetSocketAddress> peers) throws IOException {
-      udp.setStaticPeers(peers);
     }
   }
 }

@@ -14,13 +14,4 @@ public record DaemonSettings(
     List<InetSocketAddress> peers,
     int discoveryPort,
     @Nullable InetSocketAddress apiAddress,
-    @Nullable Path auditLog) {
-  /** Creates settings without an audit log. */
-  public DaemonSettings(
-      InetSocketAddress listenAddress,
-      List<InetSocketAddress> peers,
-      int discoveryPort,
-      @Nullable InetSocketAddress apiAddress) {
-    this(listenAddress, peers, discoveryPort, apiAddress, null);
-  }
-}
+    @Nullable Path auditLog) {}

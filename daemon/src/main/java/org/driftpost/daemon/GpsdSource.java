@@ -70,12 +70,10 @@ public final class GpsdSource implements Transport {
 
   @Override
   public void close() throws IOException {
-    SocketChannel closing = channel;
-    channel = null;
-    watching = false;
-    input.clear();
-    if (closing != null) {
-      closing.close();
+    try (SocketChannel unused = channel) {
+      channel = null;
+      watching = false;
+      input.clear();
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.daemon.api.DaemonHost;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.NodeApi;
@@ -37,7 +36,7 @@ class PageBridgeTest {
     DataDirectory directory =
         HostedNode.create(root, null, Role.PHONE, 1_000_000, NetworkFile.getAdHoc(), node -> {});
     host = HostedNode.tryOpen(directory, SecretSource.NONE, NodeListener.NONE);
-    bridge = new PageBridge(new NodeApi(new DaemonHost(root, host, null)), failures::add);
+    bridge = new PageBridge(new NodeApi(host), failures::add);
     contact = "'contact_id':" + send("POST /v1/invitations", "'name':'a'").get("contact_id");
   }
 

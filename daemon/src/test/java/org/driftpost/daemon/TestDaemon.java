@@ -31,7 +31,7 @@ record TestDaemon(DataDirectory directory, Daemon daemon, StringWriter log)
         new Daemon(
             directory,
             SecretSource.NONE,
-            new DaemonSettings(loopback, List.of(), 0, null),
+            new DaemonSettings(loopback, List.of(), 0, null, null),
             List.of(extensions),
             new DaemonLog(new PrintWriter(log)));
     return new TestDaemon(directory, daemon, log);

@@ -32,20 +32,12 @@ public final class DaemonProcess implements AutoCloseable {
     this.logFile = logFile;
     // A killed predecessor's address must not pass for this daemon's.
     directory.writeApiAddress("");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx64m",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "run",
-                "--exit-with-stdin",
-                "--data-dir=" + dataDirectory));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of("-Xmx64m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(List.of("run", "--exit-with-stdin", "--data-dir=" + dataDirectory));
     command.addAll(List.of(runOptions));
     process =
         new ProcessBuilder(command)
@@ -67,11 +59,8 @@ public final class DaemonProcess implements AutoCloseable {
     RetryTimer timer = new RetryTimer(TIMEOUT_MILLIS);
     while (!process.isAlive() || directory.readApiAddress() == null) {
       if (!process.isAlive() || !timer.awaitRetry()) {
-        throw new IOException(
-            "the daemon of "
-                + directory.getPath()
-                + " is not running: "
-                + Files.readString(logFile));
+        String log = Files.readString(logFile);
+        throw new IOException("the daemon of " + directory.getPath() + " is not running: " + log);
       }
     }
     try (NodeClient client = new NodeClient(directory, SecretSource.NONE)) {

@@ -2,7 +2,6 @@ package org.driftpost.cli.demo;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.RefusedException;
@@ -23,7 +22,7 @@ public final class DemoCommand extends CommandSupport implements Callable<Intege
   @Override
   public Integer call() throws IOException {
     try (DemoNetwork network = new DemoNetwork()) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNetwork(network)));
+      Runtime.getRuntime().addShutdownHook(new Thread(network::close));
       try {
         runScript(new DemoScript(network, getCommandLine().getOut()));
       } catch (IOException | RefusedException e) {
@@ -54,14 +53,6 @@ public final class DemoCommand extends CommandSupport implements Callable<Intege
     script.stopNarration();
     while (!out.checkError()) {
       script.runRoundTrip();
-    }
-  }
-
-  private static void closeNetwork(DemoNetwork network) {
-    try {
-      network.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.driftpost.cli.demo;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -93,11 +94,15 @@ final class DemoNetwork implements AutoCloseable {
 
   /** Stops the daemons, and deletes their files. */
   @Override
-  public synchronized void close() throws IOException {
+  public synchronized void close() {
     closed = true;
     daemons.values().forEach(DaemonProcess::requestStop);
     daemons.values().forEach(DaemonProcess::close);
-    PrivateFiles.deleteTree(directory);
+    try {
+      PrivateFiles.deleteTree(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static NetworkFile createNetwork(byte[] signingKey) {

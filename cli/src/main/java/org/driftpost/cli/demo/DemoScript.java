@@ -3,6 +3,7 @@ package org.driftpost.cli.demo;
 import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -68,14 +69,10 @@ final class DemoScript {
 
   void sendMessage() throws IOException {
     JsonNode invitation =
-        network
-            .getDaemon(RECIPIENT)
-            .execute(Route.CREATE_INVITATION, createObject().put("name", SENDER));
-    DaemonProcess sender = network.getDaemon(SENDER);
-    sender.execute(
-        Route.ACCEPT_INVITATION,
-        createObject().put("name", RECIPIENT).put("uri", invitation.path("uri").asText()));
-    sender.execute(Route.SEND_MESSAGE, createObject().put("to", RECIPIENT).put("text", TEXT));
+        execute(RECIPIENT, Route.CREATE_INVITATION, createObject().put("name", SENDER));
+    String uri = invitation.path("uri").asText();
+    execute(SENDER, Route.ACCEPT_INVITATION, createObject().put("name", RECIPIENT).put("uri", uri));
+    execute(SENDER, Route.SEND_MESSAGE, createObject().put("to", RECIPIENT).put("text", TEXT));
     out.printf("%n%s has an invitation from %s. The two never meet.%n", SENDER, RECIPIENT);
     out.printf("%s sends: \"%s\"%n%n", SENDER, TEXT);
   }
@@ -126,18 +123,15 @@ final class DemoScript {
   private void setDestination(Village village) throws IOException {
     int zone = network.getZone(village);
     String until = Instant.now().plus(Duration.ofDays(1)).toString();
-    network
-        .getDaemon(DRIVER)
-        .execute(Route.SET_TRIP, createObject().put("zone", zone).put("until", until));
+    execute(DRIVER, Route.SET_TRIP, createObject().put("zone", zone).put("until", until));
     out.printf(Locale.ROOT, "%s plans a trip to zone %d%n", DRIVER, zone);
   }
 
   private void moveDriver(Village village) throws IOException {
-    network
-        .getDaemon(DRIVER)
-        .execute(
-            Route.SET_POSITION,
-            createObject().put("latitude", 0).put("longitude", village.longitude));
+    execute(
+        DRIVER,
+        Route.SET_POSITION,
+        createObject().put("latitude", 0).put("longitude", village.longitude));
     out.printf(Locale.ROOT, "%s arrives in zone %d%n", DRIVER, network.getZone(village));
   }
 
@@ -156,18 +150,21 @@ final class DemoScript {
 
   private void reportProgress() throws IOException {
     if (!received) {
-      for (JsonNode message :
-          network.getDaemon(RECIPIENT).execute(Route.LIST_INBOX, createObject())) {
+      for (JsonNode message : execute(RECIPIENT, Route.LIST_INBOX, createObject())) {
         String line = message.path("from").asText() + ": \"" + message.path("text").asText() + "\"";
         out.println("\n" + RECIPIENT + " received from " + TerminalText.escape(line) + "\n");
         received = true;
       }
     } else if (!confirmed) {
-      JsonNode outbox = network.getDaemon(SENDER).execute(Route.LIST_OUTBOX, createObject());
+      JsonNode outbox = execute(SENDER, Route.LIST_OUTBOX, createObject());
       confirmed = outbox.path(0).path("state").asText().equals("delivered");
       if (confirmed) {
         out.println("\nThe receipt is back: the outbox of " + SENDER + " shows delivered.\n");
       }
     }
+  }
+
+  private JsonNode execute(String name, Route route, ObjectNode parameters) throws IOException {
+    return network.getDaemon(name).execute(route, parameters);
   }
 }

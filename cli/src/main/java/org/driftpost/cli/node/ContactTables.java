@@ -1,11 +1,14 @@
 package org.driftpost.cli.node;
 
+import static java.util.Objects.requireNonNull;
+
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,15 +55,8 @@ final class ContactTables {
     StringWriter text = new StringWriter().append('\uFEFF');
     try (CsvWriter writer = CsvWriter.builder().build(text)) {
       writeRow(writer, "name", "uri", invitees.labels());
-      invitees
-          .rows()
-          .forEach(
-              (name, row) -> {
-                String uri = urisByName.get(name);
-                if (uri != null) {
-                  writeRow(writer, name, uri, row);
-                }
-              });
+      urisByName.forEach(
+          (name, uri) -> writeRow(writer, name, uri, requireNonNull(invitees.rows().get(name))));
     }
     return text.toString().getBytes(StandardCharsets.UTF_8);
   }
@@ -77,10 +73,8 @@ final class ContactTables {
   private static Table readTable(Path file, int requiredCount, boolean numberRepeats) {
     try (TableReader reader = new TableReader(file, requiredCount, NAME_COLUMN, URI_COLUMN)) {
       Map<Integer, String> otherFields = reader.getOtherFields();
-      Table table =
-          new Table(
-              Stream.concat(Stream.of("uri"), otherFields.values().stream()).toList(),
-              new LinkedHashMap<>());
+      Table table = new Table(new ArrayList<>(List.of("uri")), new LinkedHashMap<>());
+      table.labels().addAll(otherFields.values());
       Map<String, Integer> rowCounts = new HashMap<>();
       reader.forEachRow(
           () -> {
@@ -96,14 +90,9 @@ final class ContactTables {
               }
               uniqueName = uniqueName + " (" + rowCounts.get(uniqueName) + ")";
             }
-            table
-                .rows()
-                .put(
-                    uniqueName,
-                    Stream.concat(
-                            Stream.of(reader.getText(1)),
-                            otherFields.keySet().stream().map(reader::getFieldText))
-                        .toList());
+            List<String> row = new ArrayList<>(List.of(reader.getText(1)));
+            otherFields.keySet().forEach(field -> row.add(reader.getFieldText(field)));
+            table.rows().put(uniqueName, row);
             if (table.rows().size() > MAX_ROW_COUNT) {
               // This is no row's error, so it ends the reading.
               throw new RefusedException("the file exceeds " + MAX_ROW_COUNT + " rows");

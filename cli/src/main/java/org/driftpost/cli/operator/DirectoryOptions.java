@@ -32,7 +32,7 @@ public final class DirectoryOptions extends SecretOptions {
 
   /** Locks the directory at {@code path} until the result is closed. */
   public static NetworkDirectory openDirectory(Path path, SecretSource secrets) throws IOException {
-    NetworkDirectory.checkExists(path);
+    OperatorState.checkExists(path);
     NodeClient node =
         new NodeClient(DataDirectory.find(path.resolve(NetworkDirectory.NODE_NAME)), secrets);
     return new NetworkDirectory(path, secrets, node::execute, node);

@@ -80,10 +80,9 @@ final class NetworkCreateCommand extends OperatorSupport implements Callable<Int
     NetworkDirectory.writeFiles(outputDirectory, state, secret);
     if (secret == null) {
       printWarning(
-          "the signing key in "
-              + outputDirectory
-              + " is not encrypted, and whoever reads it controls the network; to encrypt it,"
-              + " create the network with --passphrase-file");
+          "the signing key in %s is not encrypted, and whoever reads it controls the network;"
+                  .formatted(outputDirectory)
+              + " to encrypt it, create the network with --passphrase-file");
     }
     printSummary(state);
     printFiles(outputDirectory);

@@ -20,7 +20,6 @@ import org.driftpost.core.Node;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
-import org.driftpost.daemon.api.DaemonHost;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.host.api.NodeApi;
 import org.driftpost.host.api.Route;
@@ -78,8 +77,7 @@ public final class FeatureBenchmark {
     try (HostedNode host = openNode(path)) {
       System.err.println(host.getNode().getStatus());
       features = BenchmarkFeature.listFeatures(host.getNode(), peer);
-      measureOperations(
-          "Library", features, new NodeApi(new DaemonHost(path, host, null))::execute);
+      measureOperations("Library", features, new NodeApi(host)::execute);
     }
     measureEncounter(path);
     measureCommands("Command alone", features, path);

@@ -137,7 +137,7 @@ class GatewayTest {
     return new Daemon(
         DataDirectory.find(node.directory()),
         SecretSource.NONE,
-        new DaemonSettings(FREE_PORT, List.of(), 0, FREE_PORT),
+        new DaemonSettings(FREE_PORT, List.of(), 0, FREE_PORT, null),
         List.of(extension),
         new DaemonLog(new PrintWriter(log)));
   }

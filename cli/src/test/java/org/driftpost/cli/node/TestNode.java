@@ -183,7 +183,7 @@ public record TestNode(Path directory) {
     return new Daemon(
         DataDirectory.find(directory),
         SecretSource.NONE,
-        new DaemonSettings(loopback, addresses, 0, null),
+        new DaemonSettings(loopback, addresses, 0, null, null),
         List.of(),
         new DaemonLog(new PrintWriter(Writer.nullWriter())));
   }

@@ -57,7 +57,7 @@ final class TestPhone implements AutoCloseable {
         new Daemon(
             DataDirectory.find(commands.directory()),
             SecretSource.NONE,
-            new DaemonSettings(loopback, List.of(), 0, null),
+            new DaemonSettings(loopback, List.of(), 0, null, null),
             List.of(capture),
             new DaemonLog(new PrintWriter(Writer.nullWriter())));
     node = startedNode.join();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Map;
 import javax.crypto.Mac;
@@ -13,6 +12,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Scope;
+import org.driftpost.host.storage.SecureRandomSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +32,7 @@ public final class ApiCredentials {
   private final Map<Scope, String> tokensByScope;
 
   ApiCredentials(String ownerToken, int port) {
-    byte[] nonce = new byte[NONCE_BYTES];
-    new SecureRandom().nextBytes(nonce);
-    runNonce = HexFormat.of().formatHex(nonce);
+    runNonce = HexFormat.of().formatHex(new SecureRandomSource().nextBytes(NONCE_BYTES));
     pageKey = derivePageKey(ownerToken, port);
     tokensByScope =
         Map.of(

@@ -30,16 +30,11 @@ final class HttpApiClient {
     System.setProperty("http.keepAlive", "false");
   }
 
-  private final String baseUrl;
-  private final String token;
-
-  HttpApiClient(String baseUrl, String token) {
-    this.baseUrl = baseUrl;
-    this.token = token;
-  }
+  private HttpApiClient() {}
 
   /** An error that the daemon reports is an {@link ApiError}. */
-  JsonNode execute(Route route, ObjectNode parameters) throws IOException {
+  static JsonNode execute(String baseUrl, String token, Route route, ObjectNode parameters)
+      throws IOException {
     String target = baseUrl + route.getPath() + (route.hasBody() ? "" : formatQuery(parameters));
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(target).toURL().openConnection(Proxy.NO_PROXY);

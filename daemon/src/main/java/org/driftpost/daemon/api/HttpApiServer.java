@@ -13,6 +13,8 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.daemon.host.HostedNode;
+import org.driftpost.daemon.host.Metrics;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.Json;
@@ -46,7 +48,7 @@ public final class HttpApiServer implements Closeable {
   private final Object networkFileLock = new Object();
   private final ApiCredentials credentials;
   private final EventLoop loop;
-  private final DaemonHost host;
+  private final HostedNode host;
   private final NodeApi api;
   private final EventStream events;
 
@@ -55,7 +57,7 @@ public final class HttpApiServer implements Closeable {
       @Nullable InetSocketAddress address,
       String ownerToken,
       EventLoop loop,
-      DaemonHost host,
+      HostedNode host,
       EventStream events)
       throws IOException {
     this.loop = loop;
@@ -187,7 +189,7 @@ public final class HttpApiServer implements Closeable {
 
   /** The node goes on during the transfer, and the archive is never in memory. */
   private void sendBackup(HttpResponse response) throws IOException {
-    try (StoreSnapshot snapshot = callNode(host::openSnapshot)) {
+    try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
       snapshot.writeArchive(response.startChunked("application/zip"));
     }
   }

@@ -59,8 +59,7 @@ public final class NodeClient implements Closeable {
       if (localNode != null) {
         restored |=
             localNode.wasRestored() || localNode.getNode().getStatus().damagedRegionCount() > 0;
-        return new NodeApi(new DaemonHost(directory.getPath(), localNode, null))
-            .execute(route, parameters);
+        return new NodeApi(localNode).execute(route, parameters);
       }
       JsonNode result = tryExecuteRemotely(route, parameters);
       if (result != null) {
@@ -76,20 +75,15 @@ public final class NodeClient implements Closeable {
     return localNode != null;
   }
 
-  /**
-   * Returns whether this client opened the node and found its data directory to be a copy, or
-   * damaged.
-   */
+  /** Returns whether this client opened the node, and found it to be a copy or damaged. */
   public boolean wasRestored() {
     return restored;
   }
 
   /** Lets a daemon or another command open the node. A later call acquires it again. */
   public void releaseNode() throws IOException {
-    HostedNode node = localNode;
-    localNode = null;
-    if (node != null) {
-      node.close();
+    try (HostedNode unused = localNode) {
+      localNode = null;
     }
   }
 
@@ -105,9 +99,9 @@ public final class NodeClient implements Closeable {
     if (address == null) {
       return null;
     }
-    HttpApiClient client = new HttpApiClient(address, directory.loadApiToken());
+    String token = directory.loadApiToken();
     try {
-      return client.execute(route, parameters);
+      return HttpApiClient.execute(address, token, route, parameters);
     } catch (ConnectException e) {
       return null;
     } catch (IOException e) {

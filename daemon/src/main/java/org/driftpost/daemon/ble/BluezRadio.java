@@ -9,6 +9,7 @@ import java.util.Map;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.ble.Advertisement;
 import org.driftpost.host.ble.BleChannel;
+import org.driftpost.host.ble.BleRadio.ScanReport;
 import org.driftpost.host.ble.BleTransport;
 import org.driftpost.host.ble.ThreadedRadio;
 import org.driftpost.host.loop.DaemonLog;
@@ -135,12 +136,9 @@ public final class BluezRadio extends ThreadedRadio {
   @Override
   public BleChannel connect(ScanReport peer) throws IOException {
     BluetoothAddress address = (BluetoothAddress) peer.address();
-    return openChannel(
-        L2capSocket.openClient(
-            requireNonNull(localAddress),
-            address,
-            peer.advertisement().psm(),
-            () -> disconnectDevice(address)));
+    BluetoothAddress local = requireNonNull(localAddress);
+    int psm = peer.advertisement().psm();
+    return openChannel(L2capSocket.openClient(local, address, psm, this::disconnectDevice));
   }
 
   @Override

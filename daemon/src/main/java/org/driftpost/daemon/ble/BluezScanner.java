@@ -13,20 +13,11 @@ import org.freedesktop.dbus.interfaces.Properties;
 import org.freedesktop.dbus.types.Variant;
 import org.jspecify.annotations.Nullable;
 
-/** Turns BlueZ's device signals into scan reports, until its connection to the bus closes. */
-final class BluezScanner {
-  private static final String SERVICE_DATA = "ServiceData";
-
-  private final DBusConnection bus;
-  private final String adapterPath;
-  private final Consumer<ScanReport> consumer;
-
-  /** {@code consumer} runs on a thread of {@code bus}. */
-  BluezScanner(DBusConnection bus, String adapterPath, Consumer<ScanReport> consumer) {
-    this.bus = bus;
-    this.adapterPath = adapterPath;
-    this.consumer = consumer;
-  }
+/**
+ * Turns BlueZ's device signals into scan reports, until its connection to the bus closes. {@code
+ * consumer} runs on a thread of {@code bus}.
+ */
+record BluezScanner(DBusConnection bus, String adapterPath, Consumer<ScanReport> consumer) {
 
   void start() throws DBusException {
     bus.addSigHandler(
@@ -69,7 +60,7 @@ final class BluezScanner {
   }
 
   private static byte @Nullable [] findServiceData(Map<String, Variant<?>> properties) {
-    Variant<?> serviceData = properties.get(SERVICE_DATA);
+    Variant<?> serviceData = properties.get("ServiceData");
     if (serviceData == null
         || !(serviceData.getValue() instanceof Map<?, ?> valuesByUuid)
         || !(valuesByUuid.get(Advertisement.SERVICE_UUID.toString()) instanceof Variant<?> entry)) {

@@ -15,9 +15,9 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
   private static final int SOCK_SEQPACKET = 5;
   private static final int SHUT_RDWR = 2;
   private static final int BACKLOG = 4;
+  private static final CLibrary LIBC = Native.load("c", CLibrary.class);
 
   private interface CLibrary extends Library {
-    CLibrary INSTANCE = Native.load("c", CLibrary.class);
 
     int socket(int domain, int type, int protocol) throws LastErrorException;
 
@@ -59,16 +59,20 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
   static L2capSocket openListener(BluetoothAddress local, int psm) throws IOException {
     L2capSocket socket = new L2capSocket(openDescriptor(), null, () -> {});
     socket.bind(local.toSocketAddress(psm));
-    socket.callOrClose(() -> CLibrary.INSTANCE.listen(socket.descriptor, BACKLOG));
+    socket.callOrClose(() -> LIBC.listen(socket.descriptor, BACKLOG));
     return socket;
   }
 
   /** Returns a socket whose {@link #connect} reaches {@code peer}. */
   static L2capSocket openClient(
-      BluetoothAddress local, BluetoothAddress peer, int psm, Runnable closeListener)
+      BluetoothAddress local,
+      BluetoothAddress peer,
+      int psm,
+      Consumer<BluetoothAddress> closeListener)
       throws IOException {
     L2capSocket socket =
-        new L2capSocket(openDescriptor(), peer.toSocketAddress(psm), closeListener);
+        new L2capSocket(
+            openDescriptor(), peer.toSocketAddress(psm), () -> closeListener.accept(peer));
     socket.bind(local.toSocketAddress(0));
     return socket;
   }
@@ -76,8 +80,7 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
   /** Waits for a peer, whose address {@code closeListener} gets when the new socket closes. */
   L2capSocket accept(Consumer<BluetoothAddress> closeListener) throws IOException {
     byte[] peer = new byte[BluetoothAddress.SOCKADDR_L2_BYTES];
-    int accepted =
-        callOrClose(() -> CLibrary.INSTANCE.accept(descriptor, peer, new int[] {peer.length}));
+    int accepted = callOrClose(() -> LIBC.accept(descriptor, peer, new int[] {peer.length}));
     return new L2capSocket(
         accepted, null, () -> closeListener.accept(BluetoothAddress.fromSocketAddress(peer)));
   }
@@ -90,20 +93,19 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
   public void connect() throws IOException {
     byte[] address = dialedAddress;
     if (address != null) {
-      callOrClose(() -> CLibrary.INSTANCE.connect(descriptor, address, address.length));
+      callOrClose(() -> LIBC.connect(descriptor, address, address.length));
     }
   }
 
   @Override
   public int read(byte[] buffer) throws IOException {
     return callOrClose(
-        () -> CLibrary.INSTANCE.read(descriptor, buffer, new NativeLong(buffer.length)).intValue());
+        () -> LIBC.read(descriptor, buffer, new NativeLong(buffer.length)).intValue());
   }
 
   @Override
   public void write(byte[] bytes) throws IOException {
-    callOrClose(
-        () -> CLibrary.INSTANCE.write(descriptor, bytes, new NativeLong(bytes.length)).intValue());
+    callOrClose(() -> LIBC.write(descriptor, bytes, new NativeLong(bytes.length)).intValue());
   }
 
   @Override
@@ -111,19 +113,18 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
     if (!closed) {
       closed = true;
       // Unlike close, shutdown ends the calls that are blocked on the socket.
-      CLibrary.INSTANCE.shutdown(descriptor, SHUT_RDWR);
+      LIBC.shutdown(descriptor, SHUT_RDWR);
       releaseDescriptor();
       closeListener.run();
     }
   }
 
   private static int openDescriptor() throws IOException {
-    return callNative(
-        () -> CLibrary.INSTANCE.socket(BluetoothAddress.AF_BLUETOOTH, SOCK_SEQPACKET, 0));
+    return callNative(() -> LIBC.socket(BluetoothAddress.AF_BLUETOOTH, SOCK_SEQPACKET, 0));
   }
 
   private void bind(byte[] address) throws IOException {
-    callOrClose(() -> CLibrary.INSTANCE.bind(descriptor, address, address.length));
+    callOrClose(() -> LIBC.bind(descriptor, address, address.length));
   }
 
   private int callOrClose(IntSupplier call) throws IOException {
@@ -155,7 +156,7 @@ final class L2capSocket implements ThreadedChannel.BlockingSocket {
 
   private synchronized void releaseDescriptor() {
     if (--referenceCount == 0) {
-      CLibrary.INSTANCE.close(descriptor);
+      LIBC.close(descriptor);
     }
   }
 }

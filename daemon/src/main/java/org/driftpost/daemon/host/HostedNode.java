@@ -1,27 +1,50 @@
 package org.driftpost.daemon.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
+import java.time.Instant;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
+import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.host.api.ApiHost;
+import org.driftpost.host.api.Json;
+import org.driftpost.host.api.Parameters;
+import org.driftpost.host.api.Route;
+import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.Backup;
 import org.driftpost.host.storage.DataDirectory;
+import org.driftpost.host.storage.DirectoryWiper;
 import org.driftpost.host.storage.KeyWrapper;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.host.storage.StoreFiles;
 import org.driftpost.host.storage.StoredNode;
+import org.driftpost.host.udp.SocketAddresses;
+import org.driftpost.host.udp.UdpTransport;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link StoredNode} with the operating system's clocks and a passphrase. Not thread-safe. */
-public final class HostedNode implements Closeable {
+/** A {@link StoredNode} on the system's clocks, in a daemon or a command. Not thread-safe. */
+public final class HostedNode implements ApiHost, Closeable {
+  private record Links(EventLoop loop, UdpTransport udp) {}
+
+  private final Path directory;
   private final StoredNode storedNode;
   private final HostClock clock;
+  private @Nullable Links links;
 
-  private HostedNode(StoredNode storedNode, HostClock clock) {
+  private HostedNode(Path directory, StoredNode storedNode, HostClock clock) {
+    this.directory = directory.toAbsolutePath().normalize();
     this.storedNode = storedNode;
     this.clock = clock;
   }
@@ -55,11 +78,12 @@ public final class HostedNode implements Closeable {
     HostClock clock = new HostClock(directory.getPath());
     StoredNode storedNode =
         StoredNode.tryOpen(directory, KeyWrapper.fromSecret(secretSource), clock, listener);
-    return storedNode == null ? null : new HostedNode(storedNode, clock);
+    return storedNode == null ? null : new HostedNode(directory.getPath(), storedNode, clock);
   }
 
-  public Node getNode() {
-    return storedNode.getNode();
+  /** Makes the API report a running daemon, and control its links. */
+  public void attachLinks(EventLoop loop, UdpTransport udp) {
+    links = new Links(loop, udp);
   }
 
   public HostClock getClock() {
@@ -70,14 +94,97 @@ public final class HostedNode implements Closeable {
     return storedNode.getStore();
   }
 
-  /** Returns whether opening found the store to be a copy. */
+  /** See {@link StoredNode#tryFinishRestore}. */
+  public boolean tryFinishRestore() {
+    return storedNode.tryFinishRestore();
+  }
+
+  @Override
+  public Node getNode() {
+    return storedNode.getNode();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return clock.getWallMillis();
+  }
+
+  @Override
+  public boolean isStoreEncrypted() {
+    return getStore().isEncrypted();
+  }
+
+  @Override
+  public long getUsableDiskBytes() {
+    return getStore().getUsableDiskBytes();
+  }
+
+  @Override
   public boolean wasRestored() {
     return storedNode.wasRestored();
   }
 
-  /** See {@link StoredNode#tryFinishRestore}. */
-  public boolean tryFinishRestore() {
-    return storedNode.tryFinishRestore();
+  @Override
+  public void setClockOverride(@Nullable Instant time) throws IOException {
+    if (time == null) {
+      clock.clearOverride();
+    } else {
+      clock.setOverride(time.toEpochMilli());
+    }
+  }
+
+  @Override
+  public void describeLinks(ObjectNode status) {
+    status.put("daemon_running", links != null);
+    if (links != null) {
+      status.put("listen_address", SocketAddresses.format(links.udp.getLocalAddress()));
+      links.loop.getGauges().forEach(status.putObject("links")::put);
+    }
+  }
+
+  @Override
+  public JsonNode executeHostRoute(Route route, Parameters parameters) throws IOException {
+    return switch (route) {
+      case SET_PEERS -> setPeers(parameters);
+      case SAVE_BACKUP -> saveBackup(parameters.getText("passphrase"));
+      case WIPE_NODE -> wipeNode();
+      case EXPORT_BACKUP -> new BinaryNode(Backup.createArchive(getStore()));
+      case GET_METRICS ->
+          new BinaryNode(
+              Metrics.format(getNode(), links == null ? Map.of() : links.loop.getGauges()));
+      default -> ApiHost.super.executeHostRoute(route, parameters);
+    };
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Saves the file beside the data directory, where a wipe or a lost store leaves it. */
+  private JsonNode saveBackup(String passphrase) throws IOException {
+    if (passphrase.isEmpty()) {
+      throw new MalformedDataException("parameter 'passphrase' must not be empty");
+    }
+    String time = Instant.ofEpochSecond(getWallMillis() / 1000).toString().replace(":", "");
+    Path file = Path.of(directory + "-" + time + ".backup");
+    byte[] secret = Normalizer.normalize(passphrase, Normalizer.Form.NFC).getBytes(UTF_8);
+    new Backup(Backup.createArchive(getStore())).writeFile(file, secret);
+    return Json.createObject().put("file", file.toString());
+  }
+
+  /** The daemon sees its store disappear, and exits. */
+  private JsonNode wipeNode() throws IOException {
+    DirectoryWiper.wipe(directory);
+    return Json.createObject();
+  }
+
+  private JsonNode setPeers(Parameters parameters) throws IOException {
+    if (links == null) {
+      throw new RefusedException("peers can be set only while the daemon runs");
+    }
+    links.udp.setStaticPeers(
+        parameters.getTexts("peers").stream().map(SocketAddresses::parse).toList());
+    return Json.createObject();
   }
 
   @Override

@@ -1,4 +1,4 @@
-package org.driftpost.daemon.api;
+package org.driftpost.daemon.host;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -17,13 +17,13 @@ import org.driftpost.core.model.Counter;
 import org.driftpost.host.api.JsonViews;
 
 /** Prometheus metrics: totals without labels, which name no contact, peer, address or zone. */
-final class Metrics {
-  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+public final class Metrics {
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final String PREFIX = "driftpost_";
 
   private static final ResourceBundle HELP_TEXTS =
-      ResourceBundle.getBundle("org.driftpost.daemon.api.metrics");
+      ResourceBundle.getBundle("org.driftpost.daemon.host.metrics");
 
   private Metrics() {}
 

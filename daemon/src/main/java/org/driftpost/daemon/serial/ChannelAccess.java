@@ -76,14 +76,10 @@ final class ChannelAccess {
 
   /** Returns when a link may send next after its own frame, unless the peer's frame comes first. */
   long scheduleAfterTransmit(int frameBytes, boolean expectsReply, long nowMillis) {
-    long endMillis = nowMillis + getOccupancyMillis(frameBytes);
-    long peerTurnMillis =
-        expectsReply
-            ? 2L
-                * Math.max(1, countBusyLinks(nowMillis))
-                * getOccupancyMillis(RadioSettings.MTU_BYTES)
-            : 0;
-    return scheduleAfterReceive(frameBytes, nowMillis) - nowMillis + endMillis + peerTurnMillis;
+    int turnCount = expectsReply ? 2 * Math.max(1, countBusyLinks(nowMillis)) : 0;
+    long peerTurnMillis = turnCount * getOccupancyMillis(RadioSettings.MTU_BYTES);
+    long ownTurnMillis = getOccupancyMillis(frameBytes);
+    return scheduleAfterReceive(frameBytes, nowMillis) + ownTurnMillis + peerTurnMillis;
   }
 
   /** Returns a random delay with the given mean. */

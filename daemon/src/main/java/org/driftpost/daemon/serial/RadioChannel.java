@@ -118,9 +118,7 @@ final class RadioChannel {
     }
   }
 
-  /**
-   * Another link is established on {@code offer}, so the beacon's sender will not answer this node.
-   */
+  /** Another link has taken {@code offer}, so the beacon's sender will not answer this node. */
   private void abandonLostHandshake(int offer) {
     links.stream()
         .filter(link -> link.getSessionKey() == null && link.getId() >>> Byte.SIZE == offer)
@@ -151,9 +149,7 @@ final class RadioChannel {
     }
   }
 
-  /**
-   * Handles due timeouts. Call it before {@link #pollFrame}, and also while the modem is absent.
-   */
+  /** Call it before {@link #pollFrame}, and also while the modem is absent. */
   void handleTimeouts(long nowMillis) {
     for (RadioLink link : List.copyOf(links)) {
       if (!link.handleTimeouts(nowMillis)) {

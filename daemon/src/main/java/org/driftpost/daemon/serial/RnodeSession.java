@@ -1,17 +1,17 @@
 package org.driftpost.daemon.serial;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
+import org.bouncycastle.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Detects and configures an RNode, checks each reported value, and then follows its flow control.
- */
+/** Detects and configures an RNode, checks each reported value, and follows its flow control. */
 final class RnodeSession implements ModemSession {
   private static final int FREQUENCY = 0x01;
   private static final int BANDWIDTH = 0x02;
@@ -81,8 +81,7 @@ final class RnodeSession implements ModemSession {
     setupRequests.add(createByteSetting("radio state", RADIO_STATE, 0));
     List<Request> radioRequests =
         List.of(
-            createWordSetting(
-                "frequency", FREQUENCY, Objects.requireNonNull(settings.frequencyHertz())),
+            createWordSetting("frequency", FREQUENCY, requireNonNull(settings.frequencyHertz())),
             createWordSetting("bandwidth", BANDWIDTH, lora.bandwidthHertz()),
             createByteSetting("power", POWER, settings.powerDbm()),
             createByteSetting("spreading factor", SPREADING_FACTOR, lora.spreadingFactor()),
@@ -129,12 +128,8 @@ final class RnodeSession implements ModemSession {
       queueHasSpace = value == request.expectedValue();
     } else if (Math.abs(value - request.expectedValue()) > tolerance) {
       throw new IOException(
-          "the RNode reported "
-              + request.name()
-              + " "
-              + value
-              + ", expected "
-              + request.expectedValue());
+          "the RNode reported %s %s, expected %s"
+              .formatted(request.name(), value, request.expectedValue()));
     }
     openRequest = null;
     setupRequests.poll();
@@ -196,8 +191,7 @@ final class RnodeSession implements ModemSession {
 
   @Override
   public byte[] encodeShutdown() {
-    byte[] radioOff = KissCodec.encodeFrame(RADIO_STATE, (byte) 0);
-    byte[] leave = KissCodec.encodeFrame(LEAVE, QUERY);
-    return ByteBuffer.allocate(radioOff.length + leave.length).put(radioOff).put(leave).array();
+    return Arrays.concatenate(
+        KissCodec.encodeFrame(RADIO_STATE, (byte) 0), KissCodec.encodeFrame(LEAVE, QUERY));
   }
 }

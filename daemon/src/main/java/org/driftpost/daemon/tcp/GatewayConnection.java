@@ -8,11 +8,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
-import org.driftpost.core.link.LinkProperties;
+import org.driftpost.host.storage.SecureRandomSource;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection and its encounter, as docs/gateways.md describes. */
@@ -32,11 +31,10 @@ final class GatewayConnection implements Closeable {
   private final SocketChannel channel;
   private final SelectionKey selectionKey;
   private final boolean dialed;
-  private final byte[] gatewayKey;
-  private final LinkProperties properties;
+  private final GatewaySettings settings;
   private final DataBudget budget;
   private final long startMillis;
-  private final byte[] nonce = new byte[NONCE_BYTES];
+  private final byte[] nonce = new SecureRandomSource().nextBytes(NONCE_BYTES);
   private final byte[] peerNonce = new byte[NONCE_BYTES];
   private final byte[] frame = new byte[GatewaySettings.MTU_BYTES];
 
@@ -61,8 +59,7 @@ final class GatewayConnection implements Closeable {
     this.channel = channel;
     this.dialed = dialed;
     this.budget = budget;
-    gatewayKey = settings.key();
-    properties = settings.createLinkProperties();
+    this.settings = settings;
     startMillis = nowMillis;
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
@@ -72,7 +69,7 @@ final class GatewayConnection implements Closeable {
       channel.close();
       throw e;
     }
-    new SecureRandom().nextBytes(nonce);
+
     output.put(nonce);
   }
 
@@ -124,8 +121,8 @@ final class GatewayConnection implements Closeable {
     input.flip();
     if (receiveCipher == null && input.remaining() >= NONCE_BYTES) {
       input.get(peerNonce);
-      receiveCipher = new GatewayCipher(gatewayKey, peerNonce, nonce, !dialed);
-      sendCipher = new GatewayCipher(gatewayKey, nonce, peerNonce, dialed);
+      receiveCipher = new GatewayCipher(settings.key(), peerNonce, nonce, !dialed);
+      sendCipher = new GatewayCipher(settings.key(), nonce, peerNonce, dialed);
       // An empty first frame proves the key.
       queueFrame(sendCipher, 0);
       flushOutput();
@@ -150,10 +147,10 @@ final class GatewayConnection implements Closeable {
     if (encounter != null) {
       encounter.handleFrame(received, received.length);
     } else if (dialed) {
-      encounter = node.startEncounter(properties);
+      encounter = node.startEncounter(settings.createLinkProperties());
     } else if (received.length > 0) {
       // At the encounter limit, the dialer's link repeats its handshake.
-      encounter = node.acceptEncounter(properties, received, received.length);
+      encounter = node.acceptEncounter(settings.createLinkProperties(), received, received.length);
     }
   }
 

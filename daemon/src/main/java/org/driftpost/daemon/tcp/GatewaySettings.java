@@ -37,10 +37,8 @@ public record GatewaySettings(
     }
     if (dailyCapBytes != null && dailyCapBytes < MIN_DAILY_CAP_BYTES) {
       throw new RefusedException(
-          "the daily cap is "
-              + dailyCapBytes
-              + " bytes, but must be at least "
-              + MIN_DAILY_CAP_BYTES);
+          "the daily cap is %s bytes, but must be at least %s"
+              .formatted(dailyCapBytes, MIN_DAILY_CAP_BYTES));
     }
   }
 
@@ -50,10 +48,7 @@ public record GatewaySettings(
         dailyCapBytes == null
             ? 1
             : (double) dailyCapBytes / SECONDS_PER_DAY / NOMINAL_BYTES_PER_SECOND;
-    return new LinkProperties(
-        LinkKind.GATEWAY,
-        MTU_BYTES,
-        NOMINAL_BYTES_PER_SECOND,
-        Math.max(MIN_DUTY_CYCLE, Math.min(1, share)));
+    double dutyCycle = Math.max(MIN_DUTY_CYCLE, Math.min(1, share));
+    return new LinkProperties(LinkKind.GATEWAY, MTU_BYTES, NOMINAL_BYTES_PER_SECOND, dutyCycle);
   }
 }

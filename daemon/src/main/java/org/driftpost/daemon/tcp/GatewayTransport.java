@@ -37,12 +37,8 @@ public final class GatewayTransport implements Transport {
       throws IOException {
     this.loop = loop;
     this.settings = settings;
-    budget =
-        new DataBudget(
-            dataDirectory.resolve(USAGE_NAME),
-            settings.dailyCapBytes(),
-            loop.getClock(),
-            loop.getLog());
+    Path usageFile = dataDirectory.resolve(USAGE_NAME);
+    budget = new DataBudget(usageFile, settings.dailyCapBytes(), loop.getClock(), loop.getLog());
     peers = settings.peers().stream().map(peer -> new GatewayPeer(peer, loop::wakeUp)).toList();
     InetSocketAddress listenAddress = settings.listenAddress();
     listener = listenAddress == null ? null : openListener(loop, listenAddress);
@@ -106,12 +102,8 @@ public final class GatewayTransport implements Transport {
       return channel;
     } catch (IOException e) {
       channel.close();
-      throw new IOException(
-          "cannot listen for gateways on "
-              + SocketAddresses.format(address)
-              + ": "
-              + e.getMessage(),
-          e);
+      String text = SocketAddresses.format(address);
+      throw new IOException("cannot listen for gateways on " + text + ": " + e.getMessage(), e);
     }
   }
 

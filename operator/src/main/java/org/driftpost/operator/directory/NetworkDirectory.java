@@ -1,7 +1,9 @@
 package org.driftpost.operator.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.driftpost.host.api.Json.createObject;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +15,6 @@ import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.Projection;
 import org.driftpost.core.network.Setting;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.DirectoryLock;
 import org.driftpost.host.storage.PrivateFiles;
@@ -53,7 +54,7 @@ public final class NetworkDirectory implements Closeable {
     this.path = path;
     this.node = node;
     this.nodeConnection = nodeConnection;
-    stateFile = new StateFile(path);
+    stateFile = new StateFile(path, null);
     try {
       state = stateFile.readState(secretSource);
       finishPublication();
@@ -88,10 +89,6 @@ public final class NetworkDirectory implements Closeable {
       throws IOException {
     new StateFile(path, secret).writeState(state);
     writeDerivedFiles(path, state);
-  }
-
-  public static void checkExists(Path path) {
-    new StateFile(path).checkExists();
   }
 
   public Path getPath() {
@@ -148,8 +145,7 @@ public final class NetworkDirectory implements Closeable {
     List<String> contactNames = node.execute(Route.LIST_CONTACTS).findValuesAsText("name");
     for (Provision provision : change.listRevokedProvisions()) {
       if (contactNames.contains(provision.toContactName())) {
-        node.execute(
-            Route.REMOVE_CONTACT, Json.createObject().put("name", provision.toContactName()));
+        node.execute(Route.REMOVE_CONTACT, createObject().put("name", provision.toContactName()));
       }
     }
   }
@@ -169,14 +165,10 @@ public final class NetworkDirectory implements Closeable {
     // The code holds the file, and stays valid when the office's own village has been revoked.
     RelayEntry office = state.getRelay(state.office());
     node.execute(
-        Route.ENROLL_NODE,
-        Json.createObject().put("code", state.issueVillageCode(office).toText()));
+        Route.ENROLL_NODE, createObject().put("code", state.issueVillageCode(office).toText()));
     if (setPosition) {
-      node.execute(
-          Route.SET_POSITION,
-          Json.createObject()
-              .put("latitude", office.row().latitude())
-              .put("longitude", office.row().longitude()));
+      ObjectNode position = createObject().put("latitude", office.row().latitude());
+      node.execute(Route.SET_POSITION, position.put("longitude", office.row().longitude()));
     }
   }
 

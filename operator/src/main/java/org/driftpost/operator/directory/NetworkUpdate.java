@@ -132,14 +132,11 @@ public final class NetworkUpdate {
     List<Courier> couriers = new ArrayList<>(state.couriers());
     Courier old = state.findCourier(name).orElse(null);
     couriers.remove(old);
-    couriers.add(
-        new Courier(
-            name,
-            old == null || state.network().isRevoked(old.holderNumber())
-                ? holderNumbers.next()
-                : old.holderNumber(),
-            stops.stream().map(stop -> state.getVillage(stop).name()).distinct().toList(),
-            gateway));
+    boolean revoked = old != null && state.network().isRevoked(old.holderNumber());
+    int number = old == null || revoked ? holderNumbers.next() : old.holderNumber();
+    List<String> names =
+        stops.stream().map(stop -> state.getVillage(stop).name()).distinct().toList();
+    couriers.add(new Courier(name, number, names, gateway));
     state = state.withCouriers(couriers);
     mapChanged |= gateway || (old != null && old.gateway());
   }

@@ -1,9 +1,10 @@
 package org.driftpost.operator.directory;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 
 /** The operator's own node, which receives the health reports and hands out updates. */
@@ -11,6 +12,6 @@ public interface OperatorNode {
   JsonNode execute(Route route, ObjectNode parameters) throws IOException;
 
   default JsonNode execute(Route route) throws IOException {
-    return execute(route, Json.createObject());
+    return execute(route, createObject());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.keys.KeyAuthority;
 import org.driftpost.core.model.Position;
@@ -43,9 +44,18 @@ public record OperatorState(
     return Files.exists(directory.resolve(StateFile.NAME));
   }
 
+  public static void checkExists(Path directory) {
+    if (!existsIn(directory)) {
+      throw new RefusedException(
+          directory
+              + " holds no network; --network-dir is the --out directory of 'network create'");
+    }
+  }
+
   /** Reads a directory without locking it. {@code secretSource} is used if it is encrypted. */
   public static OperatorState read(Path directory, SecretSource secretSource) throws IOException {
-    return new StateFile(directory).readState(secretSource);
+    checkExists(directory);
+    return new StateFile(directory, null).readState(secretSource);
   }
 
   /** Returns whether the network has had no update since release 0.1.0, and so has no codes. */
@@ -74,12 +84,10 @@ public record OperatorState(
 
   /** Returns the relay called {@code nameOrZone}, or else the largest village of that zone ID. */
   public RelayEntry getVillage(String nameOrZone) {
+    Stream<RelayEntry> zoneRelays =
+        relays.stream().filter(relay -> nameOrZone.strip().equals("" + findZone(relay)));
     return findRelay(nameOrZone)
-        .or(
-            () ->
-                relays.stream()
-                    .filter(relay -> Integer.toString(findZone(relay)).equals(nameOrZone.strip()))
-                    .max(Comparator.comparingInt(relay -> relay.row().workers())))
+        .or(() -> zoneRelays.max(Comparator.comparingInt(relay -> relay.row().workers())))
         .orElseThrow(
             () -> new RefusedException("the network has no relay or zone '" + nameOrZone + "'"));
   }

@@ -1,6 +1,7 @@
 package org.driftpost.operator.directory;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.driftpost.host.api.Json.createObject;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +18,6 @@ import java.util.Set;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.RelayCredential;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.operator.directory.RelayEntry.Provision;
@@ -85,20 +85,13 @@ public final class Provisioner {
 
   private void writeBundle(RelayEntry relay, Path file) throws IOException {
     OperatorState state = directory.getState();
+    int number = relay.provision().certificateNumber();
+    byte[] relayKey = NetworkDirectory.generateKey();
     RelayCredential credential =
-        RelayCredential.issue(
-            state.signingKey(),
-            relay.provision().certificateNumber(),
-            state.getPosition(relay),
-            NetworkDirectory.generateKey());
-    String contactName = relay.provision().toContactName();
-    String invitation =
-        directory
-            .getNode()
-            .execute(Route.CREATE_INVITATION, Json.createObject().put("name", contactName))
-            .path("uri")
-            .asText();
-    RelayBundle.write(file, relay.name(), state.issueRelayCode(relay), credential, invitation);
+        RelayCredential.issue(state.signingKey(), number, state.getPosition(relay), relayKey);
+    var request = createObject().put("name", relay.provision().toContactName());
+    String uri = directory.getNode().execute(Route.CREATE_INVITATION, request).path("uri").asText();
+    RelayBundle.write(file, relay.name(), state.issueRelayCode(relay), credential, uri);
   }
 
   /** Writes each village's code, and returns the files by village name. */

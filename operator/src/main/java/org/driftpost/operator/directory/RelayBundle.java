@@ -40,12 +40,8 @@ public record RelayBundle(
     }
     Content content = JsonFiles.toRecord(tree, Content.class, source);
     EnrollmentCode code = EnrollmentCode.parse(content.enrollmentCode());
-    return new RelayBundle(
-        content.name(),
-        code.getNetwork(),
-        code,
-        RelayCredential.decode(content.credential()),
-        content.invitation());
+    RelayCredential credential = RelayCredential.decode(content.credential);
+    return new RelayBundle(content.name, code.getNetwork(), code, credential, content.invitation);
   }
 
   static void write(

@@ -15,9 +15,7 @@ public record RelayEntry(RelayRow row, int villageHolder, int retiredZone, Provi
   public record Provision(int certificateNumber, long issuedSeconds) {
     static final Provision NONE = new Provision(-1, 0);
 
-    /**
-     * Returns the name of the relay's channel on the operator's node, as release 0.1.0 chose it.
-     */
+    /** The name of the relay's channel on the operator's node, as release 0.1.0 chose it. */
     public String toContactName() {
       return "box " + certificateNumber;
     }

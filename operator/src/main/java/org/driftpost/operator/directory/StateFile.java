@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.driftpost.core.crypto.Ed25519;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.storage.PassphraseCipher;
 import org.driftpost.host.storage.PrivateFiles;
@@ -42,30 +41,17 @@ final class StateFile {
       List<RelayRow> boxes,
       Map<String, Provision> provisions) {}
 
-  private final Path directory;
   private final Path file;
   private byte @Nullable [] secret;
 
-  StateFile(Path directory) {
-    this(directory, null);
-  }
-
   StateFile(Path directory, byte @Nullable [] secret) {
-    this.directory = directory;
+
     this.secret = secret;
     file = directory.resolve(NAME);
   }
 
-  void checkExists() {
-    if (!Files.exists(file)) {
-      throw new RefusedException(
-          directory
-              + " holds no network; --network-dir is the --out directory of 'network create'");
-    }
-  }
-
   OperatorState readState(SecretSource secretSource) throws IOException {
-    checkExists();
+
     String source = file.toString();
     JsonNode tree;
     try (InputStream input = Files.newInputStream(file)) {
@@ -84,12 +70,9 @@ final class StateFile {
     if (content.signingKey().length != Ed25519.KEY_BYTES) {
       throw new MalformedDataException(source + ": signing_key is damaged");
     }
+    NetworkFile network = NetworkFile.decode(content.networkFile);
     return new OperatorState(
-        content.signingKey(),
-        NetworkFile.decode(content.networkFile()),
-        content.office(),
-        content.relays(),
-        content.couriers());
+        content.signingKey, network, content.office, content.relays, content.couriers);
   }
 
   /** The office and the villages' holder numbers are left for the first update to assign. */
@@ -103,15 +86,11 @@ final class StateFile {
   }
 
   void writeState(OperatorState state) throws IOException {
-    byte[] bytes =
-        JsonFiles.encodeRecord(
-            new Content(
-                VERSION,
-                state.signingKey(),
-                state.network().encode(),
-                state.office(),
-                state.relays(),
-                state.couriers()));
+    byte[] network = state.network().encode();
+    Content content =
+        new Content(
+            VERSION, state.signingKey(), network, state.office(), state.relays(), state.couriers());
+    byte[] bytes = JsonFiles.encodeRecord(content);
     if (secret != null) {
       bytes =
           JsonFiles.encodeRecord(new SealedContent(VERSION, PassphraseCipher.seal(secret, bytes)));

@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -59,13 +60,10 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
     Stream<DatedReport> reports = relays.stream().map(RelayHealth::latest).filter(Objects::nonNull);
     String versions =
         formatCounts(reports.map(last -> "on " + last.report().getFigure(HealthReport.VERSION)));
-    return states
-        + ". The current network file is "
-        + network.getSerialNumber()
-        + ", and relays need "
-        + network.getRelayEdition(Instant.now().getEpochSecond()).getSerialNumber()
-        + " or later"
-        + (versions.isEmpty() ? "." : ". Releases: " + versions + ".");
+    int neededNumber = network.getRelayEdition(Instant.now().getEpochSecond()).getSerialNumber();
+    String releases = versions.isEmpty() ? "" : " Releases: " + versions + ".";
+    return "%s. The current network file is %s, and relays need %s or later.%s"
+        .formatted(states, network.getSerialNumber(), neededNumber, releases);
   }
 
   public String renderHtml(RelayLayout layout, Instant now) {
@@ -101,10 +99,9 @@ public record HealthTable(List<RelayHealth> relays, NetworkFile network) {
   }
 
   private static String formatCounts(Stream<String> values) {
-    return values
-        .collect(Collectors.groupingBy(value -> value, TreeMap::new, Collectors.counting()))
-        .entrySet()
-        .stream()
+    Map<String, Integer> counts = new TreeMap<>();
+    values.forEach(value -> counts.merge(value, 1, Integer::sum));
+    return counts.entrySet().stream()
         .map(total -> total.getValue() + " " + total.getKey())
         .collect(Collectors.joining(", "));
   }

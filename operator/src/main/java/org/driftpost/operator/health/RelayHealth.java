@@ -1,5 +1,7 @@
 package org.driftpost.operator.health;
 
+import static org.driftpost.host.api.Json.createObject;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -12,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
-import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.health.HealthReport;
 import org.driftpost.operator.directory.NetworkDirectory;
@@ -60,13 +61,9 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
     }
     Instant now =
         Instant.parse(directory.getNode().execute(Route.GET_STATUS).path("time").asText());
+    Instant cutoff = now.minus(silenceThreshold);
     return directory.getState().relays().stream()
-        .map(
-            relay ->
-                assess(
-                    relay,
-                    latestByContact.get(relay.provision().toContactName()),
-                    now.minus(silenceThreshold)))
+        .map(relay -> assess(relay, latestByContact.get(relay.provision().toContactName()), cutoff))
         .sorted(Comparator.comparing(RelayHealth::state))
         .toList();
   }
@@ -96,7 +93,7 @@ public record RelayHealth(String name, State state, @Nullable DatedReport latest
   }
 
   public ObjectNode toJson() {
-    ObjectNode object = Json.createObject().put("name", name).put("state", state.getLabel());
+    ObjectNode object = createObject().put("name", name).put("state", state.getLabel());
     object.put("reported", latest == null ? null : latest.created().toString());
     ObjectNode figures = object.putObject("figures");
     if (latest != null) {

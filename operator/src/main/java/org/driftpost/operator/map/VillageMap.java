@@ -115,10 +115,8 @@ public final class VillageMap {
     Map<Integer, List<Geometry>> cellsByZone = new TreeMap<>();
     for (int index = 0; index < cells.getNumGeometries(); index++) {
       Coordinate site = (Coordinate) cells.getGeometryN(index).getUserData();
-      cellsByZone
-          .computeIfAbsent(
-              zoneMap.findZone(new Position((int) site.x, (int) site.y)), zone -> new ArrayList<>())
-          .add(cells.getGeometryN(index));
+      int zone = zoneMap.findZone(new Position((int) site.x, (int) site.y));
+      cellsByZone.computeIfAbsent(zone, key -> new ArrayList<>()).add(cells.getGeometryN(index));
     }
     return cellsByZone.values().stream().map(OverlayNGRobust::union).toList();
   }

@@ -61,19 +61,17 @@ public final class ZonePage {
   private void addWeakRoutes() {
     List<List<String>> rows =
         new ArrayList<>(List.of(List.of("From", "To", "Trips a day", "Length, km")));
-    layout.connectSites().stream()
-        .filter(route -> findZone(route.first()) != findZone(route.second()))
-        .sorted(
-            Comparator.comparingInt(SiteRoute::dailyTrips)
-                .thenComparingDouble(route -> -layout.getLengthMetres(route)))
-        .forEach(
-            route ->
-                rows.add(
-                    List.of(
-                        layout.getName(route.first()),
-                        layout.getName(route.second()),
-                        route.dailyTrips() == 0 ? "unknown (added)" : "" + route.dailyTrips(),
-                        String.format(Locale.ROOT, "%.0f", layout.getLengthMetres(route) / 1000))));
+    List<SiteRoute> routes = new ArrayList<>(layout.connectSites());
+    routes.removeIf(route -> findZone(route.first()) == findZone(route.second()));
+    routes.sort(
+        Comparator.comparingInt(SiteRoute::dailyTrips)
+            .thenComparingDouble(route -> -layout.getLengthMetres(route)));
+    for (SiteRoute route : routes) {
+      String trips = route.dailyTrips() == 0 ? "unknown (added)" : "" + route.dailyTrips();
+      String length = String.format(Locale.ROOT, "%.0f", layout.getLengthMetres(route) / 1000);
+      rows.add(
+          List.of(layout.getName(route.first()), layout.getName(route.second()), trips, length));
+    }
     if (rows.size() > 1) {
       page.addTextTable("Routes between zones, weakest first", rows, VISIBLE_ROUTE_COUNT);
     }
@@ -92,12 +90,9 @@ public final class ZonePage {
     namesByZone.forEach(
         (zone, names) -> {
           boolean hasGateway = Arrays.binarySearch(map.getGatewayZones(), zone) >= 0;
-          rows.add(
-              List.of(
-                  zone + (hasGateway ? " (gateway)" : ""),
-                  Integer.toString(map.getPopulation(zone)),
-                  String.join("; ", names),
-                  formatNeighbors(zone)));
+          String label = zone + (hasGateway ? " (gateway)" : "");
+          String population = Integer.toString(map.getPopulation(zone));
+          rows.add(List.of(label, population, String.join("; ", names), formatNeighbors(zone)));
         });
     page.addTextTable("Zones", rows, rows.size());
   }

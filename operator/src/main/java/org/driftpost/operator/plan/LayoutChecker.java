@@ -16,9 +16,7 @@ public final class LayoutChecker {
 
   private static final double MIN_OUTLIER_METRES = 20_000;
 
-  /**
-   * Below one degree of latitude, so that a wrong digit there is reported in a tiny network too.
-   */
+  /** Below one degree of latitude, so that a tiny network also reports a wrong digit there. */
   private static final double MAX_OUTLIER_METRES = 90_000;
 
   private static final double MAX_DISTRICT_METRES = 300_000;

@@ -90,22 +90,16 @@ public final class RelaySpreadsheet {
       throw table.createError(
           "the row has more values than the header; put a value with a separator in quotes");
     }
-    rowsByName.put(
-        name,
-        new RelayRow(
-            name,
-            readDegrees(table, LATITUDE, Axis.LATITUDE),
-            readDegrees(table, LONGITUDE, Axis.LONGITUDE),
-            table.getInt(WORKERS, 0, NetworkBuilder.MAX_POPULATION),
-            new TreeMap<>()));
-    table
-        .getOtherFields()
-        .forEach(
-            (field, header) -> {
-              if (!table.getFieldText(field).isEmpty()) {
-                cells.add(new Cell(table.getLocation(), header, name, table.getFieldText(field)));
-              }
-            });
+    double latitude = readDegrees(table, LATITUDE, Axis.LATITUDE);
+    double longitude = readDegrees(table, LONGITUDE, Axis.LONGITUDE);
+    int workerCount = table.getInt(WORKERS, 0, NetworkBuilder.MAX_POPULATION);
+    rowsByName.put(name, new RelayRow(name, latitude, longitude, workerCount, new TreeMap<>()));
+    for (var field : table.getOtherFields().entrySet()) {
+      String text = table.getFieldText(field.getKey());
+      if (!text.isEmpty()) {
+        cells.add(new Cell(table.getLocation(), field.getValue(), name, text));
+      }
+    }
   }
 
   private String readName(TableReader table) {

@@ -1,7 +1,11 @@
 package org.driftpost.operator.plan;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +19,8 @@ import org.driftpost.core.network.Setting;
  * network builder. The same calls give the same zones.
  */
 public final class ZonePlanner {
+  private record Candidate(int group, int zone) {}
+
   private final NetworkBuilder builder;
   private final List<RelaySite> relays = new ArrayList<>();
   private final List<ZoneHistory> histories = new ArrayList<>();
@@ -51,7 +57,7 @@ public final class ZonePlanner {
     rejoinIndivisibleZones(groups, minimum);
     groups.mergeSmallGroups(edges, minimum);
 
-    int[] zones = ZoneIds.assignIds(relays, histories, groups, builder.getNextZone());
+    int[] zones = assignIds(groups);
     for (int relay = 0; relay < relays.size(); relay++) {
       builder.addRelay(relays.get(relay), zones[relay]);
     }
@@ -81,5 +87,54 @@ public final class ZonePlanner {
         members.forEach(relay -> groups.joinGroups(relay, members.get(0)));
       }
     }
+  }
+
+  /** Returns each relay's zone: the ID under which most of its group's workers are known. */
+  private int[] assignIds(SiteGroups groups) {
+    BitSet splitZones = findSplitZones(groups);
+    Map<Candidate, Long> votes = new LinkedHashMap<>();
+    for (int relay = 0; relay < relays.size(); relay++) {
+      ZoneHistory history = histories.get(relay);
+      if (history.previousZone() != ZoneHistory.NONE) {
+        boolean revive =
+            history.retiredZone() != ZoneHistory.NONE && splitZones.get(history.previousZone());
+        int zone = revive ? history.retiredZone() : history.previousZone();
+        long workerCount = relays.get(relay).workerCount();
+        votes.merge(new Candidate(groups.findGroup(relay), zone), workerCount, Long::sum);
+      }
+    }
+    int[] zones = new int[relays.size()];
+    Arrays.fill(zones, ZoneHistory.NONE);
+    BitSet usedZones = new BitSet();
+    List<Candidate> candidates = new ArrayList<>(votes.keySet());
+    candidates.sort(Comparator.comparing(votes::get, Comparator.reverseOrder()));
+    for (Candidate candidate : candidates) {
+      if (zones[candidate.group()] == ZoneHistory.NONE && !usedZones.get(candidate.zone())) {
+        zones[candidate.group()] = candidate.zone();
+        usedZones.set(candidate.zone());
+      }
+    }
+    int nextZone = builder.getNextZone();
+    for (int relay = 0; relay < relays.size(); relay++) {
+      int group = groups.findGroup(relay);
+      if (zones[group] == ZoneHistory.NONE) {
+        zones[group] = nextZone++;
+      }
+      zones[relay] = zones[group];
+    }
+    return zones;
+  }
+
+  private BitSet findSplitZones(SiteGroups groups) {
+    BitSet splitZones = new BitSet();
+    Map<Integer, Integer> groupByZone = new HashMap<>();
+    for (int relay = 0; relay < histories.size(); relay++) {
+      int zone = histories.get(relay).previousZone();
+      Integer otherGroup = groupByZone.put(zone, groups.findGroup(relay));
+      if (zone != ZoneHistory.NONE && otherGroup != null && otherGroup != groups.findGroup(relay)) {
+        splitZones.set(zone);
+      }
+    }
+    return splitZones;
   }
 }

@@ -6,10 +6,8 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -48,8 +46,7 @@ public final class TableReader implements AutoCloseable {
   private final List<String> names;
   private final int[] fieldIndexes;
   private final CloseableIterator<CsvRecord> records;
-  private final int headerLine;
-  private final List<String> headerLabels;
+  private final Header header;
   private @Nullable CsvRecord current;
 
   private record Header(int line, char separator, List<String> labels, List<String> keys) {}
@@ -62,13 +59,11 @@ public final class TableReader implements AutoCloseable {
     this.file = file;
     this.names = Arrays.stream(names).map(TableReader::getMainName).toList();
     try {
-      Header header = findHeader(file, List.of(names).subList(0, requiredCount));
+      header = findHeader(file, List.of(names).subList(0, requiredCount));
       fieldIndexes = Arrays.stream(names).mapToInt(name -> findField(header.keys, name)).toArray();
-      headerLine = header.line;
-      headerLabels = header.labels;
-      checkRepeatedColumns(header);
-      BufferedReader reader = openText(file);
-      for (int line = 0; line < headerLine; line++) {
+      checkRepeatedColumns();
+      BufferedReader reader = TextFiles.openText(file);
+      for (int line = 0; line < header.line; line++) {
         reader.readLine();
       }
       records =
@@ -83,21 +78,8 @@ public final class TableReader implements AutoCloseable {
     }
   }
 
-  /** Opens UTF-8 text after its byte order mark, if it has one. */
-  public static BufferedReader openText(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      throw new MalformedDataException(file + ": no such file");
-    }
-    return TextFiles.openText(Files.newInputStream(file), file.toString());
-  }
-
-  /** Reads UTF-8 text after its byte order mark, if it has one. */
-  public static BufferedReader openText(InputStream stream) throws IOException {
-    return TextFiles.openText(stream, "the input");
-  }
-
   private static Header findHeader(Path file, List<String> required) throws IOException {
-    try (BufferedReader reader = openText(file)) {
+    try (BufferedReader reader = TextFiles.openText(file)) {
       String text;
       for (int line = 1; line <= MAX_TITLE_LINES && (text = reader.readLine()) != null; line++) {
         for (char separator : new char[] {',', ';', '\t', '|'}) {
@@ -110,12 +92,10 @@ public final class TableReader implements AutoCloseable {
         }
       }
     }
+    String columns = String.join(",", required.stream().map(TableReader::getMainName).toList());
     throw new MalformedDataException(
-        file
-            + ": the first "
-            + MAX_TITLE_LINES
-            + " lines have no header with the columns "
-            + String.join(",", required.stream().map(TableReader::getMainName).toList()));
+        "%s: the first %s lines have no header with the columns %s"
+            .formatted(file, MAX_TITLE_LINES, columns));
   }
 
   private static List<String> splitHeader(String text, char separator) {
@@ -127,7 +107,7 @@ public final class TableReader implements AutoCloseable {
     }
   }
 
-  private void checkRepeatedColumns(Header header) {
+  private void checkRepeatedColumns() {
     for (int field : fieldIndexes) {
       if (field >= 0 && header.keys.lastIndexOf(header.keys.get(field)) != field) {
         throw createError("two columns have the name " + quote(header.labels.get(field)));
@@ -190,7 +170,7 @@ public final class TableReader implements AutoCloseable {
   public boolean hasFieldsBeyondHeader() {
     return current != null
         && current.getFields().stream()
-            .skip(headerLabels.size())
+            .skip(header.labels.size())
             .anyMatch(field -> !field.isBlank());
   }
 
@@ -210,10 +190,8 @@ public final class TableReader implements AutoCloseable {
     }
     if (LOST_LETTER.matcher(name).find()) {
       throw createError(
-          names.get(column)
-              + " "
-              + quote(name)
-              + " has lost letters or a question mark; save the file as CSV UTF-8");
+          "%s %s has lost letters or a question mark; save the file as CSV UTF-8"
+              .formatted(names.get(column), quote(name)));
     }
     return name;
   }
@@ -221,8 +199,8 @@ public final class TableReader implements AutoCloseable {
   /** Returns the header's labels, by field index, of the columns that were not asked for. */
   public Map<Integer, String> getOtherFields() {
     Map<Integer, String> labels = new TreeMap<>();
-    for (int field = 0; field < headerLabels.size(); field++) {
-      labels.put(field, headerLabels.get(field).strip());
+    for (int field = 0; field < header.labels.size(); field++) {
+      labels.put(field, header.labels.get(field).strip());
     }
     Arrays.stream(fieldIndexes).forEach(labels::remove);
     return labels;
@@ -309,7 +287,9 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns the file and the line of the current row, for a message. */
   public String getLocation() {
-    return file + " line " + (headerLine + (current == null ? 0 : current.getStartingLineNumber()));
+    return file
+        + " line "
+        + (header.line + (current == null ? 0 : current.getStartingLineNumber()));
   }
 
   @Override

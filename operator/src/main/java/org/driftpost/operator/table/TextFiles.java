@@ -8,16 +8,25 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.driftpost.core.model.MalformedDataException;
 
 /** Opens UTF-8 text, and names the other formats in which spreadsheets are saved. */
-final class TextFiles {
+public final class TextFiles {
   private static final int SIGNATURE_BYTES = 4;
 
   private TextFiles() {}
 
+  public static BufferedReader openText(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new MalformedDataException(file + ": no such file");
+    }
+    return openText(Files.newInputStream(file), file.toString());
+  }
+
   /** Skips a byte order mark. An error starts with {@code source}, and closes {@code stream}. */
-  static BufferedReader openText(InputStream stream, String source) throws IOException {
+  public static BufferedReader openText(InputStream stream, String source) throws IOException {
     InputStream input = new BufferedInputStream(stream);
     input.mark(SIGNATURE_BYTES);
     String signature = new String(input.readNBytes(SIGNATURE_BYTES), ISO_8859_1);

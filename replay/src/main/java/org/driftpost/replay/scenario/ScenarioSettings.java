@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.link.LinkKind;
 import org.driftpost.core.model.MalformedDataException;
-import org.driftpost.operator.table.TableReader;
+import org.driftpost.operator.table.TextFiles;
 
 /** The content of scenario.toml. Only messages created in [from, to) are measured. */
 public record ScenarioSettings(
@@ -53,7 +53,7 @@ public record ScenarioSettings(
 
   static ScenarioSettings load(Path file) {
     JsonNode root;
-    try (Reader reader = TableReader.openText(file)) {
+    try (Reader reader = TextFiles.openText(file)) {
       root = new TomlMapper().readTree(reader);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : " line " + e.getLocation().getLineNr();

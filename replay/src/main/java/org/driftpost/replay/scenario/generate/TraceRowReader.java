@@ -21,6 +21,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.operator.table.TableReader;
+import org.driftpost.operator.table.TextFiles;
 
 /**
  * Splits a recorded trace into the columns of its format. The file may be gzipped, and may have
@@ -134,7 +135,7 @@ final class TraceRowReader {
     stream.mark(2);
     boolean gzipped = (stream.read() | (stream.read() << 8)) == GZIPInputStream.GZIP_MAGIC;
     stream.reset();
-    return TableReader.openText(gzipped ? new GZIPInputStream(stream) : stream);
+    return TextFiles.openText(gzipped ? new GZIPInputStream(stream) : stream, "the input");
   }
 
   private void handleLine(String line, Runnable rowHandler) {
