@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.RowReader;
 import org.driftpost.replay.scenario.Scenario;
@@ -38,13 +37,11 @@ final class ContactTrials {
     this.geography = geography;
     Scenario scenario = geography.scenario;
     this.evidence = evidence;
+    int[] phones = scenario.listNodes(scenario::isPhone);
     residentsByZone =
-        IntStream.range(0, scenario.getNodeCount())
-            .filter(scenario::isPhone)
-            .boxed()
-            .collect(Collectors.groupingBy(geography::getTrialZone));
+        Arrays.stream(phones).boxed().collect(Collectors.groupingBy(geography::getTrialZone));
     LongIntHashMap messageCounts = countMessages(scenario);
-    for (int sender = 0; sender < scenario.getNodeCount(); sender++) {
+    for (int sender : phones) {
       IntIntHashMap contactCounts = new IntIntHashMap();
       Arrays.stream(scenario.getContacts(sender))
           .forEach(contact -> contactCounts.addTo(geography.getTrialZone(contact), 1));
@@ -52,7 +49,6 @@ final class ContactTrials {
         // A sender has its whole team in its own zone, so there any frequent contact counts.
         boolean sameZone = geography.getTrialZone(contact) == geography.getTrialZone(sender);
         if ((sameZone || contactCounts.get(geography.getTrialZone(contact)) == 1)
-            && scenario.isPhone(sender)
             && scenario.isPhone(contact)
             && messageCounts.get(toPair(sender, contact)) >= MIN_MESSAGE_COUNT) {
           questions.add(new Question(sender, contact, sameZone));
@@ -64,11 +60,10 @@ final class ContactTrials {
   private static LongIntHashMap countMessages(Scenario scenario) {
     LongIntHashMap counts = new LongIntHashMap();
     try (RowReader<MessageRow> messages = scenario.openMessages()) {
-      for (MessageRow message = messages.read();
-          message != null && message.timeSeconds() < scenario.getSettings().durationSeconds();
-          message = messages.read()) {
-        counts.addTo(toPair(message.sender(), message.recipient()), 1);
-      }
+      int endSeconds = scenario.getSettings().durationSeconds();
+      messages.readWhile(
+          row -> row.timeSeconds() < endSeconds,
+          row -> counts.addTo(toPair(row.sender(), row.recipient()), 1));
     }
     return counts;
   }

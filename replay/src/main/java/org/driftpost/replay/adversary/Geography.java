@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.network.Design;
@@ -47,7 +46,7 @@ final class Geography {
     this.keyring = keyring;
     scenario = input.scenario();
     trialMap = ScenarioNetwork.create(scenario, Design.ZONED, Map.of()).getZoneMap();
-    relays = IntStream.range(0, scenario.getNodeCount()).filter(scenario::isRelay).toArray();
+    relays = scenario.listNodes(scenario::isRelay);
     trialZones = new int[scenario.getNodeCount()];
     networkZones = new int[trialZones.length];
     privateTravellers = new boolean[trialZones.length];

@@ -68,10 +68,10 @@ final class PhoneProbe {
         }
       }
       if (batch.size() > 0) {
-        link.addRecord(RecordKind.createRecord(RecordKind.BATCH, batch.toByteArray()));
+        link.outgoing.add(RecordKind.createRecord(RecordKind.BATCH, batch.toByteArray()));
         link.exchangeFrames();
         // "The giver kept no copy" forbids the adjustment that could take a count to zero.
-        link.addRecord(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
+        link.outgoing.add(new BatchAnswer(0).encode(RecordKind.CONFIRMATION));
         link.exchangeFrames();
       }
       return true;
@@ -82,12 +82,12 @@ final class PhoneProbe {
   void readOffers() {
     // A gateway names its own zone, and is worth an offer for any destination.
     try (ProbeLink link = openLink(new Claim(true, new Heading(recorder.site.zone, 1), 0, 0, 1))) {
-      link.addRecord(new Query(new int[0], true, new int[0]).encode());
+      link.outgoing.add(new Query(new int[0], true, new int[0]).encode());
       List<ByteBuffer> offers = link.exchangeRecords(RecordKind.OFFER);
       for (int requestCount = MAX_REQUEST_COUNT; !offers.isEmpty(); requestCount = 0) {
         Offer offer = Offer.decode(offers.get(0));
         recorder.addShownPrefixes(offer.prefixes());
-        link.addRecord(answerOffer(offer.shares(), requestCount));
+        link.outgoing.add(answerOffer(offer.shares(), requestCount));
         declineBatches(link);
         offers = link.exchangeRecords(RecordKind.OFFER);
       }
@@ -99,7 +99,7 @@ final class PhoneProbe {
     do {
       batches = link.exchangeRecords(RecordKind.BATCH);
       batches.forEach(
-          batch -> link.addRecord(new BatchAnswer(0).encode(RecordKind.ACKNOWLEDGMENT)));
+          batch -> link.outgoing.add(new BatchAnswer(0).encode(RecordKind.ACKNOWLEDGMENT)));
     } while (!batches.isEmpty());
   }
 
@@ -109,7 +109,7 @@ final class PhoneProbe {
       List<byte[]> envelopes = markers.createTracers();
       for (int i = 0; i < envelopes.size(); i++) {
         byte[] item = encodeCopy(envelopes.get(i), Tracers.WEIGHTS.get(i));
-        link.addRecord(RecordKind.createRecord(RecordKind.COPIES, item));
+        link.outgoing.add(RecordKind.createRecord(RecordKind.COPIES, item));
       }
       link.exchangeFrames();
       long[] recent = tracers.listRecentAddresses(visit);
@@ -126,7 +126,7 @@ final class PhoneProbe {
     byte[] shares = new byte[addresses.length];
     Arrays.fill(shares, Share.NONE.encode(random));
     int[] prefixes = Arrays.stream(addresses).mapToInt(CopyIndex::getPrefix).toArray();
-    link.addRecord(new Offer(prefixes, shares).encode());
+    link.outgoing.add(new Offer(prefixes, shares).encode());
     List<ByteBuffer> bodies = link.exchangeRecords(RecordKind.OFFER_ANSWER);
     byte[] answers =
         bodies.isEmpty() ? new byte[0] : Offer.decodeAnswers(bodies.get(0), addresses.length);
@@ -160,10 +160,10 @@ final class PhoneProbe {
     link.addHello(Role.PHONE, proof.createCodes(random));
     byte[] signature =
         Objects.requireNonNullElse(proof.createSignature(), new byte[ZoneKey.SIGNATURE_BYTES]);
-    link.addRecord(RecordKind.createRecord(RecordKind.SIGNATURE, signature));
+    link.outgoing.add(RecordKind.createRecord(RecordKind.SIGNATURE, signature));
     ByteBuffer record = ByteBuffer.allocate(1 + Claim.BYTES).put(RecordKind.CLAIM);
     claim.encode(record);
-    link.addRecord(record.array());
+    link.outgoing.add(record.array());
     return link;
   }
 }

@@ -2,8 +2,12 @@ package org.driftpost.replay.adversary;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.cursors.LongIntCursor;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.driftpost.core.encounter.relay.BlockCipher;
 import org.driftpost.core.keys.Keyring;
 import org.driftpost.core.keys.ZoneKey;
@@ -34,5 +38,18 @@ final class Site {
     int number = zones.getZoneCount() == 1 ? 0 : zones.findSite(position);
     List<ZoneKey> keys = keyring.getZoneKeys(zone, VirtualClock.START_SECONDS);
     cipher = keys.isEmpty() ? null : new BlockCipher(keys, number);
+  }
+
+  /** Returns the addresses that any of the {@code sites} has read, by destination zone. */
+  static Map<Integer, long[]> poolAddresses(Collection<Site> sites) {
+    Map<Integer, LongHashSet> setsByZone = new HashMap<>();
+    for (Site site : sites) {
+      for (LongIntCursor envelope : site.destinations) {
+        setsByZone.computeIfAbsent(envelope.value, zone -> new LongHashSet()).add(envelope.key);
+      }
+    }
+    Map<Integer, long[]> addressesByZone = new HashMap<>();
+    setsByZone.forEach((zone, set) -> addressesByZone.put(zone, set.toArray()));
+    return addressesByZone;
   }
 }
