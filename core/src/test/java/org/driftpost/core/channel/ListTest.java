@@ -171,13 +171,14 @@ class ListTest extends GroupFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"ben", "group"})
-  void cancellationIsRepeatedForARestoredRecipient(String conversation) {
+  void cancellationIsRepeatedAfterBothEndsAreRestored(String conversation) {
     createGroup(true, "ben");
     MemoryStorage backup = ben.storage.copy();
     alice.getMessenger().cancelMessage(alice.send(conversation, "cancelled"));
     exchangeAll(4);
+    restore(alice, alice.storage);
     restore(ben, backup);
-    exchangeAll(4);
+    exchangeAll(6);
     alice.send(conversation, "first");
     exchangeAll(4);
     assertThat(describeConversation(ben, conversation.replace("ben", "alice")))

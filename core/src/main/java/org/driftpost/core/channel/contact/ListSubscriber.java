@@ -114,8 +114,7 @@ public record ListSubscriber(
     if (known == null || !list.isActive() || (term > owner.term && owner.term != 0)) {
       // The messages from before this membership are not missing.
 
-      channel.receiveOrder.markWritten(stream, lastSequence);
-      channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
+      channel.receiveOrder.startAfter(stream, lastSequence);
     }
     referrals.setMembership(channel, Contact.Membership.ACTIVE, sender, name);
     owner.term = Math.max(owner.term, term);

@@ -119,7 +119,7 @@ public final class OutboxEntry extends MessageEntry {
         && isListed()
         && !repeat
         && !channel.removed
-        && stream == channel.sendOrder.stream
+        && stream >= channel.sendOrder.baseStream
         && channel.sendOrder.getWireSequence(stream, sequence) > 0;
   }
 

@@ -136,6 +136,12 @@ public final class ReceiveOrder {
     return range == null ? 0 : countMissing(range.getKey() - 1, key);
   }
 
+  /** Shows no gap up to this position, also in an earlier stream that is learned later. */
+  public void startAfter(long stream, int sequence) {
+    markWritten(stream, sequence);
+    firstShownKey = Math.max(firstShownKey, getOrderKey(stream, sequence) + 1);
+  }
+
   /** Stops showing the present gaps before {@code key}. */
   public void hideMissingBefore(long key) {
     for (long lastKey : missing.values()) {

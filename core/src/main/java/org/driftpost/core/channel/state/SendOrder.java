@@ -19,7 +19,7 @@ public final class SendOrder {
   int savedSequence;
 
   /** The contact's current device counts the messages of this stream from after the base. */
-  private long baseStream;
+  long baseStream;
 
   private int baseSequence;
 
