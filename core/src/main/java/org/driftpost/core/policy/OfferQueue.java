@@ -1,6 +1,7 @@
 package org.driftpost.core.policy;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.driftpost.core.carry.CopyIndex;
@@ -66,6 +67,13 @@ public final class OfferQueue {
   private final boolean sampled;
   private final int[] offeredCounts = new int[STRATUM_COUNT];
   private final float[] usefulCounts = new float[STRATUM_COUNT];
+
+  /**
+   * By stratum, the value that its next entries move per byte; and the same if they pay, else 0.
+   */
+  private final float[] scores = new float[STRATUM_COUNT];
+
+  private final float[] payingScores = new float[STRATUM_COUNT];
   private final BitSet wanted = new BitSet();
   private final int[] wantedCountsByLevel = new int[LEVEL_COUNT];
 
@@ -93,6 +101,7 @@ public final class OfferQueue {
     strata = IntStream.range(0, STRATUM_COUNT).filter(i -> starts[i] < starts[i + 1]).toArray();
     this.sampled = sampled;
     rotation = (int) (seed >>> (Integer.SIZE + 1));
+    Arrays.stream(strata).forEach(this::updateScore);
   }
 
   public Selection getSelection() {
@@ -140,6 +149,7 @@ public final class OfferQueue {
         positions.add(starts[stratum] + (int) ((rotation + i * STRIDE) % size));
       }
       offeredCounts[stratum] = end;
+      updateScore(stratum);
     }
     return positions;
   }
@@ -147,6 +157,7 @@ public final class OfferQueue {
   public void handleWanted(int position) {
     int stratum = selection.getRank(position);
     usefulCounts[stratum]++;
+    updateScore(stratum);
     olderWantedCount += stratum % CLASS_COUNT >= FIRST_OLDER_CLASS ? 1 : 0;
     wanted.set(position);
     wantedCountsByLevel[stratum / CLASS_COUNT]++;
@@ -154,11 +165,17 @@ public final class OfferQueue {
 
   public void handleVaccinated(int position) {
     usefulCounts[selection.getRank(position)] += VACCINE_USEFULNESS;
+    updateScore(selection.getRank(position));
   }
 
   /** Returns the position of the most valuable wanted copy that may leave now, or none. */
   public int peekWanted() {
-    return wanted.nextSetBit(starts[getFirstStratum()]);
+    for (int level = getFirstStratum() / CLASS_COUNT; level < LEVEL_COUNT; level++) {
+      if (wantedCountsByLevel[level] > 0) {
+        return wanted.nextSetBit(starts[level * CLASS_COUNT]);
+      }
+    }
+    return NONE;
   }
 
   /** Records that the wanted copy has taken {@code length} bytes of the link. */
@@ -179,25 +196,29 @@ public final class OfferQueue {
 
   /** Returns the stratum whose next entries move the most value per byte, if they pay at all. */
   private int findBestStratum(boolean free) {
+    float[] candidates = free ? scores : payingScores;
     int best = NONE;
     float bestScore = 0;
     int firstStratum = getFirstStratum();
     for (int stratum : strata) {
-      if (stratum >= firstStratum
-          && offeredCounts[stratum] < starts[stratum + 1] - starts[stratum]) {
-        int level = stratum / CLASS_COUNT;
-        float value = Weight.decode(Weight.CODE_LIMIT - (level << LEVEL_SHIFT));
-        float lacked = (usefulCounts[stratum] + PRIOR_USEFUL_COUNT) / (offeredCounts[stratum] + 1);
-        float efficiency = lacked / (lacked + ENTRY_COST);
-        // Every candidate is above its own price, so it is worth at least one offer in two.
-        float minEfficiency = level == 0 ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, price / value);
-        if ((free || efficiency > minEfficiency) && efficiency * value > bestScore) {
-          best = stratum;
-          bestScore = efficiency * value;
-        }
+      if (stratum >= firstStratum && candidates[stratum] > bestScore) {
+        best = stratum;
+        bestScore = candidates[stratum];
       }
     }
     return best;
+  }
+
+  private void updateScore(int stratum) {
+    int level = stratum / CLASS_COUNT;
+    float value = Weight.decode(Weight.CODE_LIMIT - (level << LEVEL_SHIFT));
+    float lacked = (usefulCounts[stratum] + PRIOR_USEFUL_COUNT) / (offeredCounts[stratum] + 1);
+    float efficiency = lacked / (lacked + ENTRY_COST);
+    // Every candidate is above its own price, so it is worth at least one offer in two.
+    float minEfficiency = level == 0 ? 1 / FLOOD_PRICE_RATIO : Math.min(0.5f, price / value);
+    boolean exhausted = offeredCounts[stratum] == starts[stratum + 1] - starts[stratum];
+    scores[stratum] = exhausted ? 0 : efficiency * value;
+    payingScores[stratum] = efficiency > minEfficiency ? scores[stratum] : 0;
   }
 
   /** Adds a copy to {@code candidates} with its stratum as the rank. */

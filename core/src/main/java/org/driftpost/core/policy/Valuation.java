@@ -2,6 +2,7 @@ package org.driftpost.core.policy;
 
 import static org.driftpost.core.routing.MovementTracker.NO_ZONE;
 
+import java.util.Arrays;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.routing.RouteTable;
 
@@ -53,6 +54,7 @@ final class Valuation {
   final int nowHour;
   private final RouteTable routes;
   private final float[] costs;
+  private final int[] hints;
 
   /** Without a {@code zone}, every envelope counts as one for this zone. */
   Valuation(RouteTable routes, int zone, int nowHour) {
@@ -60,6 +62,8 @@ final class Valuation {
     this.zone = zone;
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
+    hints = new int[costs.length];
+    Arrays.setAll(hints, destination -> quantizeCost(costs[destination]));
   }
 
   /** Returns the utility of the node that makes {@code claim}, by destination. */
@@ -117,7 +121,7 @@ final class Valuation {
 
   /** Returns the hint of a copy for {@code destination} that is here. */
   int getHintHere(int destination) {
-    return quantizeCost(costs[destination]);
+    return hints[destination];
   }
 
   boolean isAhead(CopyIndex index, int slot) {
