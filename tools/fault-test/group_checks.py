@@ -120,8 +120,8 @@ class GroupChecker:
         for name in self._permanent_names - {message.sender, *delivery_times}:
             if states.get(name) == "refused" and self._histories[name].restores:
                 figures["group_copies_reported_as_refused"] += 1
-            elif self._reports_removal(sender):
-                figures["group_copies_from_removed_members"] += 1
+            elif self._is_cut_off(sender):
+                figures["group_copies_from_former_members"] += 1
             elif kind == "list" and states.get(name) == "sent" and is_restored:
                 # The restore dropped the shared envelope, and a re-send takes over an hour.
                 figures["list_copies_awaiting_resend"] += 1
@@ -130,10 +130,13 @@ class GroupChecker:
             else:
                 self._add_violation("undelivered", f"{message} is {states.get(name)} for {name}")
 
-    def _reports_removal(self, history):
-        """Members that know of a removal show nothing more from that node, which must be told."""
-        return history.name == self._group["removed"] and any(
-            contact["group"]["membership"] == "removed"
+    def _is_cut_off(self, history):
+        """A removed member can send nothing more, nor can a restored one that has left."""
+        expected = {self._group["removed"]: "removed"}
+        if history.restores:
+            expected[self._group["leaver"]] = "left"
+        return any(
+            contact["group"]["membership"] == expected.get(history.name)
             for contact in history.list_successful_calls("/v1/contacts")[-1].response
             if contact["name"] == self._group["name"]
         )

@@ -137,7 +137,6 @@ class NodeCounts:
         self._is_restored = False
         self._awaits_restored_load = False
         self._stale_addresses = set()
-        self._withdrawn_address = None
         # The addresses that this node had used before its latest restore.
         self._lost_addresses = set()
 
@@ -184,7 +183,6 @@ class NodeCounts:
         self.counts = loaded
 
     def _apply_changes(self, changes):
-        self._withdrawn_address = None
         for change in changes:
             previous = self.counts.get(change.address, 0)
             if change.removal:
@@ -208,11 +206,11 @@ class NodeCounts:
         self._checker.max_assigned_count = max(self._checker.max_assigned_count, change.count)
         is_new = change.address not in self._checker.authors
         self._checker.authors[change.address] = self._name
-        return previous == 0 and (is_new or self._may_reuse_address(change))
+        return previous == 0 if is_new else self._may_reuse_address(change, previous)
 
-    def _may_reuse_address(self, change):
+    def _may_reuse_address(self, change, previous):
         """A handshake's repeat keeps its address, and a restore forgets the resets of its day."""
-        is_repeat = change.address == self._withdrawn_address
+        is_repeat = previous == 0 and (change.address, self._name) in self._checker.withdrawals
         figure = "handshakes_repeated" if is_repeat else "addresses_reused_after_restore"
         self._report.figures[figure] += 1
         return not change.is_message and (is_repeat or change.address in self._lost_addresses)
@@ -223,7 +221,6 @@ class NodeCounts:
         if change.removal == "RESTORED" and not self._is_restored:
             self._add_violation("restore", f"dropped {change.address} without a restore")
         if change.removal == "WITHDRAWN":
-            self._withdrawn_address = change.address
             self._checker.withdrawals.add((change.address, self._name))
         removed_count = previous - change.count
         if removed_count > 0 and change.removal in REMOVALS_OUTSIDE_HANDOFFS:
