@@ -113,8 +113,14 @@ against 213. Cells are the mean and range of seeds 1 to 4, for one change each.
 | A `local` share of 0.5 (one of 1 changes nothing) | 92.3 (91.1-93.0) | 81.6 (80.5-82.7) | 452 |
 | Weight x 0.35 on a detour | 91.2 (88.2-93.6) | 79.5 (75.7-81.6) | 448 |
 | Renewal exponent 0.6 | 91.9 (91.1-93.0) | 80.2 (77.8-82.2) | 453 |
+| No end to a stratum's offers; strata of a quarter octave | 92.0; 92.4 | 81.2; 81.0 | 468; 465 |
+| Announcements that list every zone on a fast link | 91.5 (90.8-92.4) | 79.9 (77.8-81.6) | 303 |
+| On a slow link, three times the price for each held offer | 86.8 (85.7-88.9) | 81.3 (80.5-83.8) | 385 |
 | Phones of 3 MB | 99.0 | 95.4 (95.1-95.7) | 395 |
 
 Delivery within a district did not fall: the recorded figure was one run's, and seeds differ by more than the tolerance. The test now averages three.
 The radio time is a real cost. On so small a store an announcement is shorter than a query of fixed length, which with the padded first offer
 accounts for 149 of the 256 s. Over all links, offers grew from 8 to 26 MB and control records from 2 to 7 MB.
+
+**Delivery to another district fell by 5 points, and the rule that causes it was not found.** The commit is 96c3736, the new round: its parent gives 86.4, and it gives 80.3.
+No single change above restores it. The old announcements, offer sizes and order, detour and renewal together give 82.3.

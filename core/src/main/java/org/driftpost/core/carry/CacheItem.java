@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
-import org.driftpost.core.model.MalformedDataException;
 
 /**
  * The items of a cache file. The first byte gives the kind and the length: an envelope, a vaccine
@@ -19,18 +18,19 @@ public final class CacheItem {
 
   private static final byte VACCINE = 0x70;
 
-  /** By first byte; 0 if no item starts with it. */
-  private static final int[] LENGTHS = computeLengths();
-
   private CacheItem() {}
 
   /** Returns the length of the item that starts with {@code firstByte}, or 0 if none does. */
   public static int getLength(byte firstByte) {
-    return LENGTHS[firstByte & 0xff];
+    return switch (firstByte) {
+      case VACCINE -> VACCINE_BYTES;
+      case CHECKSUM -> CHECKSUM_BYTES;
+      default -> Envelope.findLength(firstByte);
+    };
   }
 
   public static boolean isEnvelope(byte firstByte) {
-    return (firstByte & 0xff) < VACCINE && getLength(firstByte) > 0;
+    return Envelope.findLength(firstByte) > 0;
   }
 
   public static boolean isVaccine(byte firstByte) {
@@ -48,19 +48,5 @@ public final class CacheItem {
 
   static int getVaccineExpiryHour(byte[] buffer, int offset) {
     return Pack.bigEndianToInt(buffer, offset + VACCINE_BYTES - Integer.BYTES) & 0xffffff;
-  }
-
-  private static int[] computeLengths() {
-    int[] lengths = new int[1 << Byte.SIZE];
-    for (int firstByte = 0; firstByte < VACCINE; firstByte++) {
-      try {
-        lengths[firstByte] = Envelope.getLength((byte) firstByte);
-      } catch (MalformedDataException notAnEnvelope) {
-        lengths[firstByte] = 0;
-      }
-    }
-    lengths[VACCINE] = VACCINE_BYTES;
-    lengths[CHECKSUM] = CHECKSUM_BYTES;
-    return lengths;
   }
 }

@@ -158,9 +158,8 @@ final class CacheLog {
 
   /** Returns the bytes that live items and their saved state may take, beside a log of any size. */
   long getBudgetBytes(long bytesBesideLog) {
-    return (long)
-        (Math.max(0, getLimitBytes(bytesBesideLog))
-            * (withHeaders ? UTILIZATION_WITH_HEADERS : UTILIZATION));
+    double utilization = withHeaders ? UTILIZATION_WITH_HEADERS : UTILIZATION;
+    return (long) (Math.max(0, getLimitBytes(bytesBesideLog)) * utilization);
   }
 
   boolean isMostlyEmpty() {

@@ -276,11 +276,9 @@ public final class CopyIndex {
       foundCount += (weightCodesByZone[zones[slot]] - weights[slot]) >>> (Integer.SIZE - 1);
     }
     slots.elementsCount = foundCount;
-    int recentCount = 0;
-    for (int word = recentBits.length - 1;
-        count < size && word >= 0 && recentCount < count;
-        word--) {
-      for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, recentCount++) {
+    int remainingCount = count < size ? count : 0;
+    for (int word = recentBits.length - 1; word >= 0 && remainingCount > 0; word--) {
+      for (long bits = recentBits[word]; bits != 0; bits &= bits - 1, remainingCount--) {
         int slot = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
         if ((slot < start || slot >= start + count)
             && weights[slot] > weightCodesByZone[zones[slot]]) {

@@ -15,10 +15,8 @@ public record Share(float weight, boolean atRelay, boolean urgent) {
   private static final int URGENT_BIT = 0x80;
 
   public byte encode(RandomSource random) {
-    return (byte)
-        (Weight.encodeCoarse(weight, random)
-            | (atRelay ? AT_RELAY_BIT : 0)
-            | (urgent ? URGENT_BIT : 0));
+    int flags = (atRelay ? AT_RELAY_BIT : 0) | (urgent ? URGENT_BIT : 0);
+    return (byte) (Weight.encodeCoarse(weight, random) | flags);
   }
 
   public static Share decode(byte code) {

@@ -73,9 +73,9 @@ final class Exchange implements Link.Handler {
     roundNumber++;
     pendingProof = getSession().createProof();
     byte[] codes =
-        node.policy().hasLinkClasses()
-            ? pendingProof.createCodes(node.random())
-            : new byte[Hello.PROOF_BYTES];
+        node.network().areKeysDerived()
+            ? new byte[Hello.PROOF_BYTES]
+            : pendingProof.createCodes(node.random());
     int coarseTime = Hello.toCoarseTime(node.clock().getNowSeconds());
     addControlRecord(new Hello(node.role(), roundNumber, coarseTime, codes).encode());
   }
@@ -171,9 +171,9 @@ final class Exchange implements Link.Handler {
   private Round createRound(LinkProof proof, Hello hello) {
     if (!host.getRelayLinks().isRelayLink(hello.role())) {
       LinkClass peerClass =
-          node.policy().hasLinkClasses()
-              ? proof.verifyCodes(hello.proof(), link.isGateway())
-              : LinkClass.RESIDENT;
+          node.network().areKeysDerived()
+              ? LinkClass.RESIDENT
+              : proof.verifyCodes(hello.proof(), link.isGateway());
       return peerClass == LinkClass.RELAY
           ? Round.EMPTY
           : new PhoneRound(getSession(), roundNumber, proof, peerClass, hello.role());

@@ -1,6 +1,8 @@
 package org.driftpost.core.encounter;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CountedRecords;
@@ -95,13 +97,10 @@ final class HandoffReceiver {
   }
 
   void close() {
-    for (@Nullable Handoff[] handoffs : openBatches) {
-      for (Handoff handoff : handoffs) {
-        if (handoff != null) {
-          node.ledger().releaseProvisional(handoff);
-        }
-      }
-    }
+    openBatches.stream()
+        .flatMap(Arrays::stream)
+        .filter(Objects::nonNull)
+        .forEach(node.ledger()::releaseProvisional);
     openBatches.clear();
   }
 }

@@ -60,18 +60,17 @@ public final class LinkEncounter implements Encounter {
 
   @Override
   public int pollTransmit(byte[] frame) {
-    int length;
     try {
-      length = isClosed() ? 0 : link.pollTransmit(frame);
+      int length = isClosed() ? 0 : link.pollTransmit(frame);
+      if (length > 0) {
+        host.handleFrame(properties, length);
+        node.counters().add(Counter.FRAMES_SENT, 1);
+        node.counters().add(Counter.FRAME_BYTES_SENT, length);
+      }
+      return length;
     } catch (RuntimeException e) {
       throw closeAfter(e);
     }
-    if (length > 0) {
-      host.handleFrame(properties, length);
-      node.counters().add(Counter.FRAMES_SENT, 1);
-      node.counters().add(Counter.FRAME_BYTES_SENT, length);
-    }
-    return length;
   }
 
   @Override

@@ -79,10 +79,8 @@ final class OfferSender {
     for (int i = 0; i < positions.size(); i++) {
       int position = positions.get(i);
       int slot = selection.findSlot(position);
-      Share share =
-          slot == CopyIndex.ABSENT
-              ? Share.NONE
-              : forwarding.getShare(selection.getIndex(position), slot);
+      CopyIndex index = selection.getIndex(position);
+      Share share = slot == CopyIndex.ABSENT ? Share.NONE : forwarding.getShare(index, slot);
       offer.prefixes()[i] = CopyIndex.getPrefix(selection.getAddresses()[position]);
       offer.shares()[i] = share.encode(node.random());
       openWeights[i] = share.weight();

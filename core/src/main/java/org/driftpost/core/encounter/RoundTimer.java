@@ -18,16 +18,14 @@ final class RoundTimer {
   /** About what a round takes besides its announcements, in both directions. */
   private static final int ROUND_OVERHEAD_BYTES = 500;
 
-  private final int bytesPerSecond;
-  private final double dutyCycle;
+  private final LinkProperties link;
   private long roundStartMillis;
   private long rateLimitMillis = Long.MIN_VALUE;
   private long idleIntervalMillis = MIN_INTERVAL_MILLIS;
   private long roundBytes;
 
   RoundTimer(LinkProperties link) {
-    bytesPerSecond = Math.max(1, link.bytesPerSecond());
-    dutyCycle = link.dutyCycle();
+    this.link = link;
   }
 
   void handleRoundStarted(long nowMillis, boolean afterChange) {
@@ -54,11 +52,11 @@ final class RoundTimer {
    * any.
    */
   long getDeadlineMillis(boolean changed) {
-    long airtimeMillis = roundBytes * 1000 / bytesPerSecond * AIRTIME_DIVISOR;
-    if (dutyCycle < 1) {
+    long airtimeMillis = roundBytes * 1000 / link.bytesPerSecond() * AIRTIME_DIVISOR;
+    if (link.dutyCycle() < 1) {
       // Rounds that may find nothing must not use up the allowance that later encounters need.
       double allowanceMillis =
-          (roundBytes + ROUND_OVERHEAD_BYTES) * 1000.0 / bytesPerSecond / dutyCycle;
+          (roundBytes + ROUND_OVERHEAD_BYTES) * 1000.0 / link.bytesPerSecond() / link.dutyCycle();
       airtimeMillis =
           Math.max(airtimeMillis, (long) (allowanceMillis * (changed ? 1 : AIRTIME_DIVISOR)));
     }

@@ -81,15 +81,23 @@ public final class Envelope {
 
   /** Returns the length of the envelope that starts with {@code firstByte}. */
   public static int getLength(byte firstByte) {
-    if (isCurrentVersion(firstByte)) {
-      return SIZE_CLASS_BYTES[(firstByte - VERSION_2_FIRST_BYTE) % SIZE_CLASS_COUNT];
-    }
-    int sizeClass = firstByte - VERSION_1_FIRST_BYTE;
-    if (sizeClass < 0 || sizeClass >= VERSION_1_SIZE_CLASS_BYTES.length) {
+    int length = findLength(firstByte);
+    if (length == 0) {
       throw new MalformedDataException(
           "unsupported envelope: its first byte is " + (firstByte & 0xff));
     }
-    return VERSION_1_SIZE_CLASS_BYTES[sizeClass];
+    return length;
+  }
+
+  /** As {@link #getLength}, but returns 0 if no envelope starts with {@code firstByte}. */
+  public static int findLength(byte firstByte) {
+    if (isCurrentVersion(firstByte)) {
+      return SIZE_CLASS_BYTES[(firstByte - VERSION_2_FIRST_BYTE) % SIZE_CLASS_COUNT];
+    }
+    int sizeClass = (firstByte - VERSION_1_FIRST_BYTE) & 0xff;
+    return sizeClass < VERSION_1_SIZE_CLASS_BYTES.length
+        ? VERSION_1_SIZE_CLASS_BYTES[sizeClass]
+        : 0;
   }
 
   public static long getAddress(byte[] buffer, int offset) {

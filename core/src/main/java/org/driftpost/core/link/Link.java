@@ -95,10 +95,9 @@ public final class Link {
   }
 
   private ReliableStream establishTransport(FrameCipher cipher) {
-    ReliableStream established = new ReliableStream(cipher, properties, handler);
-    transport = established;
+    transport = new ReliableStream(cipher, properties, handler);
     handler.handleEstablished(handshake.getHandshakeHash(), handshake.isInitiator());
-    return established;
+    return transport;
   }
 
   /** Writes the next frame and returns its length, or 0 if there is nothing to send now. */
@@ -106,19 +105,15 @@ public final class Link {
     if (closed) {
       return 0;
     }
-    int length;
-    if (transport == null) {
-      length = handshake.pollTransmit(frame);
-    } else {
-      length = transport.pollSegmentFrame(frame, probeDue);
-      if (length == 0) {
-        return transport.pollAckFrame(frame);
-      }
+    int length =
+        transport == null
+            ? handshake.pollTransmit(frame)
+            : transport.pollSegmentFrame(frame, probeDue);
+    if (length == 0) {
+      return transport == null ? 0 : transport.pollAckFrame(frame);
     }
-    if (length > 0) {
-      probeDue = false;
-      timers.handleTransmit(clock.getMonotonicMillis());
-    }
+    probeDue = false;
+    timers.handleTransmit(clock.getMonotonicMillis());
     return length;
   }
 

@@ -55,8 +55,7 @@ final class ReliableStream {
     } else {
       return 0;
     }
-    receiveWindow.writeAck(frame, cipher.getLargestReceivedNumber());
-    return cipher.seal(frame, end);
+    return sealWithAck(frame, end);
   }
 
   private int writeRetransmission(byte[] frame, boolean probeDue) {
@@ -84,12 +83,12 @@ final class ReliableStream {
 
   /** Writes a frame with only an acknowledgment if one is due, or returns 0. */
   int pollAckFrame(byte[] frame) {
-    if (!receiveWindow.isAckDue()) {
-      return 0;
-    }
-    int ackBytes = receiveWindow.getAckBytes();
+    return receiveWindow.isAckDue() ? sealWithAck(frame, receiveWindow.getAckBytes()) : 0;
+  }
+
+  private int sealWithAck(byte[] frame, int length) {
     receiveWindow.writeAck(frame, cipher.getLargestReceivedNumber());
-    return cipher.seal(frame, ackBytes);
+    return cipher.seal(frame, length);
   }
 
   /** Returns whether a segment, or the initiator's first transport frame, is unanswered. */

@@ -121,7 +121,7 @@ final class OwnCopies implements Carrier {
 
   @Override
   public boolean needsPosition() {
-    return policy.hasLinkClasses() && !movement.isZoneCertain();
+    return movement.needsPosition();
   }
 
   @Override

@@ -124,27 +124,19 @@ final class CacheBudget {
       return 0;
     }
     Valuation valuation = valuations.get();
-    float[] utilities =
-        valuation.computeUtilities(
-            new Claim(movement.isInReceivingZone(), movement.predictHeading(), 0, 0, 0));
-    int homeZone = movement.getHomeZone();
+    Claim own = new Claim(movement.isInReceivingZone(), movement.predictHeading(), 0, 0, 0);
+    float[] utilities = valuation.computeUtilities(own);
     return ValueEviction.evict(
-        copies,
-        index,
-        bytes,
-        slot -> {
-          if (index.hasFlag(slot, CopyIndex.URGENT)) {
-            return 1;
-          }
-          int destination = index.getZone(slot);
-          float hubUtility =
-              index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.HUB_UTILITY / 2;
-          return index.getWeight(slot)
-              * (utilities[destination] + hubUtility)
-              * getTimeAndAgeFactor(
-                  valuation.getRemainingHours(index, slot),
-                  destination == homeZone || valuation.isLocal(destination));
-        });
+        copies, index, bytes, slot -> computeValue(index, slot, valuation, utilities));
+  }
+
+  private float computeValue(CopyIndex index, int slot, Valuation valuation, float[] utilities) {
+    int destination = index.getZone(slot);
+    boolean local = destination == movement.getHomeZone() || valuation.isLocal(destination);
+    float hubUtility = index.hasFlag(slot, CopyIndex.AT_RELAY) ? 0 : Valuation.HUB_UTILITY / 2;
+    float factor = getTimeAndAgeFactor(valuation.getRemainingHours(index, slot), local);
+    float value = index.getWeight(slot) * (utilities[destination] + hubUtility) * factor;
+    return index.hasFlag(slot, CopyIndex.URGENT) ? 1 : value;
   }
 
   static float getTimeAndAgeFactor(int remainingHours, boolean local) {

@@ -174,11 +174,9 @@ public final class RelayVisit {
   }
 
   public boolean isWorthKeeping(float weight, int destination, int expiryHour) {
-    float value =
-        weight
-            * utilities[destination]
-            * CacheBudget.getTimeAndAgeFactor(
-                expiryHour - valuation.nowHour, valuation.isLocal(destination));
+    boolean local = valuation.isLocal(destination);
+    float factor = CacheBudget.getTimeAndAgeFactor(expiryHour - valuation.nowHour, local);
+    float value = weight * utilities[destination] * factor;
     return value > MIN_KEPT_VALUE && value > cacheBudget.getAdmissionValue();
   }
 

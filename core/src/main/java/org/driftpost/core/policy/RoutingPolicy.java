@@ -36,9 +36,6 @@ public interface RoutingPolicy {
     return role == Role.RELAY && !network.areKeysDerived();
   }
 
-  /** Returns whether peers prove their keys. If not, a relay is a carrier like any other. */
-  boolean hasLinkClasses();
-
   CopyRules getCopyRules();
 
   /** {@code enrolled} is whether this node has proved the zone key on the link. */

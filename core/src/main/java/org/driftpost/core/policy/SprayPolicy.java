@@ -16,11 +16,6 @@ record SprayPolicy(CopyStore copies, CountedEviction eviction, int initialCount)
   private static final int FIRST_OFFER_COUNT = 256;
 
   @Override
-  public boolean hasLinkClasses() {
-    return false;
-  }
-
-  @Override
   public CopyRules getCopyRules() {
     CopyRules.NewCopy copy = new CopyRules.NewCopy(initialCount, /* adjusted= */ false, 1);
     return new CopyRules(/* caching= */ false, copy, copy, HandoffLedger.MAX_GIVEN_COUNT, 0);

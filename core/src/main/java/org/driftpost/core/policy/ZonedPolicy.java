@@ -71,11 +71,6 @@ final class ZonedPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean hasLinkClasses() {
-    return linkClasses;
-  }
-
-  @Override
   public CopyRules getCopyRules() {
     return rules;
   }
@@ -188,9 +183,8 @@ final class ZonedPolicy implements RoutingPolicy {
     return eviction.getPeerLimitBytes() / COUNTED_DIVISOR;
   }
 
-  /** A network without link classes needs no fix, and takes the last known zone. */
   private int getZone() {
-    return movement.isZoneCertain() || !linkClasses ? movement.getCurrentZone() : NO_ZONE;
+    return movement.needsPosition() ? NO_ZONE : movement.getCurrentZone();
   }
 
   private Valuation createValuation() {

@@ -187,6 +187,11 @@ public final class MovementTracker {
         || (site != null && motion.getMovedMillis() < STAY_FIX_MILLIS);
   }
 
+  /** Returns whether the node lacks a fix. A network without link classes needs none. */
+  public boolean needsPosition() {
+    return !network.areKeysDerived() && !isZoneCertain();
+  }
+
   /** Returns the latest fix since the node was opened, or null. */
   public @Nullable Position getLatestPosition() {
     return position;

@@ -180,19 +180,17 @@ final class RelayEnd implements RelaySession {
     if (indexOrder != null) {
       return createPage(indexOrder);
     }
-    while (streamOrder != null) {
+    byte[] record = null;
+    while (record == null && streamOrder != null) {
       Entry entry = remainingStreamCount > 0 ? streamOrder.poll() : null;
       if (entry == null) {
         streamOrder = null;
       } else if (!entry.isDropped() && !sentEntries.contains(entry)) {
         remainingStreamCount--;
-        byte[] record = createBlockRecord(entry);
-        if (record != null) {
-          return record;
-        }
+        record = createBlockRecord(entry);
       }
     }
-    return null;
+    return record;
   }
 
   /** Returns the next page, and queues the request for the uploads that follow it. */
