@@ -24,6 +24,8 @@ final class GroupModel {
     /** Whether only a block excludes the worker, whom the creator's restored roster lacked. */
     boolean removalUnsigned;
 
+    boolean wasRemoved;
+
     Entry(String owner) {
       this.owner = owner;
     }
@@ -47,6 +49,7 @@ final class GroupModel {
     entry.member = member;
     entry.additionPending |= member;
     entry.removalUnsigned = false;
+    entry.wasRemoved |= !member;
     entry.witnesses.clear();
     entry.pendingAuthors.add(author);
     // A leave and an addition that cross may take effect in either order.
@@ -67,6 +70,14 @@ final class GroupModel {
     return entry == null
         ? member == owner.equals(creator.owner)
         : entry.member == member && !entry.witnesses.isEmpty();
+  }
+
+  /** An {@code author} that lists an earlier membership drops the worker on learning of its end. */
+  boolean mustReach(Phone author, String owner) {
+    Entry entry = entries.get(owner);
+    return isKnownAs(owner, true)
+        && isKnownAs(author.owner, true)
+        && (entry == null || author == creator || !(entry.wasRemoved && entry.additionPending));
   }
 
   /** Returns whether {@code phone} has applied the removal of {@code owner}, or none is needed. */

@@ -228,7 +228,7 @@ final class Owners {
       if (audience.contains(phone.owner)
           && (group == null
               ? author.peers.contains(phone)
-              : group.isKnownAs(phone.owner, true) && group.isKnownAs(author.owner, true))) {
+              : group.mustReach(author, phone.owner))) {
         post.requiredReaders.add(phone.owner);
       }
     }
