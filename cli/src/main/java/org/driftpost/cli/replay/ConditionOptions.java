@@ -160,7 +160,6 @@ final class ConditionOptions {
   }
 
   DeviceOptions createDeviceOptions(Design design) {
-
     int errorMetres = Objects.requireNonNullElse(fixErrorMetres, hardware.fixErrorMetres);
     int skewSeconds = Objects.requireNonNullElse(clockSkewSeconds, hardware.clockSkewSeconds);
     checkRange("--fix-error", errorMetres, 0, MAX_FIX_ERROR_METRES);

@@ -31,8 +31,12 @@ final class Annealer {
     this.speeds = speeds;
     this.random = random;
     loads = new long[speeds.length];
+    // Moving each vertex from part 0 to its own part adds the cut edges to the loads.
+    int[] initialParts = parts.clone();
+    Arrays.fill(parts, 0);
+    loads[0] = Arrays.stream(graph.vertexWeights).sum();
     for (int vertex = 0; vertex < parts.length; vertex++) {
-      loads[parts[vertex]] += getLoad(vertex, parts[vertex]);
+      moveVertex(vertex, initialParts[vertex]);
     }
     meanDuration = Arrays.stream(loads).sum() / Arrays.stream(speeds).sum();
   }
@@ -93,15 +97,6 @@ final class Annealer {
     loads[source] -= graph.vertexWeights[vertex] + cutWeight - 2 * sourceWeight;
     loads[target] += graph.vertexWeights[vertex] + cutWeight - 2 * targetWeight;
     parts[vertex] = target;
-  }
-
-  private long getLoad(int vertex, int part) {
-    long load = graph.vertexWeights[vertex];
-    WeightedGraph.Edges edges = graph.edges[vertex];
-    for (int edge = 0; edge < edges.neighbors().size(); edge++) {
-      load += parts[edges.neighbors().get(edge)] == part ? 0 : edges.weights().get(edge);
-    }
-    return load;
   }
 
   /** Scaled so that its slope is 1 at the part's fair load. */

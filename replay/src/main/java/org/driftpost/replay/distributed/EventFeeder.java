@@ -34,7 +34,6 @@ final class EventFeeder implements AutoCloseable {
    */
   long sendEvents(long startSeconds, long endSeconds, int[] workerByNode)
       throws InterruptedException {
-
     long cost = 0;
     for (Event event; (event = events.readBefore(endSeconds)) != null; ) {
       if (Thread.interrupted()) {
@@ -48,10 +47,6 @@ final class EventFeeder implements AutoCloseable {
       flush(worker);
     }
     return cost;
-  }
-
-  void sendEndOfTrace() {
-    connections.forEach(connection -> connection.send(MessageType.EVENTS, Connection.EMPTY));
   }
 
   @Override

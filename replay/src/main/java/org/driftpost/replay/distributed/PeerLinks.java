@@ -63,7 +63,6 @@ final class PeerLinks implements AutoCloseable {
 
   /** Sends the batches that are due, or all of them if the worker is {@code idle}. */
   void flushTurns(boolean idle) {
-
     // An encounter has one turn in flight, so the order of the batches does not matter.
     for (TurnBatch batch : takeDueBatches(idle)) {
       byte[] payload = ByteBufUtil.getBytes(batch.payload);

@@ -62,7 +62,7 @@ final class PeriodPlanner implements AutoCloseable {
         long endSeconds = startSeconds + run.settings().periodSeconds();
         long cost = feeder.sendEvents(startSeconds, endSeconds, plan);
         if (endSeconds >= run.settings().scenario().durationSeconds()) {
-          feeder.sendEndOfTrace();
+          connections.forEach(connection -> connection.send(MessageType.EVENTS, Connection.EMPTY));
           return moveCount;
         }
         sentCost += cost;

@@ -6,14 +6,12 @@ import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.EncounterSide;
 import org.driftpost.replay.engine.Event;
 import org.driftpost.replay.engine.ReplayDevice;
-import org.driftpost.replay.engine.RunSettings;
 import org.driftpost.replay.engine.TaskScheduler;
 import org.driftpost.replay.engine.Turn;
 import org.jspecify.annotations.Nullable;
 
 /** The hosted sides of the encounters whose other side runs in another process. Thread-safe. */
 final class RemoteEncounters {
-  private final RunSettings settings;
   private final TaskScheduler scheduler;
   private final WorkerAttempt host;
 
@@ -22,8 +20,7 @@ final class RemoteEncounters {
 
   private final Map<Long, TaskScheduler.NodeTask> waitingTasks = new HashMap<>();
 
-  RemoteEncounters(RunSettings settings, TaskScheduler scheduler, WorkerAttempt host) {
-    this.settings = settings;
+  RemoteEncounters(TaskScheduler scheduler, WorkerAttempt host) {
     this.scheduler = scheduler;
     this.host = host;
   }
@@ -65,7 +62,7 @@ final class RemoteEncounters {
       Turn incoming = initiator && side == null ? new Turn() : pollTurn();
       while (incoming != null) {
         if (side == null) {
-          side = new EncounterSide(slice, device, settings, EncounterHook.NONE);
+          side = new EncounterSide(slice, device, EncounterHook.NONE);
         }
         Turn outgoing = side.takeTurn(incoming);
         if (outgoing != null) {

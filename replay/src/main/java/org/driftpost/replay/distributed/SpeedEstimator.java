@@ -1,7 +1,6 @@
 package org.driftpost.replay.distributed;
 
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Estimates the workers' relative speeds from the cost that each finishes per second of busy time.
@@ -30,30 +29,26 @@ final class SpeedEstimator {
 
   /** Takes in the work since the last measurement of each worker. */
   synchronized void update(List<Messages.Status> statuses) {
-    int[] measured =
-        IntStream.range(0, speeds.length)
-            .filter(worker -> statuses.get(worker).finishedCost() > startCosts[worker])
-            .filter(
-                worker ->
-                    statuses.get(worker).busyNanos() - startBusyNanos[worker] >= MIN_BUSY_NANOS)
-            .toArray();
     double[] rates = new double[speeds.length];
     double rateSum = 0;
     double speedSum = 0;
-    for (int worker : measured) {
-      Messages.Status status = statuses.get(worker);
-      rates[worker] =
-          (double) (status.finishedCost() - startCosts[worker])
-              / (status.busyNanos() - startBusyNanos[worker]);
-      startCosts[worker] = status.finishedCost();
-      startBusyNanos[worker] = status.busyNanos();
-      rateSum += rates[worker];
-      speedSum += speeds[worker];
+    for (int worker = 0; worker < speeds.length; worker++) {
+      long cost = statuses.get(worker).finishedCost() - startCosts[worker];
+      long busyNanos = statuses.get(worker).busyNanos() - startBusyNanos[worker];
+      if (cost > 0 && busyNanos >= MIN_BUSY_NANOS) {
+        rates[worker] = (double) cost / busyNanos;
+        startCosts[worker] += cost;
+        startBusyNanos[worker] += busyNanos;
+        rateSum += rates[worker];
+        speedSum += speeds[worker];
+      }
     }
     // Encounters get more expensive as stores fill, so only the ratios of the rates count.
-    for (int worker : measured) {
-      double speed = rates[worker] * speedSum / rateSum;
-      speeds[worker] *= Math.pow(speed / speeds[worker], MEASUREMENT_WEIGHT);
+    for (int worker = 0; worker < speeds.length; worker++) {
+      if (rates[worker] > 0) {
+        double speed = rates[worker] * speedSum / rateSum;
+        speeds[worker] *= Math.pow(speed / speeds[worker], MEASUREMENT_WEIGHT);
+      }
     }
   }
 }

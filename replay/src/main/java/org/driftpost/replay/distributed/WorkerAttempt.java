@@ -66,7 +66,7 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
     Arrays.stream(assignment.relays()).forEach(relays::set);
     peers = new PeerLinks(worker, assignment, cause -> failure.compareAndSet(null, cause));
     transfers = new SnapshotTransfers(assignment, worker.snapshots, peers, scheduler);
-    remoteEncounters = new RemoteEncounters(assignment.settings(), scheduler, this);
+    remoteEncounters = new RemoteEncounters(scheduler, this);
     runner =
         worker.threadCount == 1
             ? new EventLoopRunner(

@@ -36,8 +36,7 @@ public final class EncounterSide {
     }
   }
 
-  public EncounterSide(
-      Event.EncounterSlice slice, ReplayDevice device, RunSettings settings, EncounterHook hook) {
+  public EncounterSide(Event.EncounterSlice slice, ReplayDevice device, EncounterHook hook) {
     this.slice = slice;
     this.device = device;
     initiator = slice.node() == device.index;
@@ -46,23 +45,24 @@ public final class EncounterSide {
         device.log.addUsage(Usage.INITIATED_ENCOUNTERS, 1);
       }
       boolean batched = device.logFrozen;
-      visitRandom = batched ? RandomStream.VISIT.create(settings.seed(), slice.id(), 0) : null;
+      visitRandom =
+          batched ? RandomStream.VISIT.create(device.settings.seed(), slice.id(), 0) : null;
       device.linkRandom = visitRandom;
       device.travelTo(slice);
       VirtualClock clock = batched ? device.state.clock.createCopy() : device.state.clock;
       clock.advanceTo(slice.timeSeconds() * 1000L);
-      device.callNode(node -> begin(node, clock, settings, hook));
+      device.callNode(node -> begin(node, clock, hook));
     }
   }
 
-  private void begin(Node node, VirtualClock clock, RunSettings settings, EncounterHook hook) {
+  private void begin(Node node, VirtualClock clock, EncounterHook hook) {
     int peer = initiator ? slice.peer() : slice.node();
     participant =
         hook.intercept(
             new EncounterHook.Side(slice, device.index, peer, node, clock),
             new NodeParticipant(node, clock));
     device.observer.participant = participant;
-    LinkSettings model = settings.scenario().getLink(slice.link());
+    LinkSettings model = device.settings.scenario().getLink(slice.link());
     bootCount = device.state.bootCount;
     TransmitBudget budget = device.state.budgets.get(slice.link());
     link =
@@ -73,7 +73,7 @@ public final class EncounterSide {
             slice.airtimeMillis(),
             clock,
             visitRandom == null ? requireNonNull(budget) : new TransmitBudget(model),
-            RandomStream.LOSS.create(settings.seed(), slice.id(), peer));
+            RandomStream.LOSS.create(device.settings.seed(), slice.id(), peer));
   }
 
   /** Handles the peer's turn and returns this side's, or null if the peer's was the last. */

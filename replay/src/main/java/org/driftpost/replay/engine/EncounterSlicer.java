@@ -148,9 +148,7 @@ final class EncounterSlicer extends RowReader<Event.EncounterSlice> {
     open.add(slice);
   }
 
-  /**
-   * The handshake and a relay's fixed upload do not grow with the load, so they keep their time.
-   */
+  /** The handshake and a relay's fixed upload do not grow with the load, so they are not scaled. */
   private int scaleAirtime(int airtimeMillis, EncounterRow row) {
     boolean withRelay = isRelay.test(row.nodeA()) || isRelay.test(row.nodeB());
     int fixedMillis = withRelay && row.link() == LinkType.RADIO ? 4_000 : 1_000;

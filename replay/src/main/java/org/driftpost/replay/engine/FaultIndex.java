@@ -13,7 +13,6 @@ final class FaultIndex {
   private final int[] destroySeconds;
 
   FaultIndex(List<FaultRow> faults, int nodeCount) {
-
     destroySeconds = new int[nodeCount];
     Arrays.fill(destroySeconds, Integer.MAX_VALUE);
     for (FaultRow fault : faults) {

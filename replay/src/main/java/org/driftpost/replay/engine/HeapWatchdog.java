@@ -40,14 +40,12 @@ final class HeapWatchdog {
     }
     double share = (double) (collectionMillis - windowStartCollectionMillis) / elapsedMillis;
     if (share > MAX_COLLECTION_SHARE) {
+      String message =
+          "the Java heap of %d MiB is too small for this scenario: garbage collection took %d%% of"
+              + " the last %d s; raise -Xmx in JAVA_OPTS, or use --workers (docs/replay.md has the sizes)";
+      long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
       throw new RefusedException(
-          ("the Java heap of %d MiB is too small for this scenario: garbage collection took %d%% of"
-                  + " the last %d s; raise -Xmx in JAVA_OPTS, or use --workers (docs/replay.md has"
-                  + " the sizes)")
-              .formatted(
-                  Runtime.getRuntime().maxMemory() >> 20,
-                  Math.round(100 * share),
-                  TimeUnit.MILLISECONDS.toSeconds(elapsedMillis)));
+          message.formatted(heapMebibytes, Math.round(100 * share), elapsedMillis / 1000));
     }
     windowStartMillis = nowMillis;
     windowStartCollectionMillis = collectionMillis;

@@ -22,9 +22,7 @@ public final class NodeLog {
 
   private static final int MAX_VIOLATION_TEXTS = 3;
 
-  /**
-   * The logs of all nodes stay in the heap for the whole run, so they keep little spare capacity.
-   */
+  /** All nodes' logs stay in the heap for the whole run, so they keep little spare capacity. */
   private static final ArraySizingStrategy SLOW_GROWTH =
       new BoundedProportionalArraySizingStrategy(
           16, BoundedProportionalArraySizingStrategy.MAX_ARRAY_LENGTH, 1.125f);

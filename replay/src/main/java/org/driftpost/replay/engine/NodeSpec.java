@@ -38,7 +38,9 @@ public record NodeSpec(
   public static List<NodeSpec> listAll(Scenario scenario, RunSettings settings) {
     ZoneMap zoneMap = NetworkFile.decode(settings.network()).getZoneMap();
     int[] zones = new int[scenario.getNodeCount()];
-    Arrays.setAll(zones, node -> findZone(zoneMap, scenario.getNode(node).position()));
+    for (int node : scenario.listNodes(index -> scenario.getNode(index).position() != null)) {
+      zones[node] = zoneMap.findZone(scenario.getHome(node));
+    }
     Map<Integer, BitSet> routes =
         CourierSelection.selectRoutes(scenario, zoneMap, settings.devices().courierShare());
     Map<Integer, BitSet> lists =
@@ -79,9 +81,5 @@ public record NodeSpec(
     IntStream homeZones =
         IntStream.concat(IntStream.of(homeZone), Arrays.stream(zoneMap.getNeighbors(homeZone)));
     return IntStream.concat(homeZones, route.stream()).distinct().toArray();
-  }
-
-  private static int findZone(ZoneMap zoneMap, @Nullable Position home) {
-    return home == null ? 0 : zoneMap.findZone(home);
   }
 }

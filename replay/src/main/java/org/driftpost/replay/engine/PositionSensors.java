@@ -10,7 +10,6 @@ import org.driftpost.replay.scenario.Nights;
  * the owner is taken to walk from one to the next, halfway between their times. Not thread-safe.
  */
 record PositionSensors(RunSettings settings, NodeSpec spec, DeviceState state) {
-
   private static final double WALKING_METRES_PER_SECOND = 1.3;
 
   /** The scenarios' positions of one phone at rest differ by less than this. */

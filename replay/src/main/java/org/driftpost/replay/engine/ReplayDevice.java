@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.driftpost.core.Node;
+import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
@@ -36,6 +37,7 @@ public final class ReplayDevice {
 
   public final int index;
   public final SimulatedDisk disk;
+  final RunSettings settings;
   final Role role;
   final DeviceState state;
   final NodeLog log;
@@ -47,7 +49,6 @@ public final class ReplayDevice {
 
   private final VirtualClock clock;
   private final NodeSpec spec;
-  private final RunSettings settings;
   private final CodeIssuer issuer;
   private final PositionSensors sensors;
   private @Nullable Node node;
@@ -187,21 +188,21 @@ public final class ReplayDevice {
   void receiveMessages() {
     int deliveryCount = state.unreadCount;
     state.unreadCount = 0;
-    if (deliveryCount == 0) {
-      return;
+    if (deliveryCount > 0) {
+      callNode(running -> readInbox(running.getMessenger(), deliveryCount));
     }
-    callNode(
-        running -> {
-          // The app waits for a message from a sender whose clock is a little ahead.
-          for (ReceivedMessage message : running.getMessenger().listInbox(null, deliveryCount)) {
-            clock.advanceToWall(message.createdSeconds() * 1000);
-          }
-          for (ReceivedMessage message : running.getMessenger().receive(Integer.MAX_VALUE)) {
-            int sender = ChannelSetup.parseSender(message.from());
-            long senderAndHash = pack(sender, Arrays.hashCode(message.text()));
-            log.get(Table.RECEIVED).add(message.id(), senderAndHash, clock.getElapsedSeconds());
-          }
-        });
+  }
+
+  private void readInbox(Messenger messenger, int deliveryCount) {
+    // The app waits for a message from a sender whose clock is a little ahead.
+    for (ReceivedMessage message : messenger.listInbox(null, deliveryCount)) {
+      clock.advanceToWall(message.createdSeconds() * 1000);
+    }
+    for (ReceivedMessage message : messenger.receive(Integer.MAX_VALUE)) {
+      int sender = ChannelSetup.parseSender(message.from());
+      long senderAndHash = pack(sender, Arrays.hashCode(message.text()));
+      log.get(Table.RECEIVED).add(message.id(), senderAndHash, clock.getElapsedSeconds());
+    }
   }
 
   void applyFault(Event.PowerLoss fault) {

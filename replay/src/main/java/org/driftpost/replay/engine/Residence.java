@@ -8,7 +8,6 @@ import org.driftpost.replay.scenario.Nights;
  * thread-safe.
  */
 final class Residence {
-
   private static final int NIGHTS_TO_ENROLL = 2;
   private static final int NO_ZONE = -1;
 

@@ -35,10 +35,6 @@ public record RunSettings(
         scenario, nodeCount, network, seed, Math.multiplyExact(hours, 3600), devices);
   }
 
-  public RunSettings withoutRestarts() {
-    return withPeriodHours(durationSeconds() / 3600 + 1);
-  }
-
   public RunSettings withDevices(DeviceOptions options) {
     return new RunSettings(scenario, nodeCount, network, seed, periodSeconds, options);
   }

@@ -150,7 +150,7 @@ public class Shard {
     protected boolean run() {
       long startNanos = System.nanoTime();
       if (turnCount == 0) {
-        sides = ends.stream().map(end -> new EncounterSide(slice, end, settings, hook)).toList();
+        sides = ends.stream().map(end -> new EncounterSide(slice, end, hook)).toList();
         turn = new Turn();
       }
       while (turn != null) {

@@ -7,7 +7,6 @@ import org.driftpost.replay.scenario.LinkSettings;
  * of the beacons. Not thread-safe.
  */
 final class TransmitBudget {
-
   private static final long WINDOW_MICROS = 3_600_000_000L;
 
   private final double share;

@@ -12,7 +12,6 @@ import java.util.List;
  * is neither allocated nor copied. The initiator starts with an empty turn.
  */
 public final class Turn {
-
   /** A frame in a reusable buffer, and the time at which its last byte arrives. */
   static final class FrameSlot {
     final byte[] buffer;

@@ -23,7 +23,6 @@ import org.driftpost.replay.scenario.highlands.MapGenerator;
  */
 public record Deployment(
     RelayLayout layout, NetworkFile network, List<Courier> couriers, double courierShare) {
-
   public Deployment {
     int villageCount = layout.getRows().size();
     if (villageCount > MapGenerator.MAX_VILLAGE_COUNT) {

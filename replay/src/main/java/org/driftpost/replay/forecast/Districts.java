@@ -9,9 +9,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.operator.plan.RelayLayout;
 import org.driftpost.operator.plan.RelayRow;
 
-/**
- * Groups villages around the largest ones, for the traffic model: a spreadsheet has no districts.
- */
+/** Groups villages around the largest ones, because the traffic model needs districts. */
 final class Districts {
   static final int WORKER_COUNT = 2_000;
 

@@ -89,9 +89,10 @@ public final class Forecast {
       List<Integer> gatewayRelays =
           deployment.listGatewayVillages().stream().map(village -> firstRelay + village).toList();
       Scenario scenario = assumed.applyLinks(generated, deployment, gatewayRelays);
+      // One period spans the scenario, so no node restarts.
       RunSettings settings =
           RunSettings.create(scenario, deployment.createReplayNetwork(), seed)
-              .withoutRestarts()
+              .withPeriodHours(MapGenerator.DURATION_SECONDS / 3600)
               .withDevices(assumed.createDeviceOptions(deployment));
       int offsetSeconds = finishedRunCount++ * MapGenerator.DURATION_SECONDS;
       ProgressListener progress = seconds -> replay.progress().onProgress(offsetSeconds + seconds);

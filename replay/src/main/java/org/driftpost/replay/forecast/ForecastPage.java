@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.operator.map.VillageMap;
 import org.driftpost.operator.plan.RelayLayout;
@@ -34,9 +33,7 @@ public final class ForecastPage {
     this.report = report;
     page = new HtmlPage("Driftpost forecast", listSentences(report));
     runPointers =
-        report.has("what_if")
-            ? List.of("", "/low", "/high", "/what_if")
-            : List.of("", "/low", "/high");
+        List.of("", "/low", "/high", "/what_if").subList(0, report.has("what_if") ? 4 : 3);
   }
 
   static String render(JsonNode report, RelayLayout layout) {
@@ -69,14 +66,13 @@ public final class ForecastPage {
         worse.add(village.path("village").asText() + " " + formatShare(village, TTL_KEY));
       }
     }
+    int unnamedCount = Math.max(0, worse.size() - NAMED_VILLAGE_COUNT);
+    String names = String.join(", ", worse.subList(0, worse.size() - unnamedCount));
+    String ending = unnamedCount > 0 ? ", and " + unnamedCount + " more." : ".";
     sentences.add(
         worse.isEmpty()
             ? "No village is served worse than the network by more than chance explains."
-            : "Served clearly worse than the network: "
-                + worse.stream().limit(NAMED_VILLAGE_COUNT).collect(Collectors.joining(", "))
-                + (worse.size() > NAMED_VILLAGE_COUNT
-                    ? ", and " + (worse.size() - NAMED_VILLAGE_COUNT) + " more."
-                    : "."));
+            : "Served clearly worse than the network: " + names + ending);
     String lossInterval = "/" + RouteLosses.LOSS_KEY + "_interval/";
     if (report.at("/routes/0" + lossInterval + 0).asDouble()
         > report.at("/routes/1" + lossInterval + 1).asDouble()) {

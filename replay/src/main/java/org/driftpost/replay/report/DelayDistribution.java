@@ -8,9 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The delays of a group of offered messages, in which an undelivered message is infinitely late.
- */
+/** The delays of a group of offered messages. An undelivered message is infinitely late. */
 final class DelayDistribution {
   private static final int HOUR_SECONDS = 3600;
   private static final int[] PERCENTILES = {10, 25, 50, 75, 90, 99};

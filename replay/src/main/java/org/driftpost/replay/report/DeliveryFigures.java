@@ -92,7 +92,13 @@ final class DeliveryFigures {
     delivery.set("many_channels", manyChannels.toJson(ttlSeconds));
     delivery.set("urgent", urgentDelays.toJson(ttlSeconds));
     addVillages(report.putArray("delivery_by_village"), ttlSeconds);
-    addCircumstances(report.putObject("delivery_by_circumstance"), ttlSeconds);
+    ObjectNode groups = report.putObject("delivery_by_circumstance");
+    for (Map.Entry<Whereabouts.Circumstance, DelayDistribution> entry : circumstances.entrySet()) {
+      ObjectNode group = entry.getValue().toShares(ttlSeconds);
+      long lostCount = group.path("offered").asLong() - group.path("delivered").asLong();
+      group.put("undelivered_share_of_offered", (double) lostCount / offeredCount);
+      groups.set(ReportWriter.toKey(entry.getKey()), group);
+    }
     addFailures(report.putObject("failures"));
     ObjectNode bound = flooding.compute().set("urgent", urgentFlooding.compute().get("all"));
     report.set("flooding_bound", bound);
@@ -111,33 +117,18 @@ final class DeliveryFigures {
     }
   }
 
-  private void addCircumstances(ObjectNode target, int ttlSeconds) {
-    circumstances.forEach(
-        (circumstance, delays) -> {
-          ObjectNode group = delays.toShares(ttlSeconds);
-          long lostCount = group.path("offered").asLong() - group.path("delivered").asLong();
-          target.set(
-              ReportWriter.toKey(circumstance),
-              group.put("undelivered_share_of_offered", (double) lostCount / offeredCount));
-        });
-  }
-
   /** A village is the homes nearest to one relay. The worst comes first. */
   private void addVillages(ArrayNode target, int ttlSeconds) {
     int[] phoneCounts = scenario.countPhonesByRelay();
     List<ObjectNode> rows = new ArrayList<>();
-    villages.forEach(
-        (relay, delays) ->
-            rows.add(
-                target
-                    .objectNode()
-                    .put("village", scenario.getVillageName(relay))
-                    .put("relay", relay)
-                    .put("area", scenario.getNode(relay).area())
-                    .put("x_m", scenario.getHome(relay).xMetres())
-                    .put("y_m", scenario.getHome(relay).yMetres())
-                    .put("phones", phoneCounts[relay])
-                    .setAll(delays.toShares(ttlSeconds))));
+    for (Map.Entry<Integer, DelayDistribution> village : villages.entrySet()) {
+      int relay = village.getKey();
+      ObjectNode row = target.objectNode().put("village", scenario.getVillageName(relay));
+      row.put("relay", relay).put("area", scenario.getNode(relay).area());
+      row.put("x_m", scenario.getHome(relay).xMetres());
+      row.put("y_m", scenario.getHome(relay).yMetres()).put("phones", phoneCounts[relay]);
+      rows.add(row.setAll(village.getValue().toShares(ttlSeconds)));
+    }
     rows.sort(Comparator.comparingDouble(row -> row.path("within_ttl").asDouble()));
     target.addAll(rows);
   }

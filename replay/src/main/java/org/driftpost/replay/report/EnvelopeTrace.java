@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * by address, so workers agree on it without communication. Not thread-safe.
  */
 final class EnvelopeTrace {
-
   /** A node stored a copy. */
   private record Copy(int node, Position position, int timeSeconds) {}
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.DoubleFunction;
 import org.driftpost.core.model.Position;
 import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.operator.map.VillageMap;
@@ -154,15 +155,12 @@ final class HtmlReport {
       series.add(new Series(toPlainLabel(range), report.at("/delivery" + curve), index, false));
       series.add(new Series("", report.at("/flooding_bound" + curve), index, true));
     }
+    String title = "How long messages take";
+    DoubleFunction<String> format = share -> Math.round(100 * share) + "%";
     page.addSection(
-        "How long messages take",
+        title,
         "The share that has arrived. A dashed line is the best possible.",
-        SvgPlot.drawLines(
-            "How long messages take",
-            series,
-            "hours since writing",
-            1,
-            share -> Math.round(100 * share) + "%"));
+        SvgPlot.drawLines(title, series, "hours since writing", 1, format));
   }
 
   private void addLosses() {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleFunction;
-import java.util.function.Function;
 
 /** Inline SVG plots for report.html. */
 final class SvgPlot {
@@ -43,9 +42,7 @@ final class SvgPlot {
     }
     int hourStep = hourCount <= 12 ? 1 : 12 * ((hourCount + 95) / 96);
     for (int hour = 0; hour <= hourCount; hour += hourStep) {
-      svg.append(
-          drawText(
-              LEFT + (double) (RIGHT - LEFT) * hour / hourCount, BOTTOM + 16, "middle", "" + hour));
+      svg.append(drawText(toX(hour, hourCount), BOTTOM + 16, "middle", "" + hour));
     }
     svg.append(drawText((LEFT + RIGHT) / 2.0, HEIGHT - 8, "middle", xLabel));
     StringBuilder legend = new StringBuilder("<p class='legend'>");
@@ -56,11 +53,8 @@ final class SvgPlot {
               "<polyline fill='none' stroke='%s' %s points='",
               color, curve.dashed ? "stroke-dasharray='4 3'" : "stroke-width='2'"));
       for (int hour = 0; hour < curve.values.size(); hour++) {
-        svg.append(
-            format(
-                "%.1f,%.1f ",
-                LEFT + (double) (RIGHT - LEFT) * hour / hourCount,
-                BOTTOM - (BOTTOM - TOP) * curve.values.get(hour).asDouble() / yMaximum));
+        double y = BOTTOM - (BOTTOM - TOP) * curve.values.get(hour).asDouble() / yMaximum;
+        svg.append(format("%.1f,%.1f ", toX(hour, hourCount), y));
       }
       svg.append("'/>");
       if (!curve.label.isEmpty()) {
@@ -71,8 +65,8 @@ final class SvgPlot {
     return svg + "</svg>" + legend + "</p>";
   }
 
-  /** Draws one horizontal bar for each numeric field of {@code values}. */
-  static String drawBars(String title, JsonNode values, Function<JsonNode, String> valueFormat) {
+  /** Draws one horizontal bar for each byte count of {@code values}. */
+  static String drawByteBars(String title, JsonNode values) {
     double maximum =
         Math.max(
             Double.MIN_NORMAL,
@@ -86,10 +80,15 @@ final class SvgPlot {
           format(
               "<rect x='120' y='%d' width='%.1f' height='18' fill='%s'/>",
               y + 2, length, COLORS.get(2)));
-      svg.append(drawText(126 + length, y + 15, "start", valueFormat.apply(bar.getValue())));
+      String label = Figures.formatBytes(bar.getValue().asDouble());
+      svg.append(drawText(126 + length, y + 15, "start", label));
       y += 26;
     }
     return svg + "</svg>";
+  }
+
+  private static double toX(int hour, int hourCount) {
+    return LEFT + (double) (RIGHT - LEFT) * hour / hourCount;
   }
 
   private static StringBuilder openSvg(String title, int height) {

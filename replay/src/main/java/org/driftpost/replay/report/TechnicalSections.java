@@ -14,29 +14,17 @@ import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.replay.report.SvgPlot.Series;
 
 /** The part of report.html that is for developers: delays, privacy, costs and counters. */
-final class TechnicalSections {
+record TechnicalSections(JsonNode report, HtmlPage page) {
   private static final List<String> PERCENTILES = List.of("p25", "p50", "p75", "p90", "p99");
-
-  private final JsonNode report;
-  private final HtmlPage page;
-
-  TechnicalSections(JsonNode report, HtmlPage page) {
-    this.report = report;
-    this.page = page;
-  }
 
   void addAll() {
     addDelays();
     addPrivacy();
     addPhoneCosts();
     addRun();
-    page.addSection(
-        "Airtime by purpose",
-        "Bytes sent by all nodes in the whole replay.",
-        SvgPlot.drawBars(
-            "Airtime by purpose",
-            report.path("airtime_bytes"),
-            bytes -> Figures.formatBytes(bytes.asDouble())));
+    String title = "Airtime by purpose";
+    String plot = SvgPlot.drawByteBars(title, report.path("airtime_bytes"));
+    page.addSection(title, "Bytes sent by all nodes in the whole replay.", plot);
     addRelayStorage();
     JsonNode relays = report.path("relay_counters");
     List<List<String>> rows =
@@ -81,10 +69,8 @@ final class TechnicalSections {
   }
 
   private List<String> createPrivacyRow(String key, JsonNode metric) {
-    String interval =
-        formatShare(metric.at("/interval_95/0"))
-            + " to "
-            + formatShare(metric.at("/interval_95/1"));
+    JsonNode bounds = metric.path("interval_95");
+    String interval = formatShare(bounds.path(0)) + " to " + formatShare(bounds.path(1));
     return List.of(
         toLabel(key),
         formatShare(metric.path("success")) + " (" + interval + ")",
@@ -95,19 +81,17 @@ final class TechnicalSections {
   }
 
   private void addPhoneCosts() {
+    String airtime = "/phone_airtime_s_per_day/";
+    List<List<String>> rows =
+        List.of(
+            createCostRow("radio airtime", airtime + "radio", Figures::formatMinutes),
+            createCostRow("Wi-Fi airtime", airtime + "wifi", Figures::formatMinutes),
+            createCostRow("frames", "/phone_bytes_per_day", Figures::formatBytes),
+            createCostRow("flash writes", "/phone_flash_bytes_per_day", Figures::formatBytes));
     page.addSection(
         "Cost per phone and day",
         "Airtime and frames count both sending and receiving.",
-        createTable(
-            List.of("Figure", "Mean", "p99"),
-            List.of(
-                createCostRow(
-                    "radio airtime", "/phone_airtime_s_per_day/radio", Figures::formatMinutes),
-                createCostRow(
-                    "Wi-Fi airtime", "/phone_airtime_s_per_day/wifi", Figures::formatMinutes),
-                createCostRow("frames", "/phone_bytes_per_day", Figures::formatBytes),
-                createCostRow(
-                    "flash writes", "/phone_flash_bytes_per_day", Figures::formatBytes))));
+        createTable(List.of("Figure", "Mean", "p99"), rows));
   }
 
   private List<String> createCostRow(String label, String pointer, DoubleFunction<String> format) {
@@ -135,15 +119,12 @@ final class TechnicalSections {
         List.of(
             new Series("fullest relay", storage.path("hourly_max_bytes"), 3, false),
             new Series("mean", storage.path("hourly_mean_bytes"), 2, false));
+    String title = "Relay storage";
+    double maxBytes = roundUp(storage.path("peak_bytes").asDouble());
     page.addSection(
-        "Relay storage",
+        title,
         "Bytes on disk in each hour, over " + formatCount(storage.path("relays")) + " relays.",
-        SvgPlot.drawLines(
-            "Relay storage",
-            series,
-            "hours since the start",
-            roundUp(storage.path("peak_bytes").asDouble()),
-            Figures::formatBytes));
+        SvgPlot.drawLines(title, series, "hours since the start", maxBytes, Figures::formatBytes));
   }
 
   /** Returns the next even multiple of a power of ten, so that the axis has round ticks. */

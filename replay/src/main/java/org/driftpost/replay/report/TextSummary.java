@@ -12,18 +12,11 @@ import java.util.StringJoiner;
 import java.util.function.DoubleFunction;
 
 /** The headline figures of report.json, for a terminal. */
-final class TextSummary {
+record TextSummary(JsonNode report, Formatter output) {
   private static final String DELIVERY_ROW = "%-14s %10s %12s %12s %16s\n";
 
-  private final JsonNode report;
-  private final Formatter output = new Formatter(Locale.ROOT);
-
-  private TextSummary(JsonNode report) {
-    this.report = report;
-  }
-
   static String format(JsonNode report) {
-    TextSummary summary = new TextSummary(report);
+    TextSummary summary = new TextSummary(report, new Formatter(Locale.ROOT));
     summary.addDelivery();
     summary.addCosts();
     summary.addRun();

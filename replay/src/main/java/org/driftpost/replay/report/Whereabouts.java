@@ -10,17 +10,12 @@ import org.driftpost.replay.scenario.MessageRow;
 import org.driftpost.replay.scenario.Nights;
 import org.driftpost.replay.scenario.Scenario;
 
-/**
- * Where each phone lives and spends its nights, as far as the trace's positions show. Immutable.
- */
+/** Where each phone lives and spends its nights, by the trace's positions. Immutable. */
 final class Whereabouts {
   /** A home farther than this from every relay is far. */
   static final int FAR_METRES = 2_000;
 
-  /**
-   * A phone is away if its last position before a night and its first after it are this far from
-   * home.
-   */
+  /** A phone is away if its encounters just before and after a night are this far from home. */
   static final int AWAY_METRES = 5_000;
 
   /** The circumstances of a message. The first that applies counts. */

@@ -6,9 +6,6 @@ public enum DeviceKind {
   RELAY,
   /** A phone with the keys of every zone in which the scenario has it. */
   COURIER,
-  /**
-   * A stationary courier with a link to the other gateways. Only {@link Scenario#withGateways} adds
-   * one.
-   */
+  /** A stationary courier with a link to the other gateways, from {@link Scenario#withGateways}. */
   GATEWAY
 }

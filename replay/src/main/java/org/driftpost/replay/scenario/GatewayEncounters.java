@@ -38,8 +38,7 @@ final class GatewayEncounters extends RowReader<EncounterRow> {
   }
 
   /**
-   * Returns a link on which a gateway sends at most half of {@code dailyBytes}, evenly over the
-   * hours.
+   * Returns a link on which a gateway sends at most half of {@code dailyBytes}, at an even rate.
    */
   static LinkSettings createLink(long dailyBytes) {
     double dutyCycle = Math.min(1, dailyBytes / 2.0 / 86_400 / BYTES_PER_SECOND);

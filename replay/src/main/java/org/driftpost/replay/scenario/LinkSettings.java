@@ -25,7 +25,6 @@ public record LinkSettings(
     double dutyCycle,
     double beaconIntervalSeconds,
     int beaconBytes) {
-
   /** Returns what a host tells its node about this link. */
   public LinkProperties createProperties() {
     return new LinkProperties(kind, mtuBytes, bytesPerSecond, dutyCycle);

@@ -5,9 +5,7 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.Role;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A row of nodes.csv. The position is the relay's, or the worker's home; {@code name} may be empty.
- */
+/** A row of nodes.csv. A phone's position is its owner's home; {@code name} may be empty. */
 public record NodeRow(
     DeviceKind kind, long storageBytes, int area, @Nullable Position position, String name) {
   public Role role() {

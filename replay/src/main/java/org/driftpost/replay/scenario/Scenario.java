@@ -86,9 +86,7 @@ public final class Scenario {
     return new Scenario(directory, changed, nodes, contacts, use);
   }
 
-  /**
-   * Returns the same scenario with a gateway beside each of {@code relays}, which have positions.
-   */
+  /** Returns a copy with a gateway beside each of {@code relays}, which have positions. */
   public Scenario withGateways(List<Integer> relays, long storageBytes, long dailyBytes) {
     List<NodeRow> allNodes = new ArrayList<>(nodes);
     for (int relay : relays) {
@@ -195,16 +193,18 @@ public final class Scenario {
   }
 
   public RowReader<EncounterRow> openEncounters() {
-    RowReader<EncounterRow> rows = openListedEncounters();
+    Path file = directory.resolve("encounters.csv");
+    TableReader table =
+        new TableReader(file, 5, "start_s", "end_s", "node_a", "node_b", "link", "x_m", "y_m");
+    RowReader<EncounterRow> rows =
+        RowReader.open(table, (index, seconds) -> parseEncounter(table, seconds));
     return listGateways().length == 0 ? rows : new GatewayEncounters(this, rows);
   }
 
   /** A node at the position of one of its encounters, to which {@code relay} is nearest. */
   public record Sighting(int node, int timeSeconds, Position position, int relay) {}
 
-  /**
-   * Reads both sides of each encounter that has a position and starts before {@code endSeconds}.
-   */
+  /** Reads both sides of each encounter with a position that starts before {@code endSeconds}. */
   public void readSightings(int endSeconds, Consumer<Sighting> action) {
     try (RowReader<EncounterRow> rows = openEncounters()) {
       for (EncounterRow row; (row = rows.read()) != null && row.startSeconds() < endSeconds; ) {
@@ -217,41 +217,26 @@ public final class Scenario {
     }
   }
 
-  private RowReader<EncounterRow> openListedEncounters() {
-    Path file = directory.resolve("encounters.csv");
-    TableReader table =
-        new TableReader(file, 5, "start_s", "end_s", "node_a", "node_b", "link", "x_m", "y_m");
-    return new TimedRowReader<>(
-        table,
-        (index, startSeconds) -> {
-          int endSeconds = table.getInt(1, startSeconds, ScenarioSettings.MAX_SECONDS);
-          int nodeA = readNode(table, 2);
-          int nodeB = getOtherNode(table, 3, nodeA, nodes.size());
-          LinkType link = table.getEnum(4, LINK_TYPES);
-          if (!settings.links().containsKey(link)) {
-            throw table.createError(4, "a link that has a table in " + ScenarioSettings.FILE_NAME);
-          }
-          boolean keepsLink =
-              wifiUse == WifiUse.ALL
-                  || (wifiUse == WifiUse.WITH_RELAYS && (isRelay(nodeA) || isRelay(nodeB)));
-          return new EncounterRow(
-              startSeconds,
-              endSeconds,
-              nodeA,
-              nodeB,
-              keepsLink ? link : LinkType.RADIO,
-              table.getPosition(5));
-        });
+  private EncounterRow parseEncounter(TableReader table, int startSeconds) {
+    int endSeconds = table.getInt(1, startSeconds, ScenarioSettings.MAX_SECONDS);
+    int nodeA = readNode(table, 2);
+    int nodeB = getOtherNode(table, 3, nodeA, nodes.size());
+    LinkType link = table.getEnum(4, LINK_TYPES);
+    if (!settings.links().containsKey(link)) {
+      throw table.createError(4, "a link that has a table in " + ScenarioSettings.FILE_NAME);
+    }
+    boolean withRelay = isRelay(nodeA) || isRelay(nodeB);
+    boolean keepsLink = wifiUse == WifiUse.ALL || (wifiUse == WifiUse.WITH_RELAYS && withRelay);
+    LinkType usedLink = keepsLink ? link : LinkType.RADIO;
+    return new EncounterRow(startSeconds, endSeconds, nodeA, nodeB, usedLink, table.getPosition(5));
   }
 
-  /**
-   * The sender and the recipient of each row have a channel. A size may exceed the message limit.
-   */
+  /** Each row's sender and recipient have a channel. A size may exceed the message limit. */
   public RowReader<MessageRow> openMessages() {
     Path file = directory.resolve("messages.csv");
     TableReader table =
         new TableReader(file, 4, "time_s", "sender", "recipient", "size_bytes", "broadcast");
-    return new TimedRowReader<>(
+    return RowReader.open(
         table,
         (index, timeSeconds) -> {
           int sender = readNode(table, 1);
@@ -262,10 +247,8 @@ public final class Scenario {
                     .formatted(sender, recipient));
           }
           int sizeBytes = table.getInt(3, 0, 65_535);
-          int broadcast =
-              table.getText(4).isEmpty()
-                  ? MessageRow.NO_BROADCAST
-                  : table.getInt(4, 0, Integer.MAX_VALUE);
+          boolean direct = table.getText(4).isEmpty();
+          int broadcast = direct ? MessageRow.NO_BROADCAST : table.getInt(4, 0, Integer.MAX_VALUE);
           return new MessageRow(index, timeSeconds, sender, recipient, sizeBytes, broadcast);
         });
   }
@@ -276,10 +259,10 @@ public final class Scenario {
     Path file = directory.resolve("faults.csv");
     if (Files.exists(file)) {
       TableReader table = new TableReader(file, 3, "time_s", "node", "fault");
-      TimedRowReader.Parser<FaultRow> parser =
+      RowReader.Parser<FaultRow> parser =
           (index, timeSeconds) ->
               new FaultRow(timeSeconds, readNode(table, 1), table.getEnum(2, FaultKind.values()));
-      new TimedRowReader<>(table, parser).readAll(faults::add);
+      RowReader.open(table, parser).readAll(faults::add);
     }
     return faults;
   }
@@ -301,13 +284,10 @@ public final class Scenario {
     try (TableReader table =
         new TableReader(file, 3, "node", "role", "storage_bytes", "area", "x_m", "y_m", "name")) {
       while (table.advance()) {
-        NodeRow row =
-            new NodeRow(
-                table.getEnum(1, LISTED_KINDS),
-                table.getLong(2, 1, Long.MAX_VALUE),
-                table.getText(3).isEmpty() ? 0 : table.getInt(3, 0, Integer.MAX_VALUE),
-                table.getPosition(4),
-                table.getText(6));
+        DeviceKind kind = table.getEnum(1, LISTED_KINDS);
+        long storageBytes = table.getLong(2, 1, Long.MAX_VALUE);
+        int area = table.getText(3).isEmpty() ? 0 : table.getInt(3, 0, Integer.MAX_VALUE);
+        NodeRow row = new NodeRow(kind, storageBytes, area, table.getPosition(4), table.getText(6));
         if (nodes.put(table.getInt(0, 0, Integer.MAX_VALUE), row) != null) {
           throw table.createError(0, "unique");
         }

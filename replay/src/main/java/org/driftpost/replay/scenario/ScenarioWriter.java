@@ -13,12 +13,8 @@ import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Position;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes a scenario directory. scenario.toml comes last, so an interrupted run leaves nothing that
- * loads.
- */
+/** Writes a scenario directory. scenario.toml comes last, so a partial directory never loads. */
 public final class ScenarioWriter implements Closeable {
-
   private static final int PHONE_STORAGE_BYTES = 32_000_000;
   private static final int RELAY_STORAGE_BYTES = 8_000_000;
 

@@ -17,7 +17,6 @@ import org.driftpost.replay.scenario.generate.RoadMap.RoadVillage;
  * Contacts follow a gravity law.
  */
 final class Explorers extends ItineraryGenerator {
-
   Explorers(int areaCount, Sampler random) {
     super(new RoadMap(areaCount, 15, 2.5, 0.7, random), random);
   }

@@ -2,9 +2,7 @@ package org.driftpost.replay.scenario.generate;
 
 import org.driftpost.core.model.Position;
 
-/**
- * Where phones can meet: a village, a work site, a pasture, a road or a bus. Compared by identity.
- */
+/** Where phones meet: a village, a work site, a pasture, a road or a bus. Compared by identity. */
 final class Location {
   final Position center;
   final int sigmaMetres;

@@ -44,17 +44,12 @@ public enum Profile {
 
   /** Throws {@link RefusedException} unless this profile supports {@code scale}. */
   public void checkScale(double scale) {
-    boolean valid =
-        isHighlands()
-            ? scale >= HighlandsProfile.MIN_SCALE && scale <= HighlandsProfile.MAX_SCALE
-            : scale > 0 && scale <= MAX_SCALE;
-    if (!valid) {
-      String range =
-          isHighlands()
-              ? "from " + HighlandsProfile.MIN_SCALE + " to " + HighlandsProfile.MAX_SCALE
-              : "above 0 and at most " + MAX_SCALE;
+    double minScale = isHighlands() ? HighlandsProfile.MIN_SCALE : Double.MIN_VALUE;
+    double maxScale = isHighlands() ? HighlandsProfile.MAX_SCALE : MAX_SCALE;
+    if (!(scale >= minScale && scale <= maxScale)) {
+      String range = isHighlands() ? "from " + minScale + " to " : "above 0 and at most ";
       throw new RefusedException(
-          "the scale of " + this + " must be " + range + ", but is " + scale);
+          "the scale of " + this + " must be " + range + maxScale + ", but is " + scale);
     }
   }
 

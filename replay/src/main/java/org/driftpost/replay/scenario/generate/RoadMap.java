@@ -33,7 +33,7 @@ final class RoadMap {
   private final double roadEncounters;
 
   /**
-   * Each area has 0.5 to 1.5 times {@code meanVillageCount}. The rates are as in {@link Location}.
+   * An area has 0.5 to 1.5 times {@code meanVillageCount}. The rates are as in {@link Location}.
    */
   RoadMap(
       int areaCount,

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.driftpost.core.model.Position;
 import org.driftpost.replay.scenario.EncounterRow;
 import org.driftpost.replay.scenario.LinkType;
@@ -21,7 +22,6 @@ import org.driftpost.replay.scenario.generate.ValleysPopulation.ValleysPhone;
 
 /** The daily movement and the encounters of the reference profiles. */
 final class ValleysEncounters {
-
   /** Phones are active from 06:00 to 21:00: 30 slots of 4 encounter rounds each. */
   private static final int FIRST_SLOT_SECONDS = 6 * 3_600;
 
@@ -53,10 +53,6 @@ final class ValleysEncounters {
     int slot;
     int village;
 
-    DayPlan(int startVillage) {
-      village = startVillage;
-    }
-
     void stay(int location, int slotCount) {
       for (int i = 0; i < slotCount && slot < SLOT_COUNT; i++) {
         locations[slot++] = location;
@@ -78,7 +74,8 @@ final class ValleysEncounters {
   }
 
   private DayPlan planDay(ValleysPhone phone, int startVillage) {
-    DayPlan plan = new DayPlan(startVillage);
+    DayPlan plan = new DayPlan();
+    plan.village = startVillage;
     int town = getTown(map.getArea(phone.home()));
     double draw = random.nextDouble();
     plan.stay(startVillage, 2 + random.nextInt(3));
@@ -125,10 +122,9 @@ final class ValleysEncounters {
         }
       }
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
-        List<List<Integer>> present = new ArrayList<>();
-        for (int i = 0; i < map.villages.size() + population.teamCount; i++) {
-          present.add(new ArrayList<>());
-        }
+        int locationCount = map.villages.size() + population.teamCount;
+        List<List<Integer>> present =
+            Stream.<List<Integer>>generate(ArrayList::new).limit(locationCount).toList();
         for (int phone = 0; phone < phones.size(); phone++) {
           if (locations[phone][slot] >= 0) {
             present.get(locations[phone][slot]).add(phone);

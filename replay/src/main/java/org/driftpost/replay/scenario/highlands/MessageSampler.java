@@ -70,14 +70,12 @@ final class MessageSampler {
     Arrays.sort(rows, 0, rowCount);
     for (int index = 0; index < rowCount; index++) {
       long row = rows[index];
-      out.writeMessage(
-          new MessageRow(
-              index,
-              (int) (row >> TIME_SHIFT),
-              (int) (row >> SENDER_SHIFT) & MAX_NODE,
-              (int) (row >> RECIPIENT_SHIFT) & MAX_NODE,
-              (int) row & 0xff,
-              broadcastByRow.getOrDefault(row, MessageRow.NO_BROADCAST)));
+      int timeSeconds = (int) (row >> TIME_SHIFT);
+      int sender = (int) (row >> SENDER_SHIFT) & MAX_NODE;
+      int recipient = (int) (row >> RECIPIENT_SHIFT) & MAX_NODE;
+      int sizeBytes = (int) row & 0xff;
+      int broadcast = broadcastByRow.getOrDefault(row, MessageRow.NO_BROADCAST);
+      out.writeMessage(new MessageRow(index, timeSeconds, sender, recipient, sizeBytes, broadcast));
     }
   }
 
@@ -160,10 +158,8 @@ final class MessageSampler {
           case SAME_AREA -> 10;
           case OTHER_AREA -> 26;
         };
-    int timeSeconds =
-        sendSeconds
-            + 60
-            + (int) min(3 * DAY_SECONDS, random.sampleLogNormal(medianHours * 3_600, 0.9));
+    int delaySeconds = (int) min(3 * DAY_SECONDS, random.sampleLogNormal(medianHours * 3_600, 0.9));
+    int timeSeconds = sendSeconds + 60 + delaySeconds;
     while (!isDaytime(timeSeconds / SLOT_SECONDS)) {
       timeSeconds += random.nextInt(3_600, 6 * 3_600);
     }

@@ -69,12 +69,8 @@ final class TerrainBuilder {
         villages.size() < MIN_VILLAGES_PER_DISTRICT * towns.size()
             ? region.districts.get(villages.size() % towns.size())
             : random.pickFrom(villages).district;
-    Point point =
-        Point.sample(
-            random,
-            random.pickFrom(district.villages).center.point(),
-            MIN_VILLAGE_SPACING_METRES,
-            6_000);
+    Point origin = random.pickFrom(district.villages).center.point();
+    Point point = Point.sample(random, origin, MIN_VILLAGE_SPACING_METRES, 6_000);
     Settlement nearest = Settlement.findNearest(villages, point);
     if (nearest.getDistance(point) >= MIN_VILLAGE_SPACING_METRES
         && nearest.district == district

@@ -7,10 +7,9 @@ import static org.driftpost.replay.scenario.highlands.Slots.SLOT_COUNT;
 import static org.driftpost.replay.scenario.highlands.Slots.isMonsoon;
 
 import java.util.Arrays;
+import org.driftpost.replay.scenario.highlands.Settlement.Trail;
 
-/**
- * The venue of one traveller in each slot, planned in time order. Slots after the week are dropped.
- */
+/** One traveller's venue in each slot, planned in time order. Slots after the week are dropped. */
 final class WeekPlan {
   /** In a straight line, 3.2 km/h. */
   static final double WALKING_METRES_PER_SLOT = 270;
@@ -72,7 +71,7 @@ final class WeekPlan {
 
   /** Goes from the center of the current village to that of {@code neighbor}. */
   void followTrail(Settlement neighbor, boolean motorized) {
-    Settlement.Trail trail = getVillage().getTrail(neighbor);
+    Trail trail = getVillage().getTrail(neighbor);
     boolean driving = motorized && trail.paved;
     double meanSlots =
         trail.lengthMetres / (driving ? DRIVING_METRES_PER_SLOT : WALKING_METRES_PER_SLOT);
@@ -81,12 +80,10 @@ final class WeekPlan {
     }
     int slotCount = (int) ceil(meanSlots * region.random.nextDouble(0.9, 1.2));
     for (int step = 0; step < slotCount; step++) {
-      int segment = (int) ((step + 0.5) * Settlement.Trail.SEGMENT_COUNT / slotCount);
+      int segment = (int) ((step + 0.5) * Trail.SEGMENT_COUNT / slotCount);
       boolean reversed = getVillage().index > neighbor.index;
       appendSlots(
-          trail.firstVenueIndex
-              + (reversed ? Settlement.Trail.SEGMENT_COUNT - 1 - segment : segment),
-          1);
+          trail.firstVenueIndex + (reversed ? Trail.SEGMENT_COUNT - 1 - segment : segment), 1);
     }
     venue = neighbor.center;
     appendSlots(venue.index(), driving ? region.random.nextInt(1, 3) : 1);
