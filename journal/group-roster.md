@@ -73,6 +73,8 @@ At 74c6c8ee, 26 of the 2,800 `conversation` seeds in 3001..10000 failed, some of
 | A message that waited for a roster or a catch-up went to a member that was blocked and unblocked meanwhile | 152665 at 84310713 | A block drops the recipient at once, and an unblock ends the wait for the roster |
 | A restored member rebuilt a lost team from old envelopes, and wrote to a replaced phone | 148567 at 84310713 | Such a team catches up like a stored one |
 | Without traffic, the creator never learned of an entry that only a member had | 162805 at b825c683 | That member sends it the header |
+| A lost disk and its restored copy both answered one message 1 | 192517 at 62b4f696 | For an envelope's lifetime after a restore, the answer is a reset |
+| A roster stayed incomplete for ever if only the creator's lost disk had an entry | | The creator's count after its catch-up is final |
 
 Rejected by argument: ending a restored node's wait after a few round trips. A member that has blocked the creator looks like one that is offline and alone knows of a removal,
 so the 24 hours stay, and the simulator now expects them.

@@ -273,4 +273,25 @@ class BlockTest extends GroupFixture {
     assertThat(describeInbox(alice)).containsExactly("group: not for ben");
     assertThat(describeInbox(ben)).isEmpty();
   }
+
+  @Test
+  void replyFromALostDiskDoesNotLeaveAPairWithDifferentKeys() {
+    connect(ben, "ben", cai, "cai");
+    MemoryStorage backup = ben.storage.copy();
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    exchangeAll(1);
+    cai.getMessenger().unblockContact(benId);
+    ben.fetch(cai.takeEnvelopes());
+    List<byte[]> lostDisksReply = ben.takeEnvelopes();
+    restore(ben, backup);
+    exchangeAll(24, ben);
+    ben.takeEnvelopes();
+    ben.fetch(inFlight);
+    cai.fetch(lostDisksReply);
+    exchangeAll(6);
+    cai.send("ben", "hello");
+    exchangeAll(2);
+    assertThat(describeInbox(ben)).containsExactly("cai: hello");
+  }
 }

@@ -316,6 +316,17 @@ class ListTest extends GroupFixture {
     assertThat(describeInbox(ben)).singleElement().asString().endsWith(": text");
   }
 
+  @Test
+  void silentMemberGetsTheKeyOfAPendingMessage() {
+    createGroup(true, "ben", "carol");
+    alice.send("ben", "lost");
+    exchangeAll(8 * 24, ben);
+    setMembers("ben");
+    alice.send("group", "hello");
+    ben.fetch(alice.takeEnvelopes());
+    assertThat(describeInbox(ben)).containsExactly("group: hello");
+  }
+
   /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
   private void acknowledgeNotices(Set<Long> recipientIds) {
     for (Channel contact : alice.endpoint.channels.getAll()) {

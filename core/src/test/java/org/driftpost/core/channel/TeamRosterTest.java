@@ -459,4 +459,22 @@ class TeamRosterTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS, carol);
     assertThat(listMemberNames(alice)).containsExactly("ben");
   }
+
+  @Test
+  void teamWorksWithoutAnEntryThatOnlyTheCreatorsLostDiskHad() {
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), false);
+    // The invitation, and the entries of alice and ben.
+    ben.fetch(alice.takeEnvelopes().subList(0, 3));
+    restore(alice, backup);
+    exchangeAll(3 * RECEIPT_HOURS);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    long questionId = alice.send("group", "question");
+    long answerId = ben.send("group", "answer");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(listMemberNames(alice)).containsExactly("ben");
+    assertThat(getState(alice, questionId)).isEqualTo(SentMessage.State.DELIVERED);
+    assertThat(getState(ben, answerId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
 }

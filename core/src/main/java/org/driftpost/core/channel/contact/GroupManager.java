@@ -61,7 +61,7 @@ public record GroupManager(
       listOwner.requireKey(channel);
     } else {
       contacts.prepareHandshake();
-      rosters.startRoster(channel);
+      rosters.completeRoster(channel);
     }
     channels().save(channel);
     groups().add(channel);
@@ -244,9 +244,9 @@ public record GroupManager(
   private void scanTeam(Channel channel, DeviceIndex devices) {
     Group team = channel.getGroup();
     if (team.isOwned() && team.isActive()) {
-      if (team.signatureKey.length == 0) {
+      if (team.signatureKey.length == 0 || !(team.isCatchingUp() || team.isRosterComplete())) {
         contacts.prepareHandshake();
-        rosters.startRoster(channel);
+        rosters.completeRoster(channel);
       }
       rosters.followContacts(team);
     }

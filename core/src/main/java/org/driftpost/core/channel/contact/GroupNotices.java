@@ -99,12 +99,13 @@ public final class GroupNotices implements ChannelService {
         : null;
   }
 
-  /** Sends each due item that has no pending notice. A silent contact's wait until it is heard. */
+  /** Sends each due item that has no pending notice. An idle group skips silent contacts. */
   void sendDueItems(Channel channel, Encoder encoder) {
     Group group = channel.getGroup();
     for (GroupMember member : group.members) {
       Channel contact = member.getDueItems().length == 0 ? null : findRecipient(channel, member);
-      if (contact == null || isSilent(group, member, contact)) {
+      if (contact == null
+          || (channel.pendingMessages.isEmpty() && isSilent(group, member, contact))) {
         continue;
       }
       for (int item : member.getDueItems()) {

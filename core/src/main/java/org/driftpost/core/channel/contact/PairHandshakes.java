@@ -22,6 +22,7 @@ import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.X25519;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
 
 /**
@@ -176,6 +177,11 @@ public record PairHandshakes(
             Objects.requireNonNull(session.findReceiveChain(Kind.INVITATION, 0)), packet);
     session.receiveChains.removeIf(chain -> chain.kind == Kind.INVITATION);
     session.forgetInvitation();
+    if (outcome == Outcome.APPLIED
+        && packet.sealedSeconds <= identity().restoreSeconds + Envelope.MAX_REMAINING_SECONDS) {
+      // The initiator may yet complete the handshake with a reply from this node's lost disk.
+      handshaker.startRecovery(session);
+    }
     listen(channel);
     return outcome;
   }

@@ -37,15 +37,24 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     return Fields.hash64(Kdf.derive(signatureKey, "driftpost team id", creatorKey));
   }
 
-  /** Signs the creator's own entry, and one for each member that release 0.2.0 stored. */
-  void startRoster(Channel channel) {
+  /**
+   * Signs the creator's own entry, and one for each member that release 0.2.0 stored. After a
+   * catch-up, gives up the entries that no member has returned.
+   */
+  void completeRoster(Channel channel) {
     Group team = channel.getGroup();
+    boolean wasSigned = team.signatureKey.length > 0;
     team.signatureKey = Ed25519.generatePublicKey(derivePrivateKey(team.tag));
     team.creatorKey = identity().getPublicKey();
     List<GroupMember> unsigned = new ArrayList<>(team.members);
+    unsigned.removeIf(member -> member.getEntry() != null);
+    team.expectedEntryCount = team.countEntries();
     int zone = Zones.getHome(zones().getOwnZones());
-    sign(team, team.addMember(GroupMember.SELF_ID), Kind.DEVICE, team.creatorKey, zone, "");
+    if (team.findMember(GroupMember::isSelf) == null) {
+      sign(team, team.addMember(GroupMember.SELF_ID), Kind.DEVICE, team.creatorKey, zone, "");
+    }
     for (GroupMember member : unsigned) {
+      member.setActive(member.isActive() && !wasSigned);
       Channel contact = channels().find(member.contactId);
       if (member.isActive() && contact != null && canJoin(contact)) {
         admit(team, member, contact);

@@ -132,9 +132,10 @@ public record TeamSync(
       return;
     }
     Group team = channel.getGroup();
-    if (known == null && Group.getVersionSeconds(version) < identity().restoreSeconds) {
+    if (known == null
+        && (team.isOwned() || Group.getVersionSeconds(version) <= identity().restoreSeconds)) {
       // Carriers repeat old notices, whose roster may be as outdated as a backup's.
-      team.handleRestore(identity().restoreSeconds);
+      team.handleRestore(clock().getNowSeconds());
     }
     if (team.creatorName.isEmpty() && (known == null || findPeer(team, sender) != null)) {
       team.creatorName = GroupNotices.toValidName(creatorName, "");
@@ -199,11 +200,16 @@ public record TeamSync(
         peerLacksEntry = true;
       }
     }
+    if (!differs && team.isCreator(peer) && team.findMember(GroupMember::isSelf) != null) {
+      // The creator's restore may have lost an entry that the invitation counted.
+      team.expectedEntryCount = team.countEntries();
+    }
     boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
       peer.addDueItem(INVENTORY_REPLY);
     } else if (!differs || peerLacksEntry || !canMerge) {
       peer.answered = true;
+
     } else {
       // The filter hid an entry, or the peer relied on a receipt for one that this node dropped.
       notices.repeat(team, peer, INVENTORY);
@@ -221,9 +227,11 @@ public record TeamSync(
         || team.signatureKey.length == 0) {
       return;
     }
+    GroupMember member = team.findByDevice(sender);
     if (peer != null && takePull(team, sender)) {
       peer.addDueItem(INVENTORY);
-    } else if ((team.leavePending || team.findByDevice(sender) == null) && takePull(team, sender)) {
+    } else if ((team.leavePending || member == null || member.getEntry() == null)
+        && takePull(team, sender)) {
       notices.send(sender, team.id, INVENTORY, () -> encodeInventory(team, INVENTORY));
     }
   }
