@@ -168,6 +168,20 @@ class BlockTest extends GroupFixture {
   }
 
   @Test
+  void contactsConnectIfEachMissedAnotherIntroduction() {
+    alice.getMessenger().introduceContacts("ben", "cai");
+    cai.fetch(alice.takeEnvelopes());
+    clock.advanceSeconds(4 * DAY_SECONDS);
+    alice.getMessenger().introduceContacts("cai", "ben");
+    ben.fetch(alice.takeEnvelopes());
+    ben.confirmContact("cai");
+    cai.confirmContact("ben");
+    exchangeAll(3, alice);
+
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
   void contactsConnectWhicheverOfTwoIntroductionsEachSawLast() {
     alice.getMessenger().introduceContacts("ben", "cai");
     List<byte[]> first = alice.takeEnvelopes();

@@ -299,4 +299,20 @@ class RecoveryTest extends EndpointPairFixture {
 
     assertThat(bob.getContact("alice").state()).isEqualTo(Contact.State.ESTABLISHED);
   }
+
+  @Test
+  void refusalOutlivesTheWithdrawnEnvelopeThatHeldIt() {
+    MemoryStorage backup = bob.storage.copy();
+    alice.send("bob", "text");
+    alice.takeEnvelopes();
+    bob.restore(backup);
+    clock.advanceSeconds(1);
+    alice.fetch(bob.takeEnvelopes());
+    bob.fetch(alice.takeEnvelopes());
+    bob.getMessenger().cancelMessage(bob.send("alice", "cancelled"));
+
+    exchangeEnvelopes(RECEIPT_HOURS);
+
+    assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
+  }
 }

@@ -255,7 +255,10 @@ public record ContactManager(
     }
     channel.zones.startWithZones(zones().getOwnZones());
     // After a restore, the other side may still have a channel, and so ignore the introduction.
-    if (invitation.firstEpoch() == Invitation.PERMANENT || identity().restoreSeconds != 0) {
+    // After three days, it may hold a later introduction whose copy for this node has expired.
+    if (invitation.firstEpoch() == Invitation.PERMANENT
+        || identity().restoreSeconds != 0
+        || invitation.firstEpoch() < Epochs.getOldestLiveEpoch(clock().getNowSeconds())) {
       pairs.connect(channel, invitation.staticKey(), invitation.zone());
     } else if (notice.type() == Notice.Type.INTRODUCTION_TO_INITIATOR) {
       handshaker.acceptInvitation(channel.session, invitation);

@@ -96,6 +96,9 @@ public record Receipts(ChannelStore store, Channels channels, Timeouts timeouts)
     if (refusals.length > 0) {
       packet.refusals =
           truncate(refusals, Packet.getIdCapacity(maxBytes - packet.getEncodedBytes()));
+    }
+    // A message's envelope may be withdrawn before it leaves, and nothing repeats a refusal.
+    if (refusals.length > 0 && packet.kind == Packet.Kind.RECEIPT) {
       channel.setPendingRefusals(
           Arrays.copyOfRange(refusals, packet.refusals.length, refusals.length));
     }
