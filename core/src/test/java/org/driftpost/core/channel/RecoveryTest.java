@@ -315,4 +315,17 @@ class RecoveryTest extends EndpointPairFixture {
 
     assertThat(alice.getOutboxStates()).containsExactly(SentMessage.State.REFUSED);
   }
+
+  @Test
+  void answersOfOneDayHaveDistinctAddresses() {
+    int count = SendChain.RECOVERY_INDEX_COUNT + SendChain.ANSWER_INDEX_COUNT;
+    MemoryStorage backup = bob.storage.copy();
+    for (int restore = 0; restore < count; restore++) {
+      clock.advanceSeconds(1);
+      bob.restore(backup);
+      alice.fetch(bob.takeEnvelopes());
+    }
+
+    assertThat(alice.usedAddresses).hasSize(count).doesNotHaveDuplicates();
+  }
 }

@@ -157,7 +157,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       space = isAnswer ? space : chain.selectRecoverySpace(space);
       int index =
           isAnswer && chain.isExhausted(space)
-              ? SendChain.drawAnswerIndex(random())
+              ? chain.drawAnswerIndex(space, random())
               : chain.drawRecoveryIndex(space, random());
       long address = sendHandshakeAt(chain, packet, zone, space, index);
       if (pending != null) {
@@ -166,7 +166,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       if (pending != null && isAnswer && pending.sendCount > 0) {
         // The envelopes of a lost disk may occupy all of today's addresses.
         int nextSpace = AddressSpace.addEpochs(space, 1);
-        sendHandshakeAt(chain, packet, zone, nextSpace, SendChain.drawAnswerIndex(random()));
+        sendHandshakeAt(chain, packet, zone, nextSpace, chain.drawAnswerIndex(nextSpace, random()));
       }
     }
     return true;

@@ -78,7 +78,7 @@ public final class SendChain {
   }
 
   public boolean isExhausted(int recoverySpace) {
-    return Integer.bitCount(getCount(recoverySpace)) == RECOVERY_INDEX_COUNT;
+    return Integer.numberOfTrailingZeros(~getCount(recoverySpace)) >= RECOVERY_INDEX_COUNT;
   }
 
   /**
@@ -90,17 +90,25 @@ public final class SendChain {
       setCount(space, 0);
       setCount(AddressSpace.addEpochs(space, 1), 0);
     }
-    int used = getCount(space);
-    int index = random.nextInt(RECOVERY_INDEX_COUNT);
-    while ((used & (1 << index)) != 0) {
-      index = (index + 1) % RECOVERY_INDEX_COUNT;
-    }
-    setCount(space, used | 1 << index);
-    return index;
+    return drawUnusedIndex(space, 0, RECOVERY_INDEX_COUNT, random);
   }
 
-  public static int drawAnswerIndex(RandomSource random) {
-    return RECOVERY_INDEX_COUNT + random.nextInt(ANSWER_INDEX_COUNT);
+  /** The same for the further indexes, so that a notice does not replace a pending answer. */
+  public int drawAnswerIndex(int space, RandomSource random) {
+    if (Integer.bitCount(getCount(space) >>> RECOVERY_INDEX_COUNT) == ANSWER_INDEX_COUNT) {
+      setCount(space, getCount(space) & ((1 << RECOVERY_INDEX_COUNT) - 1));
+    }
+    return drawUnusedIndex(space, RECOVERY_INDEX_COUNT, ANSWER_INDEX_COUNT, random);
+  }
+
+  private int drawUnusedIndex(int space, int firstIndex, int count, RandomSource random) {
+    int used = getCount(space);
+    int offset = random.nextInt(count);
+    while ((used & (1 << (firstIndex + offset))) != 0) {
+      offset = (offset + 1) % count;
+    }
+    setCount(space, used | 1 << (firstIndex + offset));
+    return firstIndex + offset;
   }
 
   public long getDirectAddress(int epoch) {
