@@ -206,11 +206,11 @@ class NodeCounts:
         self._checker.max_assigned_count = max(self._checker.max_assigned_count, change.count)
         is_new = change.address not in self._checker.authors
         self._checker.authors[change.address] = self._name
-        return previous == 0 if is_new else self._may_reuse_address(change, previous)
+        return previous == 0 if is_new else self._may_reuse_address(change)
 
-    def _may_reuse_address(self, change, previous):
+    def _may_reuse_address(self, change):
         """A handshake's repeat keeps its address, and a restore forgets the resets of its day."""
-        is_repeat = previous == 0 and (change.address, self._name) in self._checker.withdrawals
+        is_repeat = (change.address, self._name) in self._checker.withdrawals
         figure = "handshakes_repeated" if is_repeat else "addresses_reused_after_restore"
         self._report.figures[figure] += 1
         return not change.is_message and (is_repeat or change.address in self._lost_addresses)

@@ -51,8 +51,19 @@ final class ConvergenceChecker {
     Set<String> roster = group.creator.getRoster(group);
     return phones.stream()
         .filter(phone -> phone == group.creator ? !roster.isEmpty() : roster.contains(phone.owner))
-        .filter(group::reachesCreator)
+        .filter(phone -> group.reachesCreator(phone) && !keepsOldDevice(group, phone.owner))
         .toList();
+  }
+
+  /** A creator that was never told of a replacement may know both devices, and list the old one. */
+  private boolean keepsOldDevice(GroupModel group, String owner) {
+    Phone creator = group.creator;
+    return creator.listContacts(owner).size() > 1
+        && phones.stream()
+            .filter(
+                old -> old.replaced && old.owner.equals(owner) && !creator.distrusted.contains(old))
+            .map(creator::findConnected)
+            .anyMatch(old -> old != null && creator.listMemberIds(group).contains(old.id()));
   }
 
   /** Returns the devices that the creator does not list, or knows to be replaced. */

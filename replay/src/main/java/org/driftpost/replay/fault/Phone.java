@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,8 @@ final class Phone implements Device.Observer {
 
   /** Returns the messenger for reading. A change goes through {@link #change}. */
   Messenger getMessenger() {
+    // After a failed write, this call reloads the node, where the next fault can occur.
+    device.retryCall(Node::getMessenger);
     return device.getMessenger();
   }
 
@@ -93,13 +96,15 @@ final class Phone implements Device.Observer {
   /** Returns the owners that this device lists as the other members of {@code group}. */
   Set<String> getRoster(GroupModel group) {
     Set<String> owners = new TreeSet<>();
-    Contact contact = findGroup(group);
-    if (contact != null) {
-      for (long id : Objects.requireNonNull(contact.group()).memberIds()) {
-        owners.add(getBaseName(Objects.requireNonNull(getMessenger().findContact(id)).name()));
-      }
+    for (long id : listMemberIds(group)) {
+      owners.add(getBaseName(Objects.requireNonNull(getMessenger().findContact(id)).name()));
     }
     return owners;
+  }
+
+  List<Long> listMemberIds(GroupModel group) {
+    Contact contact = findGroup(group);
+    return contact == null ? List.of() : Objects.requireNonNull(contact.group()).memberIds();
   }
 
   /** Returns the accepted contact that has the key of {@code other}, as safety numbers show. */
