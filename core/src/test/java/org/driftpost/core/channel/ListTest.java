@@ -327,6 +327,15 @@ class ListTest extends GroupFixture {
     assertThat(describeInbox(ben)).containsExactly("group: hello");
   }
 
+  @Test
+  void memberWhoseFirstKeyIsLostAndDroppedIsStillInvited() {
+    alice.getMessenger().createGroup("group", List.of("ben", "carol"), true);
+    alice.takeEnvelopes();
+    setMembers("ben");
+    ben.fetch(alice.takeEnvelopes());
+    assertThat(listMemberNames(ben)).containsExactly("alice");
+  }
+
   /** Gives each pending notice the vaccine of its envelope, and adds its recipient to the set. */
   private void acknowledgeNotices(Set<Long> recipientIds) {
     for (Channel contact : alice.endpoint.channels.getAll()) {

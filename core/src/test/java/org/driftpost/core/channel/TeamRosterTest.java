@@ -265,8 +265,9 @@ class TeamRosterTest extends GroupFixture {
     MemoryStorage backup = alice.storage.copy();
     setMembers("ben", "carol");
     setMembers("ben");
-    exchangeAll(RECEIPT_HOURS);
-    restore(alice, backup);
+    ben.fetch(alice.takeEnvelopes());
+    // The removal and the restore have the same time.
+    alice.restore(backup);
     setMembers("ben", "carol");
     alice.restart();
     exchangeAll(3 * RECEIPT_HOURS);

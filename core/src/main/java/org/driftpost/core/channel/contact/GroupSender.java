@@ -116,7 +116,10 @@ public record GroupSender(
     }
     boolean changed = false;
     for (int index : progress.listOutstanding()) {
-      changed |= !isRecipient(group.members.get(index)) && progress.dropRecipient(index);
+      GroupMember member = group.members.get(index);
+      // A removal that a catch-up reports may be followed by an addition.
+      boolean excluded = group.isCatchingUp() ? isBlocked(member) : !isRecipient(member);
+      changed |= excluded && progress.dropRecipient(index);
     }
     if (group.isCatchingUp()) {
       // The copies from the backup may be for members that were removed since.
@@ -219,8 +222,12 @@ public record GroupSender(
   }
 
   private boolean isRecipient(GroupMember member) {
+    return member.isCurrent() && !member.isSelf() && !isBlocked(member);
+  }
+
+  private boolean isBlocked(GroupMember member) {
     Channel contact = channels().find(member.contactId);
-    return member.isCurrent() && !member.isSelf() && (contact == null || !contact.removed);
+    return contact != null && contact.removed;
   }
 
   /** A member takes a writer's second message at one position for a resend, and hides it. */

@@ -223,8 +223,10 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
       Channel contact = channels().find(member.contactId);
       if (contact != null && member.isDue(list.getKeyItem())) {
         member.removeDueItems(item -> item < 0);
+        // A pending notice with the old key may be the member's only invitation, and may not
+        // arrive.
+        member.addDueItem(INVITATION);
         if (notices.findPending(contact, list.id, list.getKeyItem()) == null) {
-          member.addDueItem(INVITATION);
           uncover(channel, member);
         }
       }

@@ -149,7 +149,7 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     setEntry(team, member, entry);
     // The owner's decision is later than an entry that the restore had lost, but could not name it.
     boolean reverses = previous != null && previous.isEnded() != entry.isEnded();
-    member.decided &= !reverses || predatesRestore(entry);
+    member.decided &= !reverses || predatesRestore(entry) || entry.kind() == Kind.REMOVED;
     boolean undoesDecision = reverses && member.decided;
     team.leavePending |= undoesDecision && isOwn;
     Channel contact = channels().find(member.contactId);
