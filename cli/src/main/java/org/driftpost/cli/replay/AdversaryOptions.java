@@ -2,7 +2,6 @@ package org.driftpost.cli.replay;
 
 import java.nio.file.Path;
 import java.util.EnumSet;
-import java.util.Locale;
 import java.util.Objects;
 import org.driftpost.replay.adversary.AdversaryKeys;
 import org.driftpost.replay.adversary.AdversaryReplay;
@@ -49,10 +48,5 @@ final class AdversaryOptions {
     return new AdversaryReplay.Options(
         onlyBehavior == null ? EnumSet.allOf(Behavior.class) : EnumSet.of(onlyBehavior),
         Objects.requireNonNullElse(keys, AdversaryKeys.RELAY));
-  }
-
-  /** Returns the name of the key set, for report.json. */
-  String getKeysName() {
-    return createOptions().keys().name().toLowerCase(Locale.ROOT);
   }
 }

@@ -139,19 +139,15 @@ public final class ReplayCommand implements Callable<Integer> {
                 spec.commandLine().getErr(), scenario.getSettings().durationSeconds());
         LocalWorkers localWorkers = new LocalWorkers()) {
       if (!workers.isDistributed()) {
-        LocalReplay replay =
-            new LocalReplay(
-                resources.threadCount, resources.memoryBytes, outputDirectory, progress);
+        LocalReplay replay = resources.createReplay(outputDirectory, progress);
         if (!adversary.isEnabled()) {
           return replay.run(scenario, settings, EncounterHook.NONE);
         }
+        AdversaryReplay.Options options = adversary.createOptions();
+        AdversaryReplay.Input input = new AdversaryReplay.Input(scenario, settings);
         AdversaryReplay.Outcome measured =
-            AdversaryReplay.run(
-                replay,
-                new AdversaryReplay.Input(scenario, settings),
-                loadFittingInput(),
-                adversary.createOptions());
-        reportFields.put("adversary_keys", adversary.getKeysName());
+            AdversaryReplay.run(replay, input, loadFittingInput(), options);
+        reportFields.put("adversary_keys", options.keys().name().toLowerCase(Locale.ROOT));
         reportFields.put("privacy", measured.privacy());
         return measured.result();
       }

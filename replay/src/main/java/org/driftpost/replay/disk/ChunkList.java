@@ -12,16 +12,12 @@ final class ChunkList {
   private final SpillFile spill;
   private final long memoryBytes;
   private final IntArrayList chunks = new IntArrayList();
-  private int size;
+  int size;
 
   ChunkList(ChunkPool pool) {
     memory = pool.memory;
     spill = pool.spill;
     memoryBytes = pool.memoryBytes;
-  }
-
-  int getSize() {
-    return size;
   }
 
   void append(byte[] source, int offset, int length) {

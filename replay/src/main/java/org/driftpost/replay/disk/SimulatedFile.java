@@ -81,7 +81,7 @@ final class SimulatedFile {
       body += cacheFile ? Math.max(1, length) : 1;
     }
     if (size / SEEK_INTERVAL_BYTES == seekPoints.size()) {
-      seekPoints.add((long) size << Integer.SIZE | (tokens.getSize() + buffer.getSize()));
+      seekPoints.add((long) size << Integer.SIZE | (tokens.size + buffer.size));
     }
     buffer.addToken(source, start, literalEnd - start, sizeClass, reference);
     int contentLength = literalEnd - start + TokenBuffer.getEnvelopeLength(sizeClass);
@@ -108,13 +108,10 @@ final class SimulatedFile {
     for (int tokenStart = getPosition(first); tokenStart < end && buffer.moveToNext(); ) {
       int tokenEnd = tokenStart + buffer.getContentLength();
       if (tokenEnd > start) {
-        int copyStart = Math.max(start, tokenStart);
-        buffer.copyContent(
-            envelopes,
-            copyStart - tokenStart,
-            Math.min(end, tokenEnd) - tokenStart,
-            target,
-            offset + copyStart - start);
+        int skipCount = Math.max(0, start - tokenStart);
+        int copyEnd = Math.min(end, tokenEnd) - tokenStart;
+        int targetOffset = offset + tokenStart + skipCount - start;
+        buffer.copyContent(envelopes, skipCount, copyEnd, target, targetOffset);
       }
       tokenStart = tokenEnd;
     }
@@ -122,10 +119,10 @@ final class SimulatedFile {
 
   /** Adds the start and the end of each shared envelope, if the file starts at {@code offset}. */
   void addEnvelopeRanges(int offset, IntArrayList ranges) {
-    TokenBuffer buffer = TokenBuffer.load(tokens, 0, tokens.getSize());
+    TokenBuffer buffer = TokenBuffer.load(tokens, 0, tokens.size);
     for (int start = offset; buffer.moveToNext(); start += buffer.getContentLength()) {
-      if (buffer.getLiteralLength() < buffer.getContentLength()) {
-        ranges.add(start + buffer.getLiteralLength(), start + buffer.getContentLength());
+      if (buffer.literalLength < buffer.getContentLength()) {
+        ranges.add(start + buffer.literalLength, start + buffer.getContentLength());
       }
     }
   }
@@ -138,7 +135,7 @@ final class SimulatedFile {
     int point = findSeekPoint((int) newSize);
     byte[] retained = new byte[(int) newSize - getPosition(point)];
     read(getPosition(point), retained, 0, retained.length);
-    TokenBuffer buffer = TokenBuffer.load(tokens, getTokenOffset(point), tokens.getSize());
+    TokenBuffer buffer = TokenBuffer.load(tokens, getTokenOffset(point), tokens.size);
     while (buffer.moveToNext()) {
       buffer.releaseEnvelope(envelopes);
     }
@@ -161,6 +158,6 @@ final class SimulatedFile {
 
   /** Returns the end of the tokens for the index after the last seek point. */
   private int getTokenOffset(int point) {
-    return point == seekPoints.size() ? tokens.getSize() : (int) seekPoints.get(point);
+    return point == seekPoints.size() ? tokens.size : (int) seekPoints.get(point);
   }
 }

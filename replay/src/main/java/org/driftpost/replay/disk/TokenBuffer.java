@@ -21,11 +21,11 @@ final class TokenBuffer {
 
   private byte[] bytes = new byte[8 * MAX_TOKEN_BYTES];
   private ByteBuffer view = ByteBuffer.wrap(bytes);
-  private int size;
+  int size;
   private int nextOffset;
 
   // The current token, after moveToNext.
-  private int literalLength;
+  int literalLength;
   private int sizeClass;
   private int reference;
 
@@ -49,10 +49,6 @@ final class TokenBuffer {
     }
     source.read(start, buffer.bytes, buffer.size);
     return buffer;
-  }
-
-  int getSize() {
-    return size;
   }
 
   boolean isFull() {
@@ -90,10 +86,6 @@ final class TokenBuffer {
     }
     nextOffset += literalLength;
     return true;
-  }
-
-  int getLiteralLength() {
-    return literalLength;
   }
 
   /** Returns the number of file bytes that the current token stands for. */

@@ -40,10 +40,10 @@ final class Checksums {
   /** Returns an ID of everything that determines a replay's result. */
   static long computeRunId(Scenario scenario, RunSettings settings) throws IOException {
     ByteArrayOutputStream inputs = new ByteArrayOutputStream();
-    inputs.write(Messages.encode(List.of(settings, scenario.getWifiUse())));
+    inputs.write(Messages.encode(List.of(settings, scenario.wifiUse)));
     inputs.write(Pack.longToBigEndian(computeBuildChecksum()));
     List<Path> files;
-    try (Stream<Path> paths = Files.list(scenario.getDirectory())) {
+    try (Stream<Path> paths = Files.list(scenario.directory)) {
       files = paths.filter(path -> path.toString().endsWith(".csv")).sorted().toList();
     }
     for (Path file : files) {

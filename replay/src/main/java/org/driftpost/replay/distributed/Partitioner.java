@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * part, such as teams and then villages; {@link Annealer} moves first the largest clusters, and
  * last single vertices. The first {@code speeds.length} vertices are fixed in their parts.
  */
-final class Partitioner {
+record Partitioner(double[] speeds, long totalWeight, long proposalCount, SplittableRandom random) {
   private static final int PROPAGATION_PASS_COUNT = 3;
 
   /** The ratio of the weight limits of two levels. */
@@ -22,23 +22,15 @@ final class Partitioner {
   /** The start temperature, as a share of the mean vertex weight of a level. */
   private static final double TEMPERATURE_SHARE = 0.01;
 
-  private final double[] speeds;
-  private final long totalWeight;
-  private final long proposalCount;
-  private final SplittableRandom random = new SplittableRandom(0);
-
-  private Partitioner(WeightedGraph graph, double[] speeds) {
-    this.speeds = speeds;
-    totalWeight = Arrays.stream(graph.vertexWeights).sum();
-    proposalCount = (long) PROPOSALS_PER_VERTEX * graph.edges.length;
-  }
-
   /** Improves {@code parts}, the part of each vertex, in place. */
   static void improve(WeightedGraph graph, int[] parts, double[] speeds, int cycleCount) {
-    Partitioner partitioner = new Partitioner(graph, speeds);
-    double minLimit = (double) LEVEL_FACTOR * partitioner.totalWeight / graph.edges.length;
+    long totalWeight = Arrays.stream(graph.vertexWeights).sum();
+    long proposalCount = (long) PROPOSALS_PER_VERTEX * parts.length;
+    Partitioner partitioner =
+        new Partitioner(speeds, totalWeight, proposalCount, new SplittableRandom(0));
+    double minLimit = (double) LEVEL_FACTOR * totalWeight / graph.edges.length;
     // The largest clusters may be as heavy as an average part, so that a town can change its part.
-    double weightLimit = (double) partitioner.totalWeight / speeds.length;
+    double weightLimit = (double) totalWeight / speeds.length;
     int levelCount = 1;
     for (; weightLimit / LEVEL_FACTOR >= minLimit; levelCount++) {
       weightLimit /= LEVEL_FACTOR;

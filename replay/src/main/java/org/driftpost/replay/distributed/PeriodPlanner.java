@@ -1,16 +1,23 @@
 package org.driftpost.replay.distributed;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.driftpost.replay.engine.Event;
+import org.driftpost.replay.engine.ScenarioEvents;
 
 /**
  * Places the nodes for each period of an attempt, and sends the workers its moves and events.
  *
  * <p>A period is planned while the one before it still runs: late enough to use the speeds that
- * were measured in it, and early enough that no worker runs out of events.
+ * were measured in it, and early enough that no worker runs out of events. Workers buffer what they
+ * cannot run yet, which is a few percent of their nodes' state.
  */
 final class PeriodPlanner implements AutoCloseable {
   /** The next period is planned when this share of the last one's cost remains. */
@@ -19,11 +26,18 @@ final class PeriodPlanner implements AutoCloseable {
   /** Or when this much remains for each worker, which is a few seconds of work. */
   private static final long MIN_BACKLOG_COST = 8_000;
 
+  private static final int BATCH_BYTES = 1 << 15;
+
   /** The worker of each node in the first period. */
   final int[] firstPlan;
 
   private final Coordinator.Run run;
   private final List<Connection> connections;
+  private final ScenarioEvents events;
+
+  /** By worker, the unsent events, each after the worker that has its other node. */
+  private final List<ByteBuf> batches;
+
   private final SpeedEstimator speeds;
   private final Placement placement;
   private final int firstPeriod;
@@ -34,6 +48,8 @@ final class PeriodPlanner implements AutoCloseable {
     this.run = run;
     firstPeriod = checkpoint.period();
     connections = members.stream().map(WorkerPool.PooledWorker::connection).toList();
+    batches = members.stream().map(member -> Unpooled.buffer()).toList();
+    events = new ScenarioEvents(run.scenario(), run.settings());
     speeds =
         new SpeedEstimator(
             members.stream().mapToDouble(member -> member.inventory().threadCount()).toArray());
@@ -53,34 +69,33 @@ final class PeriodPlanner implements AutoCloseable {
 
   /** Sends the whole trace, and returns the number of moves of nodes. */
   long sendPeriods() throws InterruptedException {
-    try (EventFeeder feeder = new EventFeeder(run, connections)) {
-      int[] plan = firstPlan;
-      long sentCost = 0;
-      long moveCount = 0;
-      for (int period = firstPeriod; ; period++) {
-        long startSeconds = (long) period * run.settings().periodSeconds();
-        long endSeconds = startSeconds + run.settings().periodSeconds();
-        long cost = feeder.sendEvents(startSeconds, endSeconds, plan);
-        if (endSeconds >= run.settings().scenario().durationSeconds()) {
-          connections.forEach(connection -> connection.send(MessageType.EVENTS, Connection.EMPTY));
-          return moveCount;
-        }
-        sentCost += cost;
-        long backlogCost =
-            Math.max((long) (BACKLOG_SHARE * cost), MIN_BACKLOG_COST * connections.size());
-        placement.readPeriod(period + 1);
-        measureSpeedsAt(sentCost - backlogCost);
-        fetchStoreSizes();
-        int[] nextPlan = placement.createPlan(speeds.getSpeeds(), run.storedBytes());
-        moveCount += sendMoves(period + 1, plan, nextPlan);
-        plan = nextPlan;
+    int[] plan = firstPlan;
+    long sentCost = 0;
+    long moveCount = 0;
+    for (int period = firstPeriod; ; period++) {
+      long startSeconds = (long) period * run.settings().periodSeconds();
+      long endSeconds = startSeconds + run.settings().periodSeconds();
+      long cost = sendEvents(startSeconds, endSeconds, plan);
+      if (endSeconds >= run.settings().scenario().durationSeconds()) {
+        connections.forEach(connection -> connection.send(MessageType.EVENTS, Connection.EMPTY));
+        return moveCount;
       }
+      sentCost += cost;
+      long backlogCost =
+          Math.max((long) (BACKLOG_SHARE * cost), MIN_BACKLOG_COST * connections.size());
+      placement.readPeriod(period + 1);
+      measureSpeedsAt(sentCost - backlogCost);
+      fetchStoreSizes();
+      int[] nextPlan = placement.createPlan(speeds.getSpeeds(), run.storedBytes());
+      moveCount += sendMoves(period + 1, plan, nextPlan);
+      plan = nextPlan;
     }
   }
 
   @Override
   public void close() {
     placement.close();
+    events.close();
   }
 
   /** Waits until the workers have finished {@code finishedCost} in all. */
@@ -124,5 +139,50 @@ final class PeriodPlanner implements AutoCloseable {
       moveCount += moves.arrivals().size();
     }
     return moveCount;
+  }
+
+  /**
+   * Sends the events from {@code startSeconds} to before {@code endSeconds}, and returns their cost
+   * by {@link EventCost}. Earlier events are dropped.
+   */
+  private long sendEvents(long startSeconds, long endSeconds, int[] workerByNode)
+      throws InterruptedException {
+    long cost = 0;
+    for (Event event; (event = events.readBefore(endSeconds)) != null; ) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      if (event.timeSeconds() >= startSeconds) {
+        cost += routeEvent(event, workerByNode);
+      }
+    }
+    IntStream.range(0, batches.size()).forEach(this::flushBatch);
+    return cost;
+  }
+
+  private int routeEvent(Event event, int[] workerByNode) {
+    int worker = workerByNode[event.node()];
+    int otherWorker =
+        event instanceof Event.EncounterSlice slice ? workerByNode[slice.peer()] : worker;
+    appendEvent(worker, event, otherWorker);
+    if (otherWorker != worker) {
+      appendEvent(otherWorker, event, worker);
+    }
+    return EventCost.classify(event, run.scenario()::isRelay).getTotalCost(otherWorker != worker);
+  }
+
+  private void appendEvent(int worker, Event event, int otherWorker) {
+    EventCodec.write(event, batches.get(worker).writeInt(otherWorker));
+    if (batches.get(worker).isReadable(BATCH_BYTES)) {
+      flushBatch(worker);
+    }
+  }
+
+  private void flushBatch(int worker) {
+    ByteBuf batch = batches.get(worker);
+    if (batch.isReadable()) {
+      connections.get(worker).send(MessageType.EVENTS, ByteBufUtil.getBytes(batch));
+      batch.clear();
+    }
   }
 }

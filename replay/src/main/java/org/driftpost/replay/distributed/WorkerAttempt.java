@@ -17,14 +17,12 @@ import org.driftpost.replay.distributed.Messages.Assignment;
 import org.driftpost.replay.distributed.Messages.Failure;
 import org.driftpost.replay.engine.EncounterHook;
 import org.driftpost.replay.engine.Event;
-import org.driftpost.replay.engine.EventLoopRunner;
 import org.driftpost.replay.engine.NodeLog;
 import org.driftpost.replay.engine.NodeSpec;
 import org.driftpost.replay.engine.ReplayDevice;
 import org.driftpost.replay.engine.ReplayResult;
 import org.driftpost.replay.engine.Shard;
 import org.driftpost.replay.engine.TaskRunner;
-import org.driftpost.replay.engine.ThreadRunner;
 import org.driftpost.replay.engine.Turn;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +65,12 @@ final class WorkerAttempt extends Shard implements AutoCloseable {
     peers = new PeerLinks(worker, assignment, cause -> failure.compareAndSet(null, cause));
     transfers = new SnapshotTransfers(assignment, worker.snapshots, peers, scheduler);
     remoteEncounters = new RemoteEncounters(scheduler, this);
-    runner =
-        worker.threadCount == 1
-            ? new EventLoopRunner(
-                scheduler, worker.transport.createLoopExecutor(), peers::flushTurns)
-            : new ThreadRunner(scheduler, worker.threadCount, peers::flushTurns);
+    runner = new TaskRunner(scheduler, peers::flushTurns);
+    if (worker.threadCount == 1) {
+      runner.startOnEventLoop(worker.transport.createLoopExecutor());
+    } else {
+      runner.startThreads(worker.threadCount);
+    }
   }
 
   void startFeeder() {

@@ -28,11 +28,11 @@ public final class LoadScaler {
    */
   public static Scenario scale(Scenario scenario, double factor, long seed, Path directory)
       throws IOException {
-    if (Files.isSameFile(Files.createDirectories(directory), scenario.getDirectory())) {
+    if (Files.isSameFile(Files.createDirectories(directory), scenario.directory)) {
       throw new RefusedException("scaling the load would overwrite " + directory);
     }
     for (String name : UNCHANGED_FILES) {
-      Path source = scenario.getDirectory().resolve(name);
+      Path source = scenario.directory.resolve(name);
       if (Files.exists(source)) {
         Files.copy(source, directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
       } else {

@@ -45,7 +45,8 @@ public record LocalReplay(
     try (ScenarioEvents events = new ScenarioEvents(scenario, settings);
         ChunkPool pool = new ChunkPool(memoryBytes, spillDirectory)) {
       Shard shard = new Shard(settings, pool, hook, 0);
-      try (TaskRunner runner = new ThreadRunner(shard.scheduler, threadCount, idle -> {})) {
+      try (TaskRunner runner = new TaskRunner(shard.scheduler, idle -> {})) {
+        runner.startThreads(threadCount);
         shard.start(NodeSpec.listAll(scenario, settings), 0);
         runEvents(events, shard, hook);
         progress.onProgress(shard.progressSeconds);

@@ -21,13 +21,10 @@ public record RunSettings(
 
   /** Returns the settings for the scenario as it is, with the default period. */
   public static RunSettings create(Scenario scenario, NetworkFile network, long seed) {
+    int nodeCount = scenario.getNodeCount();
     return new RunSettings(
-        scenario.getSettings(),
-        scenario.getNodeCount(),
-        network.encode(),
-        seed,
-        DEFAULT_PERIOD_HOURS * 3600,
-        DeviceOptions.DEFAULT);
+            scenario.getSettings(), nodeCount, network.encode(), seed, 0, DeviceOptions.DEFAULT)
+        .withPeriodHours(DEFAULT_PERIOD_HOURS);
   }
 
   public RunSettings withPeriodHours(int hours) {

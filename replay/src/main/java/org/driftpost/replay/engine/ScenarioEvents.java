@@ -35,26 +35,22 @@ public final class ScenarioEvents implements AutoCloseable {
 
   /** Returns the next event if it precedes {@code endSeconds} and the end of the scenario. */
   public @Nullable Event readBefore(long endSeconds) {
-    MessageRow message = messages.peek();
+    MessageRow row = messages.peek();
     Event.EncounterSlice slice = encounters.peek();
     int lastSeconds = (int) Math.min(endSeconds, durationSeconds) - 1;
     int encounterSeconds = slice == null ? lastSeconds : Math.min(lastSeconds, slice.timeSeconds());
-    int messageSeconds = message == null ? Integer.MAX_VALUE : message.timeSeconds();
+    int messageSeconds = row == null ? Integer.MAX_VALUE : row.timeSeconds();
     FaultRow fault = faults.peek();
     if (fault != null && fault.timeSeconds() <= Math.min(messageSeconds, encounterSeconds)) {
       faults.remove();
       return new Event.PowerLoss(
           fault.timeSeconds(), fault.node(), fault.kind() == FaultRow.FaultKind.DESTROY);
     }
-    if (message != null && messageSeconds <= encounterSeconds) {
+    if (row != null && messageSeconds <= encounterSeconds) {
       messages.read();
+      int listRow = broadcasts == null ? Event.Send.NO_LIST : broadcasts.assignListRow(row);
       return new Event.Send(
-          message.index(),
-          messageSeconds,
-          message.sender(),
-          message.recipient(),
-          message.sizeBytes(),
-          broadcasts == null ? Event.Send.NO_LIST : broadcasts.assignListRow(message));
+          row.index(), messageSeconds, row.sender(), row.recipient(), row.sizeBytes(), listRow);
     }
     return slice != null && slice.timeSeconds() <= lastSeconds ? encounters.read() : null;
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.List;
+import org.driftpost.replay.scenario.MessageRange;
 import org.jspecify.annotations.Nullable;
 
 /** The delays of a group of offered messages. An undelivered message is infinitely late. */
@@ -15,6 +16,23 @@ final class DelayDistribution {
 
   private final IntArrayList delays = new IntArrayList();
   private int offeredCount;
+
+  /** The delays of all messages of a group, and of those of each range. */
+  static final class ByRange {
+    private final List<DelayDistribution> groups =
+        Figures.RANGES.stream().map(range -> new DelayDistribution()).toList();
+
+    void add(MessageRange range, int delaySeconds) {
+      groups.get(0).add(delaySeconds);
+      groups.get(1 + range.ordinal()).add(delaySeconds);
+    }
+
+    ObjectNode toJson(int ttlSeconds) {
+      ObjectNode json = JsonNodeFactory.instance.objectNode();
+      groups.forEach(group -> json.set(Figures.RANGES.get(json.size()), group.toJson(ttlSeconds)));
+      return json;
+    }
+  }
 
   /** Adds a message; a negative delay means that it was not delivered. */
   void add(int delaySeconds) {

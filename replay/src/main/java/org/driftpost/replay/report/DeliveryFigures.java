@@ -23,7 +23,7 @@ final class DeliveryFigures {
   private final BitSet urgentRows = new BitSet();
   private final FloodingBound flooding;
   private final FloodingBound urgentFlooding;
-  private final RangeDistributions ranges = new RangeDistributions();
+  private final DelayDistribution.ByRange ranges = new DelayDistribution.ByRange();
   private final Map<Integer, DelayDistribution> areas = new TreeMap<>();
   private final Map<Integer, DelayDistribution> villages = new TreeMap<>();
   private final Map<Whereabouts.Circumstance, DelayDistribution> circumstances = new TreeMap<>();

@@ -1,13 +1,19 @@
 package org.driftpost.replay.report;
 
+import static java.util.regex.Matcher.quoteReplacement;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Formats the values of report.json for people. A missing value is a dash. */
 public final class Figures {
+  /** All messages, and then each {@code MessageRange} in order. */
   public static final List<String> RANGES =
       List.of("all", "same_village", "same_area", "other_area");
 
@@ -28,7 +34,37 @@ public final class Figures {
           Map.entry("sender_far", "The sender lives far from a relay"),
           Map.entry("both_near_relay", "Both are at home, near a relay"));
 
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{([\\w/]+):?([^}]*)}");
+
   private Figures() {}
+
+  /**
+   * Replaces each {@code {POINTER}} or {@code {POINTER:FORMAT}} by that value of {@code source}.
+   */
+  static String fillTemplate(JsonNode source, String template) {
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(match -> quoteReplacement(formatValue(source, match)));
+  }
+
+  /** Returns a table row of {@code label} and the filled {@code templates}. */
+  static List<String> fillRow(String label, JsonNode source, String... templates) {
+    Stream<String> cells = Stream.of(templates).map(template -> fillTemplate(source, template));
+    return Stream.concat(Stream.of(label), cells).toList();
+  }
+
+  private static String formatValue(JsonNode source, MatchResult placeholder) {
+    JsonNode value = source.at("/" + placeholder.group(1));
+    return switch (placeholder.group(2)) {
+      case "" -> value.asText("-");
+      case "percent" -> formatPercent(value);
+      case "share" -> formatShare(value);
+      case "count" -> formatCount(value);
+      case "bytes" -> formatBytes(value.asDouble());
+      case "minutes" -> String.format(Locale.ROOT, "%.2f min", value.asDouble() / 60);
+      default -> String.format(Locale.ROOT, placeholder.group(2), value.asDouble());
+    };
+  }
 
   public static String formatPercent(JsonNode share) {
     // Rounds down, so that 99.6% does not read as all.
@@ -52,10 +88,6 @@ public final class Figures {
 
   static String formatRadioName(JsonNode report) {
     return report.path("links").asText().equals("ble") ? "BLE" : "radio";
-  }
-
-  static String formatMinutes(double seconds) {
-    return String.format(Locale.ROOT, "%.2f min", seconds / 60);
   }
 
   /** Returns the messages' lifetime in {@code report}, such as "72 hours". */

@@ -69,7 +69,7 @@ final class FloodingBound {
           this::addEncounter);
     }
     createMessagesUntil(endSeconds);
-    RangeDistributions ranges = new RangeDistributions();
+    DelayDistribution.ByRange ranges = new DelayDistribution.ByRange();
     for (int i = 0; i < sample.size(); i++) {
       MessageRange range = scenario.getRange(sample.get(i).sender(), sample.get(i).recipient());
       ranges.add(range, delays[i] < ttlSeconds ? delays[i] : -1);

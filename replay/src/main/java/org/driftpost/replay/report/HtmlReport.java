@@ -1,6 +1,8 @@
 package org.driftpost.replay.report;
 
 import static org.driftpost.operator.map.HtmlPage.createTable;
+import static org.driftpost.replay.report.Figures.fillRow;
+import static org.driftpost.replay.report.Figures.fillTemplate;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatPercent;
 import static org.driftpost.replay.report.Figures.formatShare;
@@ -19,6 +21,8 @@ import org.driftpost.replay.report.SvgPlot.Series;
 /** Renders report.json for an operator. {@link TechnicalSections} has the engineering figures. */
 final class HtmlReport {
   private static final int VISIBLE_VILLAGE_COUNT = 15;
+  private static final String IN_DAY = "{within_24h:percent}";
+  private static final String IN_LIFETIME = "{within_ttl:percent}";
 
   private final JsonNode report;
   private final String lifetime;
@@ -48,12 +52,9 @@ final class HtmlReport {
     if (all.path("offered").asInt() == 0) {
       return "No message was written in the measured period.";
     }
-    return "In this simulation, %s of %s messages arrived within %s, and %s within a day."
-        .formatted(
-            formatPercent(all.path("within_ttl")),
-            formatCount(all.path("offered")),
-            lifetime,
-            formatPercent(all.path("within_24h")));
+    String start = "In this simulation, {within_ttl:percent} of {offered:count} messages arrived";
+    return fillTemplate(
+        all, start + " within " + lifetime + ", and {within_24h:percent} within a day.");
   }
 
   private String describeWeakestPart() {
@@ -63,13 +64,10 @@ final class HtmlReport {
           .formatted(formatPercent(report.at("/flooding_bound/all/within_ttl")));
     }
     JsonNode far = report.at("/delivery/other_area/within_ttl");
-    return "The worst served village, %s, received %s of its messages%s."
-        .formatted(
-            village.path("village").asText(),
-            formatPercent(village.path("within_ttl")),
-            far.isNumber()
-                ? ", and " + formatPercent(far) + " of those between districts arrived"
-                : "");
+    String worst =
+        "The worst served village, {village}, received {within_ttl:percent} of its messages";
+    String ending = ", and " + formatPercent(far) + " of those between districts arrived.";
+    return fillTemplate(village, worst) + (far.isNumber() ? ending : ".");
   }
 
   private String describeCost() {
@@ -107,13 +105,7 @@ final class HtmlReport {
       String name = village.path("village").asText();
       Position position = new Position(village.path("x_m").asInt(), village.path("y_m").asInt());
       sites.add(new VillageMap.Site(name, position, village.path("phones").asInt(), "", ""));
-      rows.add(
-          List.of(
-              name,
-              formatCount(village.path("phones")),
-              formatCount(village.path("offered")),
-              formatPercent(village.path("within_24h")),
-              formatPercent(village.path("within_ttl"))));
+      rows.add(fillRow(name, village, "{phones:count}", "{offered:count}", IN_DAY, IN_LIFETIME));
     }
     page.addWideSection(
         "Map",
@@ -132,13 +124,8 @@ final class HtmlReport {
     List<List<String>> rows = new ArrayList<>();
     for (String range : Figures.RANGES) {
       JsonNode group = report.path("delivery").path(range);
-      rows.add(
-          List.of(
-              toPlainLabel(range),
-              formatCount(group.path("offered")),
-              formatPercent(group.path("within_24h")),
-              formatPercent(group.path("within_ttl")),
-              formatPercent(report.path("flooding_bound").path(range).path("within_ttl"))));
+      String bound = fillTemplate(report.path("flooding_bound").path(range), IN_LIFETIME);
+      rows.add(fillRow(toPlainLabel(range), group, "{offered:count}", IN_DAY, IN_LIFETIME, bound));
     }
     page.addSection(
         "By distance",
@@ -172,6 +159,7 @@ final class HtmlReport {
             Figures.mapRows(
                 report.at("/failures/share_of_offered"),
                 (cause, share) -> List.of(toPlainLabel(cause), formatShare(share)))));
+    String lost = "{undelivered_share_of_offered:share}";
     page.addSection(
         "Whose messages were lost",
         "Far is over %s km, and away is over %s km. A message counts in the first row that applies."
@@ -180,10 +168,6 @@ final class HtmlReport {
             List.of("Case", "Arrived", "Lost, of all messages"),
             Figures.mapRows(
                 report.path("delivery_by_circumstance"),
-                (key, group) ->
-                    List.of(
-                        toPlainLabel(key),
-                        formatPercent(group.path("within_ttl")),
-                        formatShare(group.path("undelivered_share_of_offered"))))));
+                (key, group) -> fillRow(toPlainLabel(key), group, IN_LIFETIME, lost))));
   }
 }

@@ -1,6 +1,7 @@
 package org.driftpost.replay.report;
 
 import static org.driftpost.operator.map.HtmlPage.createTable;
+import static org.driftpost.replay.report.Figures.fillRow;
 import static org.driftpost.replay.report.Figures.formatCount;
 import static org.driftpost.replay.report.Figures.formatShare;
 import static org.driftpost.replay.report.Figures.toLabel;
@@ -9,7 +10,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.DoubleFunction;
 import org.driftpost.operator.map.HtmlPage;
 import org.driftpost.replay.report.SvgPlot.Series;
 
@@ -69,36 +69,32 @@ record TechnicalSections(JsonNode report, HtmlPage page) {
   }
 
   private List<String> createPrivacyRow(String key, JsonNode metric) {
-    JsonNode bounds = metric.path("interval_95");
-    String interval = formatShare(bounds.path(0)) + " to " + formatShare(bounds.path(1));
-    return List.of(
+    return fillRow(
         toLabel(key),
-        formatShare(metric.path("success")) + " (" + interval + ")",
-        formatShare(metric.path("without_records_success")),
-        formatShare(metric.path("chance")),
-        formatShare(metric.path("shuffled_success")),
-        formatCount(metric.path("trials")));
+        metric,
+        "{success:share} ({interval_95/0:share} to {interval_95/1:share})",
+        "{without_records_success:share}",
+        "{chance:share}",
+        "{shuffled_success:share}",
+        "{trials:count}");
   }
 
   private void addPhoneCosts() {
     String airtime = "/phone_airtime_s_per_day/";
     List<List<String>> rows =
         List.of(
-            createCostRow("radio airtime", airtime + "radio", Figures::formatMinutes),
-            createCostRow("Wi-Fi airtime", airtime + "wifi", Figures::formatMinutes),
-            createCostRow("frames", "/phone_bytes_per_day", Figures::formatBytes),
-            createCostRow("flash writes", "/phone_flash_bytes_per_day", Figures::formatBytes));
+            createCostRow("radio airtime", airtime + "radio", "minutes"),
+            createCostRow("Wi-Fi airtime", airtime + "wifi", "minutes"),
+            createCostRow("frames", "/phone_bytes_per_day", "bytes"),
+            createCostRow("flash writes", "/phone_flash_bytes_per_day", "bytes"));
     page.addSection(
         "Cost per phone and day",
         "Airtime and frames count both sending and receiving.",
         createTable(List.of("Figure", "Mean", "p99"), rows));
   }
 
-  private List<String> createCostRow(String label, String pointer, DoubleFunction<String> format) {
-    return List.of(
-        label,
-        format.apply(report.at(pointer + "/mean").asDouble()),
-        format.apply(report.at(pointer + "/p99").asDouble()));
+  private List<String> createCostRow(String label, String pointer, String format) {
+    return fillRow(label, report.at(pointer), "{mean:" + format + "}", "{p99:" + format + "}");
   }
 
   private void addRun() {

@@ -35,7 +35,8 @@ public final class Scenario {
     DeviceKind.PHONE, DeviceKind.RELAY, DeviceKind.COURIER
   };
 
-  private final Path directory;
+  public final Path directory;
+  public final WifiUse wifiUse;
   private final ScenarioSettings settings;
   private final List<NodeRow> nodes;
 
@@ -45,7 +46,6 @@ public final class Scenario {
   private final SiteTree relayTree;
   private final int[] nearestRelays;
   private final int[][] contacts;
-  private final WifiUse wifiUse;
 
   private Scenario(
       Path directory,
@@ -131,14 +131,6 @@ public final class Scenario {
   /** Couriers are phones too. */
   public boolean isPhone(int node) {
     return getNode(node).isCarried();
-  }
-
-  public WifiUse getWifiUse() {
-    return wifiUse;
-  }
-
-  public Path getDirectory() {
-    return directory;
   }
 
   public ScenarioSettings getSettings() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TaskSchedulerTest {
@@ -12,7 +13,12 @@ class TaskSchedulerTest {
   private final List<String> steps = new ArrayList<>();
   private final ArrayDeque<Runnable> commands = new ArrayDeque<>();
   private final TaskRunner runner =
-      new EventLoopRunner(scheduler, commands::add, idle -> steps.add(idle ? "idle" : "flush"));
+      new TaskRunner(scheduler, idle -> steps.add(idle ? "idle" : "flush"));
+
+  @BeforeEach
+  void startRunner() {
+    runner.startOnEventLoop(commands::add);
+  }
 
   @Test
   void tasksThatAnUrgentTaskDependsOnRunBeforeOlderOnes() throws InterruptedException {

@@ -71,7 +71,7 @@ public enum Profile {
         case EXPLORERS -> new Explorers(areaCount, random).write(out);
         case HERDERS -> new Herders(areaCount, random).write(out);
         case CAMPS -> new Camps(areaCount, random).write(out);
-        default -> new ValleysGenerator(this, areaCount, random).write(out);
+        default -> new ValleysGenerator(this, new ValleysMap(areaCount, random), random).write(out);
       }
       if (this == SLOW_RADIO) {
         out.setRadio(680, 0.05);

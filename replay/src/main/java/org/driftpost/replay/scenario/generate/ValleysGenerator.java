@@ -17,22 +17,11 @@ import org.driftpost.replay.scenario.ScenarioWriter;
  * Writes the five reference profiles. Published figures depend on their exact bytes, so the order
  * of the random draws in the Valleys classes must never change.
  */
-final class ValleysGenerator {
+record ValleysGenerator(Profile profile, ValleysMap map, Sampler random) {
   private static final double MESSAGES_PER_PHONE_DAY = 37.5;
 
-  private final Profile profile;
-  private final Sampler random;
-  private final ValleysMap map;
-  private final ValleysPopulation population;
-
-  ValleysGenerator(Profile profile, int areaCount, Sampler random) {
-    this.profile = profile;
-    this.random = random;
-    map = new ValleysMap(areaCount, random);
-    population = new ValleysPopulation(map, profile == Profile.SPARSE, random);
-  }
-
   void write(ScenarioWriter out) throws IOException {
+    ValleysPopulation population = new ValleysPopulation(map, profile == Profile.SPARSE, random);
     for (ValleysPopulation.ValleysPhone phone : population.phones) {
       out.writeNode(DeviceKind.PHONE, map.getArea(phone.home()), map.villages.get(phone.home()));
     }
@@ -43,14 +32,14 @@ final class ValleysGenerator {
       out.writeChannel(channel[0], channel[1]);
     }
     new ValleysEncounters(map, population, profile, random).writeEncounters(out);
-    writeMessages(out);
+    writeMessages(population, out);
     if (profile == Profile.SURGE) {
-      writeFaults(out);
+      writeFaults(population.phones.size(), out);
     }
   }
 
   /** Channel activity is log-normal, and messages come in bursts with a mean length of 2. */
-  private void writeMessages(ScenarioWriter out) throws IOException {
+  private void writeMessages(ValleysPopulation population, ScenarioWriter out) throws IOException {
     double[] weights = Sampler.accumulate(random.sampleFactors(population.channels.size(), 1.2));
     for (int day = 0; day < DAY_COUNT; day++) {
       List<MessageRow> rows = new ArrayList<>();
@@ -71,9 +60,8 @@ final class ValleysGenerator {
   }
 
   /** Crashes hit 2% of the phones and 20% of the relays a day; one fault in ten is permanent. */
-  private void writeFaults(ScenarioWriter out) throws IOException {
+  private void writeFaults(int phoneCount, ScenarioWriter out) throws IOException {
     List<FaultRow> rows = new ArrayList<>();
-    int phoneCount = population.phones.size();
     for (int node = 0; node < phoneCount + map.villages.size(); node++) {
       boolean destroyed = false;
       for (int day = 0; day < DAY_COUNT && !destroyed; day++) {
