@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +180,27 @@ class BlockTest extends GroupFixture {
     exchangeAll(3, alice);
 
     assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.ESTABLISHED);
+  }
+
+  @Test
+  void cancelledMessageThatARestoreRevivesIsNotShownBesideItsResend() {
+    connect(ben, "ben", cai, "cai");
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    exchangeAll(1);
+    long id = ben.send("cai", "once");
+    MemoryStorage backup = ben.storage.copy();
+    ben.getMessenger().cancelMessage(id);
+    cai.getMessenger().unblockContact(benId);
+    exchangeAll(3);
+    ben.getMessenger().resendMessage(id);
+    exchangeAll(1);
+
+    restore(ben, backup);
+    exchangeAll(RECEIPT_HOURS + 6);
+
+    assertThat(getState(ben, id)).isEqualTo(SentMessage.State.DELIVERED);
+    assertThat(describeInbox(cai)).containsExactly("ben: once");
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.protocol;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.protocol.PacketHandler.Outcome;
 import org.driftpost.core.channel.state.Channel;
@@ -78,7 +79,7 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
   private boolean repeatsShownMessage(Channel channel, Packet packet, long orderKey) {
     ReceiveOrder order = channel.receiveOrder;
     if (!order.hasArrived(packet.stream, packet.sequence)) {
-      return false;
+      return wasResentInEarlierSession(channel, packet);
     }
     List<InboxEntry> originals =
         inbox()
@@ -87,6 +88,19 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     return originals.isEmpty()
         ? packet.isRepeat && orderKey >= order.firstCompleteKey
         : originals.stream().anyMatch(entry -> Arrays.equals(entry.readText(store()), packet.body));
+  }
+
+  /** A restore can revive a cancelled message, and lose the session in which it was resent. */
+  private boolean wasResentInEarlierSession(Channel channel, Packet packet) {
+    long startKey = channel.receiveOrder.getSessionStartKey();
+    Predicate<InboxEntry> isResend =
+        entry ->
+            entry.orderKey < startKey
+                && (int) entry.orderKey == packet.sequence
+                && entry.createdSeconds > packet.createdSeconds
+                && entry.getConversation().equals(channel)
+                && Arrays.equals(entry.readText(store()), packet.body);
+    return startKey != 0 && !inbox().selectMessages(isResend).isEmpty();
   }
 
   private boolean isInTime(Packet packet) {

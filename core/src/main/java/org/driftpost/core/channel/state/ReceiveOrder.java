@@ -61,6 +61,11 @@ public final class ReceiveOrder {
     streams.add(new Stream(0, rank, 0));
   }
 
+  /** Returns a key above those of all earlier sessions, or 0 in the first session. */
+  public long getSessionStartKey() {
+    return streams.get(0).rank() == 1 ? 0 : streams.get(0).getKey(0);
+  }
+
   /** Returns the key of a message. The caller saves the channel. */
   public long getOrderKey(long stream, int sequence) {
     return streams.get(findOrAddStream(stream)).getKey(sequence);
