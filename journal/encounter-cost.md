@@ -28,3 +28,31 @@ selection 7%, saving state 4%, opening nodes 4%, queries 4%, X25519 4%. No singl
 A mean encounter has one handshake (0.15 ms), 183 frames (two cipher calls of about 1 us each), 1,250 offered entries (two cache misses of 0.1 us
 on each side) and 250 stored envelopes (about 1 us each). That estimate is 1.3 ms, a third of the measured cost, and about the goal itself.
 Reaching the goal therefore needs less traffic: only 23% of the bytes are envelopes that the receiver lacked.
+
+## Changes that keep the results
+
+`highlands` 0.02, seed 1, cut to 3 days (168,994 encounters), `--hardware android --threads 1`, serial collector, under a profiler, on a shared machine
+with a load of up to 90. Every run gave the same `deliveries.csv`. Runs of one version differ by 6% of user CPU time, which is more than any gain,
+so the changed methods' share of the profile decided.
+
+| Change, each by itself | User CPU, s | Share of the profile | Kept |
+|---|---|---|---|
+| 74c6c8e | 417, 393 | | |
+| 9e0a210, the base of the next three rows | 398 | | |
+| Stored scores of the strata and hints of the zones; wanted copies found by level | 371 | 3.4% to 1.1% | Yes |
+| Hash tables of 2.5 entries a slot, not 1.33 | 380 | 10.0% to 6.9% | No: an index grows by 17%, and memory limits a replay |
+| Tables in place of the branches on each candidate for an offer | 392 | 10.0% to 9.5% | No |
+| A query's filter as a `long[]` of 128 bits a value, not a `BitSet` of 64. The run also had a table of item lengths | 398 to 382 | 3.0% to 2.2% | Yes |
+
+The last row only recovers what the simpler `ValueTable` had cost: the old one took 2.1%. **The net gain is about 2%.** With the scenario's hardware, the stored scores
+took the share from 2.2% to 0.6%, and the total did not move (445 and 444 s).
+
+| Share of the profile | Android | Scenario |
+|---|---|---|
+| Ciphers of frames and blocks | 10% | 21% |
+| Simulated disks | 12% | 13% |
+| Just-in-time compilation | 10% | 10% |
+| Selecting offers | 10% | 6% |
+| Looking up offered prefixes | 9% | 4% |
+| X25519 | 6% | 5% |
+| Garbage collection | 4% | 5% |

@@ -1,6 +1,7 @@
 package org.driftpost.core.carry;
 
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
@@ -17,15 +18,21 @@ public final class CacheItem {
   static final int CHECKSUM_BYTES = 1 + Integer.BYTES;
 
   private static final byte VACCINE = 0x70;
+  private static final int[] LENGTHS =
+      IntStream.range(0, 1 << Byte.SIZE).map(CacheItem::computeLength).toArray();
 
   private CacheItem() {}
 
   /** Returns the length of the item that starts with {@code firstByte}, or 0 if none does. */
   public static int getLength(byte firstByte) {
+    return LENGTHS[firstByte & 0xff];
+  }
+
+  private static int computeLength(int firstByte) {
     return switch (firstByte) {
       case VACCINE -> VACCINE_BYTES;
       case CHECKSUM -> CHECKSUM_BYTES;
-      default -> Envelope.findLength(firstByte);
+      default -> Envelope.findLength((byte) firstByte);
     };
   }
 

@@ -3,7 +3,6 @@ package org.driftpost.core.encounter;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.driftpost.core.carry.CopyIndex;
@@ -13,12 +12,12 @@ import org.driftpost.core.encounter.wire.Page;
 /** The peer's salted hashes: sorted pages, behind a bit filter because nearly all lookups miss. */
 final class ValueTable {
   static final int ABSENT = -1;
-  private static final int FILTER_BITS_PER_VALUE = 64;
+  private static final int FILTER_BITS_PER_VALUE = 128;
   private static final int SCAN_CHUNK = 256;
 
   final int valueBits;
   private final List<int[]> pages = new ArrayList<>();
-  private BitSet filter = new BitSet();
+  private long[] filter = new long[1];
   private int filterMask;
   private int size;
 
@@ -33,11 +32,11 @@ final class ValueTable {
     boolean growing = size * FILTER_BITS_PER_VALUE / 2 > filterMask;
     if (growing) {
       filterMask = Integer.highestOneBit(size) * FILTER_BITS_PER_VALUE - 1;
-      filter = new BitSet(filterMask + 1);
+      filter = new long[filterMask / Long.SIZE + 1];
     }
     for (int[] page : growing ? pages : List.of(values)) {
       for (int value : page) {
-        filter.set(value & filterMask);
+        filter[(value & filterMask) >>> 6] |= 1L << value;
       }
     }
   }
@@ -48,7 +47,8 @@ final class ValueTable {
 
   /** Returns the index of the last page that has {@code value}, or {@link #ABSENT}. */
   int findPage(int value) {
-    int pageIndex = filter.get(value & filterMask) ? pages.size() - 1 : ABSENT;
+    boolean candidate = (filter[(value & filterMask) >>> 6] >>> value & 1) != 0;
+    int pageIndex = candidate ? pages.size() - 1 : ABSENT;
     while (pageIndex != ABSENT && Arrays.binarySearch(pages.get(pageIndex), value) < 0) {
       pageIndex--;
     }
