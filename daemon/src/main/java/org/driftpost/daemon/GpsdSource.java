@@ -9,6 +9,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Map;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
@@ -55,7 +56,7 @@ public final class GpsdSource implements Transport {
       if (channel != null && channel.finishConnect()) {
         readReports(channel, node);
       }
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedAddressTypeException e) {
       loop.getLog().logWarning("no connection to gpsd; retrying");
       close();
       reconnectMillis = nowMillis + RECONNECT_MILLIS;

@@ -6,6 +6,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,7 +136,7 @@ public final class GatewayTransport implements Transport {
       channel.connect(address);
       connections.add(connection);
       return connection;
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedAddressTypeException e) {
       connection.close();
       return null;
     }
