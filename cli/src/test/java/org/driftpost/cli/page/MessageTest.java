@@ -36,7 +36,10 @@ class MessageTest extends PageFixture {
   void expiredMessageStandsOutAndCanBeSentAgain() throws Exception {
     TestPhone nurse = startPhone("Nurse");
     TestPhone clinic = startContact(nurse, "Clinic");
-    nurse.execute(Route.SEND_MESSAGE, "to", "Clinic", "text", "urgent", "ttl_seconds", 1);
+    nurse.execute(Route.SEND_MESSAGE, "to", "Clinic", "text", "urgent", "ttl_seconds", 3600);
+    String later = Instant.now().plus(Duration.ofHours(2)).toString();
+    nurse.execute(Route.SET_CLOCK, "time", later);
+    clinic.execute(Route.SET_CLOCK, "time", later);
     nurse.getCommands().waitForOutbox("unconfirmed");
     page.open(nurse);
     page.waitForTexts(".problem .preview", "urgent");
