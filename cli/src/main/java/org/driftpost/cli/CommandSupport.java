@@ -1,7 +1,10 @@
 package org.driftpost.cli;
 
 import java.io.Console;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Locale;
+import org.driftpost.core.model.RefusedException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +37,13 @@ public abstract class CommandSupport {
   public final void checkUsage(boolean valid, String message) {
     if (!valid) {
       throw new ParameterException(Main.getSubcommand(getCommandLine().getParseResult()), message);
+    }
+  }
+
+  /** Reading a directory would fail with an error that names no file. */
+  public static void checkNotDirectory(Path file) {
+    if (Files.isDirectory(file)) {
+      throw new RefusedException(file + " is a directory, not a file");
     }
   }
 

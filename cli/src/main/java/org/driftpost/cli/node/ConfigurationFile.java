@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.MalformedDataException;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
@@ -31,12 +31,12 @@ final class ConfigurationFile {
 
   private ConfigurationFile() {}
 
-  /** Returns a new command with the options of {@code parsed}, and the file's for all others. */
-  static <T> T merge(Path file, CommandLine parsed, Supplier<T> factory) throws IOException {
-    ParseResult given = parsed.getParseResult();
+  /** Parses {@code command} again, with the file's values for the options that were not given. */
+  static void applyTo(CommandLine command, Path file) throws IOException {
+    ParseResult given = command.getParseResult();
     Map<String, OptionSpec> optionsByKey = new TreeMap<>();
     List<String> arguments = new ArrayList<>();
-    for (OptionSpec option : parsed.getCommandSpec().options()) {
+    for (OptionSpec option : command.getCommandSpec().options()) {
       if (!option.usageHelp()
           && !option.versionHelp()
           && !option.longestName().equals(OPTION_NAME)) {
@@ -57,10 +57,9 @@ final class ConfigurationFile {
         arguments.addAll(toArguments(file, property.getKey(), property.getValue(), option));
       }
     }
-    T command = factory.get();
+
     try {
-      Converters.configureParser(new CommandLine(command))
-          .parseArgs(arguments.toArray(String[]::new));
+      command.parseArgs(arguments.toArray(String[]::new));
     } catch (ParameterException e) {
       String key =
           e.getArgSpec() instanceof OptionSpec option
@@ -69,7 +68,6 @@ final class ConfigurationFile {
       String reason = String.valueOf(e.getMessage()).replaceFirst("^Invalid value for .*?: ", "");
       throw new MalformedDataException(file + ": " + key + reason);
     }
-    return command;
   }
 
   private static List<String> toArguments(
@@ -91,6 +89,7 @@ final class ConfigurationFile {
   }
 
   private static JsonNode readToml(Path file) throws IOException {
+    CommandSupport.checkNotDirectory(file);
     if (Files.size(file) > MAX_BYTES) {
       throw new MalformedDataException(file + " exceeds " + MAX_BYTES + " bytes");
     }

@@ -1,20 +1,21 @@
 package org.driftpost.cli.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.daemon.tcp.GatewaySettings;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
 
 /** The options of {@code driftpost run} for TCP links between gateways. See docs/gateways.md. */
-final class GatewayOptions {
+final class GatewayOptions extends CommandSupport {
   private static final long BYTES_PER_MEGABYTE = 1_000_000;
 
   /** Accepts HOST:PORT without a lookup, so that a gateway starts during an outage. */
@@ -55,20 +56,16 @@ final class GatewayOptions {
   private @Nullable Integer dailyMegabytes;
 
   /** Returns null if no gateway option is given. */
-  @Nullable GatewaySettings createSettings(CommandLine commandLine) throws IOException {
+  @Nullable GatewaySettings createSettings() throws IOException {
     boolean linked = listenAddress != null || !peers.isEmpty();
     if (!linked && keyFile == null && dailyMegabytes == null) {
       return null;
     }
-    if (!linked || keyFile == null) {
-      throw new ParameterException(
-          commandLine,
-          "a gateway needs --gateway-key-file, and --gateway-listen or --gateway-peer");
-    }
-    return new GatewaySettings(
-        listenAddress,
-        peers,
-        SecretOptions.readSecretFile(keyFile),
-        dailyMegabytes == null ? null : dailyMegabytes * BYTES_PER_MEGABYTE);
+    checkUsage(
+        linked && keyFile != null,
+        "a gateway needs --gateway-key-file, and --gateway-listen or --gateway-peer");
+    byte[] key = SecretOptions.readSecretFile(requireNonNull(keyFile));
+    Long capBytes = dailyMegabytes == null ? null : dailyMegabytes * BYTES_PER_MEGABYTE;
+    return new GatewaySettings(listenAddress, peers, key, capBytes);
   }
 }

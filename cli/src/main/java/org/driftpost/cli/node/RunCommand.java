@@ -24,7 +24,6 @@ import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.DataDirectory;
 import org.driftpost.host.udp.UdpTransport;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -113,29 +112,23 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
 
   @Override
   public Integer call() throws IOException {
-    RunCommand command =
-        configurationFile == null
-            ? this
-            : ConfigurationFile.merge(configurationFile, getCommandLine(), RunCommand::new);
-    return command.runDaemon(this);
-  }
-
-  /** {@code invocation} is the command that was typed, which has the output streams. */
-  private int runDaemon(CommandSupport invocation) throws IOException {
-    invocation.checkUsage(
+    if (configurationFile != null) {
+      ConfigurationFile.applyTo(getCommandLine(), configurationFile);
+    }
+    checkUsage(
         discoveryPort >= 0 && discoveryPort <= MAX_PORT,
         "--discovery-port must be from 0 to " + MAX_PORT + ", but is " + discoveryPort);
     InetAddress listenHost = listenAddress.getAddress();
     boolean unbound = listenHost.isLoopbackAddress() || listenHost.isAnyLocalAddress();
-    invocation.checkUsage(
+    checkUsage(
         interfaceNames.isEmpty() || (discoveryPort > 0 && unbound),
         "--interface needs a --discovery-port above 0, and --listen on loopback or 0.0.0.0");
-    DaemonLog log = new DaemonLog(invocation.getCommandLine().getErr());
+    DaemonLog log = new DaemonLog(getCommandLine().getErr());
     DaemonSettings settings =
         new DaemonSettings(listenAddress, peers, discoveryPort, apiAddress, auditLog);
     DataDirectory directory = DataDirectory.find(options.getPath());
-    List<Daemon.Extension> extensions = createExtensions(invocation.getCommandLine());
-    try (Daemon daemon = new Daemon(directory, options, settings, extensions, log);
+
+    try (Daemon daemon = new Daemon(directory, options, settings, List.of(createExtension()), log);
         WipeWatcher unused = new WipeWatcher(directory.getPath(), daemon::close)) {
       Runtime.getRuntime().addShutdownHook(new Thread(daemon::close));
       if (exitWithStdin) {
@@ -148,29 +141,28 @@ public final class RunCommand extends CommandSupport implements Callable<Integer
   }
 
   /** Validates the options now, before the node is opened. */
-  private List<Daemon.Extension> createExtensions(CommandLine commandLine) throws IOException {
+  private Daemon.Extension createExtension() throws IOException {
     RadioSettings radio = radioOptions.createSettings();
-    GatewaySettings gateway = gatewayOptions.createSettings(commandLine);
-    return List.of(
-        loop -> {
-          HealthReporter.attachTo(loop, Version.NUMBER);
-          if (!interfaceNames.isEmpty()) {
-            loop.getLog().logInfo("discovering peers on " + String.join(", ", interfaceNames));
-            loop.addTransport(UdpTransport.followInterfaces(loop, interfaceNames, discoveryPort));
-          }
-          if (gpsdAddress != null) {
-            loop.addTransport(new GpsdSource(loop, gpsdAddress));
-          }
-          if (bleAdapterName != null) {
-            BluezRadio.attachTo(loop, bleAdapterName);
-          }
-          if (radio != null) {
-            loop.addTransport(new SerialTransport(loop, radio, options.getPath()));
-          }
-          if (gateway != null) {
-            loop.addTransport(new GatewayTransport(loop, gateway, options.getPath()));
-          }
-        });
+    GatewaySettings gateway = gatewayOptions.createSettings();
+    return loop -> {
+      HealthReporter.attachTo(loop, Version.NUMBER);
+      if (!interfaceNames.isEmpty()) {
+        loop.getLog().logInfo("discovering peers on " + String.join(", ", interfaceNames));
+        loop.addTransport(UdpTransport.followInterfaces(loop, interfaceNames, discoveryPort));
+      }
+      if (gpsdAddress != null) {
+        loop.addTransport(new GpsdSource(loop, gpsdAddress));
+      }
+      if (bleAdapterName != null) {
+        BluezRadio.attachTo(loop, bleAdapterName);
+      }
+      if (radio != null) {
+        loop.addTransport(new SerialTransport(loop, radio, options.getPath()));
+      }
+      if (gateway != null) {
+        loop.addTransport(new GatewayTransport(loop, gateway, options.getPath()));
+      }
+    };
   }
 
   private static void closeAtEndOfInput(Daemon daemon, DaemonLog log) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.Arrays;
+import org.driftpost.cli.CommandSupport;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.host.storage.SecretSource;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,7 @@ public class SecretOptions implements SecretSource {
   }
 
   static byte[] readSecretFile(Path file) throws IOException {
+    CommandSupport.checkNotDirectory(file);
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(MAX_SECRET_BYTES + 1);
       if (bytes.length > MAX_SECRET_BYTES) {

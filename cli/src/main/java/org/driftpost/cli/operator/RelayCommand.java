@@ -75,6 +75,7 @@ public final class RelayCommand extends OperatorSupport {
               description = "The store's hard cap. Default: ${DEFAULT-VALUE}.")
           long storageBytes)
       throws IOException {
+    checkNotDirectory(file);
     boolean fromStandardInput = file.toString().equals("-");
     String source = fromStandardInput ? "the bundle on standard input" : file.toString();
     RelayBundle bundle;

@@ -289,6 +289,15 @@ class NodeCommandsTest {
     assertThat(output).doesNotExist();
   }
 
+  @Test
+  void directoryInPlaceOfAFileIsNamed() {
+    TestNode node = new TestNode(root.resolve("a"));
+    String expectedError = root + " is a directory";
+    node.checkFailure(1, expectedError, "init", "--key-file=" + root);
+    node.checkFailure(1, expectedError, "run", "--config=" + root);
+    node.checkFailure(1, expectedError, "relay", "install", root.toString());
+  }
+
   private void checkConfiguration(TestNode node, String toml, String expectedError)
       throws IOException {
     Path file = Files.writeString(root.resolve("node.toml"), toml);

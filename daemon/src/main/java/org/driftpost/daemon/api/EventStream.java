@@ -28,16 +28,16 @@ public final class EventStream {
   }
 
   /** Streams until the client leaves or the thread is interrupted. */
-  void serveClient(HttpResponse response) throws IOException {
+  void serveClient(ApiExchange exchange) throws IOException {
     if (!clientSlots.tryAcquire()) {
       throw new ApiError(
           429, "too_many_streams", "at most " + MAX_CLIENTS + " event streams can be open");
     }
     try {
-      OutputStream output = response.startChunked("text/event-stream");
+      OutputStream output = exchange.startChunked("text/event-stream");
       for (long sentRevision = -1; ; ) {
         long knownRevision = sentRevision;
-        sentRevision = response.executor().runWithoutTimeout(() -> awaitChange(knownRevision));
+        sentRevision = exchange.executor().runWithoutTimeout(() -> awaitChange(knownRevision));
         String event =
             sentRevision == knownRevision
                 ? ": keepalive\n\n"

@@ -1,6 +1,6 @@
 package org.driftpost.daemon.api;
 
-import static org.driftpost.daemon.api.HttpResponse.JSON_TYPE;
+import static org.driftpost.daemon.api.ApiExchange.JSON_TYPE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SequenceWriter;
@@ -97,81 +97,81 @@ public final class HttpApiServer implements Closeable {
     }
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    WebResource.HEADERS.forEach(exchange.getResponseHeaders()::set);
-    HttpResponse response = new HttpResponse(exchange, executor);
+  private void handleExchange(HttpExchange http) throws IOException {
+    WebResource.HEADERS.forEach(http.getResponseHeaders()::set);
+    ApiExchange exchange = new ApiExchange(http, executor);
     try {
-      dispatchRequest(exchange, response);
+      dispatchRequest(exchange, http.getRequestMethod(), http.getRequestURI().getPath());
     } catch (RuntimeException e) {
       ApiError error = ApiError.convertException(e);
       if (!error.isRefusal() && !(e instanceof ApiError)) {
         loop.reportFailure(e);
       }
-      response.sendJson(error.getStatusCode(), error.toJson());
+      exchange.sendJson(error.getStatusCode(), error.toJson());
     }
     // After an exception the server drops the connection. Closing the exchange instead would make a
     // partial chunked response look complete.
-    exchange.close();
+    http.close();
   }
 
-  private void dispatchRequest(HttpExchange exchange, HttpResponse response) throws IOException {
-    HttpRequests.checkOrigin(exchange);
-    String path = exchange.getRequestURI().getPath();
-    WebResource resource =
-        exchange.getRequestMethod().equals("GET") ? WebResource.open(path) : null;
+  private void dispatchRequest(ApiExchange exchange, String method, String path)
+      throws IOException {
+    exchange.checkOrigin();
+
+    WebResource resource = method.equals("GET") ? WebResource.open(path) : null;
     if (resource != null) {
       try (InputStream content = resource.content()) {
-        response.sendBytes(200, resource.contentType(), content.readAllBytes());
+        exchange.sendBytes(200, resource.contentType(), content.readAllBytes());
       }
       return;
     }
     Scope scope =
         path.equals(Route.START_SESSION.getPath())
             ? Scope.PAGE
-            : HttpRequests.authenticate(exchange, credentials);
-    Route route = HttpRequests.findRoute(exchange);
+            : exchange.authenticate(credentials);
+    Route route = exchange.findRoute();
     scope.checkAccess(route);
-    if (HttpRequests.hasNetworkFile(route)) {
+    if (ApiExchange.hasNetworkFile(route)) {
       // The smallest heap holds only one such body.
       synchronized (networkFileLock) {
-        executeRequest(HttpRequests.readRequest(exchange, route), response);
+        executeRequest(exchange.readRequest(route), exchange);
       }
     } else {
-      executeRequest(HttpRequests.readRequest(exchange, route), response);
+      executeRequest(exchange.readRequest(route), exchange);
     }
   }
 
-  private void executeRequest(ApiRequest request, HttpResponse response) throws IOException {
+  private void executeRequest(ApiRequest request, ApiExchange exchange) throws IOException {
     Route route = request.route();
     Parameters parameters = new Parameters(route, request.parameters());
     switch (route) {
       case START_SESSION ->
-          response.sendJson(200, credentials.answerChallenge(parameters.getText("nonce")));
-      case WATCH_EVENTS -> events.serveClient(response);
-      case WIPE_NODE -> wipeNode(request, response);
-      case EXPORT_BACKUP -> sendBackup(response);
-      case LIST_INBOX, LIST_OUTBOX -> sendMessages(request, response);
+          exchange.sendJson(200, credentials.answerChallenge(parameters.getText("nonce")));
+      case WATCH_EVENTS -> events.serveClient(exchange);
+      case WIPE_NODE -> wipeNode(request, exchange);
+      case EXPORT_BACKUP -> sendBackup(exchange);
+      case LIST_INBOX, LIST_OUTBOX -> sendMessages(request, exchange);
       case GET_METRICS ->
-          response.sendBytes(200, Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
+          exchange.sendBytes(200, Metrics.CONTENT_TYPE, executeOnNode(request).binaryValue());
       default -> {
         JsonNode result = executeOnNode(request);
         if (Math.max(result.size(), result.path("conversations").size())
             > MAX_BUFFERED_ITEM_COUNT) {
-          Json.getMapper().writeValue(response.startChunked(JSON_TYPE), result);
+          Json.getMapper().writeValue(exchange.startChunked(JSON_TYPE), result);
         } else {
-          response.sendJson(200, result);
+          exchange.sendJson(200, result);
         }
       }
     }
   }
 
   /** The node goes on between the pages of a long listing, and only one page is in memory. */
-  private void sendMessages(ApiRequest request, HttpResponse response) throws IOException {
+  private void sendMessages(ApiRequest request, ApiExchange exchange) throws IOException {
     MessageListing pager =
         MessageListing.open(request, page -> executeOnNode(new ApiRequest(request.route(), page)));
     JsonNode page = pager.readPage();
     if (!pager.hasNextPage()) {
-      response.sendJson(200, page);
+      exchange.sendJson(200, page);
       return;
     }
     // After a failure the writer stays open, because closing it would complete the array.
@@ -179,7 +179,7 @@ public final class HttpApiServer implements Closeable {
         Json.getMapper()
             .writer()
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-            .writeValuesAsArray(response.startChunked(JSON_TYPE));
+            .writeValuesAsArray(exchange.startChunked(JSON_TYPE));
     writer.writeAll(page);
     while (pager.hasNextPage()) {
       writer.writeAll(pager.readPage());
@@ -188,16 +188,16 @@ public final class HttpApiServer implements Closeable {
   }
 
   /** The node goes on during the transfer, and the archive is never in memory. */
-  private void sendBackup(HttpResponse response) throws IOException {
+  private void sendBackup(ApiExchange exchange) throws IOException {
     try (StoreSnapshot snapshot = callNode(() -> host.getStore().openSnapshot())) {
-      snapshot.writeArchive(response.startChunked("application/zip"));
+      snapshot.writeArchive(exchange.startChunked("application/zip"));
     }
   }
 
   /** A wipe stops the daemon, so the lock holds off {@link #close} until the response is out. */
-  private synchronized void wipeNode(ApiRequest request, HttpResponse response) throws IOException {
-    response.sendJson(200, executeOnNode(request));
-    response.exchange().close();
+  private synchronized void wipeNode(ApiRequest request, ApiExchange exchange) throws IOException {
+    exchange.sendJson(200, executeOnNode(request));
+    exchange.http().close();
   }
 
   private JsonNode executeOnNode(ApiRequest request) {

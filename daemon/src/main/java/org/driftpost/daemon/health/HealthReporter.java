@@ -102,10 +102,8 @@ public final class HealthReporter {
   private boolean isReportDue(HealthReport report, HealthReport last, long dayCount) {
     boolean newWarning =
         Stream.of(HealthReport.CLOCK, HealthReport.DISK)
-            .anyMatch(
-                name ->
-                    last.getFigure(name).equals(HealthReport.OK)
-                        && !report.getFigure(name).equals(HealthReport.OK));
+            .filter(name -> last.getFigure(name).equals(HealthReport.OK))
+            .anyMatch(name -> !report.getFigure(name).equals(HealthReport.OK));
     boolean longEnough = clock.getMonotonicMillis() - periodStartMillis >= MIN_PERIOD.toMillis();
     return newWarning || dayCount > 1 || (dayCount == 1 && longEnough);
   }
