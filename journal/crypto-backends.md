@@ -19,7 +19,7 @@ Thread CPU time, best of 6 rounds, OpenJDK 17 on a shared AMD EPYC.
 
 ## Choice
 
-One switch (`X25519.useProvider`) moves agreement and both ciphers to Conscrypt. BouncyCastle stays
+One switch (`Backend.useProvider`) moves agreement and both ciphers to Conscrypt. BouncyCastle stays
 the default, since it needs no native code, and a test checks that both give the same bytes.
 
 Addresses use AES, which wins from about 50 inputs per key. The packet number mask uses SipHash,

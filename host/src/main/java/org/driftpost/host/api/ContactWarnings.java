@@ -20,20 +20,9 @@ final class ContactWarnings {
 
   void addWarnings(Messenger messenger, ArrayNode warnings) {
     readChanges(messenger);
-    if (!undecidedIds.isEmpty()) {
-      StatusReport.addWarning(
-          warnings,
-          "contact_needs_decision",
-          undecidedIds.size() + " of your contacts need a decision. Run 'driftpost contact list'.");
-    }
+    Warning.CONTACT_NEEDS_DECISION.addIf(!undecidedIds.isEmpty(), warnings, undecidedIds.size());
     int refusedCount = refusedCountsById.values().stream().mapToInt(Integer::intValue).sum();
-    if (refusedCount > 0) {
-      StatusReport.addWarning(
-          warnings,
-          "messages_refused",
-          refusedCount
-              + " of your messages were not delivered. Run 'driftpost message resend --all'.");
-    }
+    Warning.MESSAGES_REFUSED.addIf(refusedCount > 0, warnings, refusedCount);
   }
 
   private void readChanges(Messenger messenger) {

@@ -38,7 +38,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
         current.add(conversation);
       }
     }
-    result.set("conversations", toArray(current, ConversationViews::toJson));
+    result.set("conversations", toArray(current, JsonViews::toJson));
     return result.set("removed_ids", removedIds);
   }
 
@@ -46,10 +46,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
     parameters.checkExclusive("before", "after");
     Contact contact = findContact();
     long id = contact.id();
-    int limit =
-        parameters.has("limit")
-            ? parameters.getInt("limit", 1, MAX_ITEM_COUNT)
-            : DEFAULT_ITEM_COUNT;
+    int limit = parameters.getCount("limit", MAX_ITEM_COUNT, DEFAULT_ITEM_COUNT);
     boolean forward = parameters.has("after");
     String cursor = parameters.getOptionalText(forward ? "after" : "before");
     Conversation.Page page = messenger.listConversation(id, cursor, forward, limit);
@@ -57,7 +54,7 @@ record ConversationHandlers(Messenger messenger, Parameters parameters) {
       page = listFromUnread(id, page, limit);
     }
     ObjectNode result = Json.createObject();
-    result.set("items", toArray(page.items(), ConversationViews::toJson));
+    result.set("items", toArray(page.items(), JsonViews::toJson));
     result.put("has_earlier", page.hasEarlier()).put("has_later", page.hasLater());
     return result.set("draft", Draft.decode(messenger.getDraft(id)).toJson());
   }

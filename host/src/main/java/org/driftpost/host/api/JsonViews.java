@@ -8,19 +8,28 @@ import java.time.Instant;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.bouncycastle.util.Pack;
 import org.bouncycastle.util.encoders.Hex;
+import org.driftpost.core.Node;
+import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.keys.EnrollmentStatus;
+import org.driftpost.core.model.Trip;
 import org.driftpost.core.network.NetworkFile;
 import org.jspecify.annotations.Nullable;
 
 /** How the API shows the node's values. */
 public final class JsonViews {
   static final String SEQUENCE_NUMBER_FIELD = "sequence_number";
+
+  private static final Set<SentMessage.State> RESENDABLE_STATES =
+      Set.of(SentMessage.State.UNCONFIRMED, SentMessage.State.REFUSED, SentMessage.State.CANCELLED);
 
   private JsonViews() {}
 
@@ -45,42 +54,49 @@ public final class JsonViews {
     return Hex.toHexString(Pack.longToBigEndian(id));
   }
 
-  /**
-   * Returns a read-only view, because a tree of a large inbox takes six times the list's memory.
-   */
+  /** Returns a read-only view: a tree of a large inbox takes six times the list's memory. */
   static <T> ArrayNode toArray(List<T> items, Function<T, ObjectNode> converter) {
+    return toArray(items.size(), index -> converter.apply(items.get(index)));
+  }
+
+  static ArrayNode toArray(int size, IntFunction<JsonNode> getElement) {
     return new ArrayNode(
         JsonNodeFactory.instance,
         new AbstractList<>() {
           @Override
           public JsonNode get(int index) {
-            return converter.apply(items.get(index));
+            return getElement.apply(index);
           }
 
           @Override
           public int size() {
-            return items.size();
+            return size;
           }
         });
-  }
-
-  static ArrayNode truncateArray(JsonNode array, int length) {
-    ArrayNode prefix = JsonNodeFactory.instance.arrayNode(length);
-    for (int index = 0; index < length; index++) {
-      prefix.add(array.get(index));
-    }
-    return prefix;
   }
 
   static @Nullable Integer toZone(int zone) {
     return zone < 0 ? null : zone;
   }
 
-  static ObjectNode describeTrip(NetworkFile network, int zone, long untilSeconds) {
+  static @Nullable ObjectNode describeTrip(NetworkFile network, @Nullable Trip trip) {
+    return trip == null
+        ? null
+        : Json.createObject()
+            .put("village", Villages.formatZone(network, trip.zone()))
+            .put("zone", trip.zone())
+            .put("until", formatTime(trip.untilSeconds()));
+  }
+
+  static ObjectNode describeSettings(Node node, NodeStatus status) {
     return Json.createObject()
-        .put("village", Villages.formatZone(network, zone))
-        .put("zone", zone)
-        .put("until", formatTime(untilSeconds));
+        .put("retention_days", node.getMessenger().getRetentionDays())
+        .put("private_travel", status.privateTravel())
+        .put("carry_choice_needed", status.carryChoiceNeeded())
+        .put("stationary", status.stationary())
+        .put("radio_seconds_per_day", status.limits().radioSeconds())
+        .put("wifi_seconds_per_day", status.limits().wifiSeconds())
+        .put("flash_bytes_per_day", status.limits().flashBytes());
   }
 
   static ObjectNode toJson(EnrollmentStatus enrollment) {
@@ -90,12 +106,8 @@ public final class JsonViews {
         .put("zone", toZone(enrollment.zone()))
         .put("courier", enrollment.courier())
         .put("can_enroll_others", enrollment.canEnrollOthers())
-        .put("accepted_code", formatCodeState(enrollment.acceptedCode()))
-        .put("issued_code", formatCodeState(enrollment.issuedCode()));
-  }
-
-  private static @Nullable String formatCodeState(EnrollmentStatus.@Nullable CodeState state) {
-    return state == null ? null : formatName(state);
+        .put("accepted_code", formatOptionalName(enrollment.acceptedCode()))
+        .put("issued_code", formatOptionalName(enrollment.issuedCode()));
   }
 
   static ObjectNode toJson(Contact contact) {
@@ -170,5 +182,52 @@ public final class JsonViews {
         .put("contact_id", formatId(recipient.contactId()))
         .put("name", recipient.name())
         .put("state", formatName(recipient.state()));
+  }
+
+  static ObjectNode toJson(Conversation conversation) {
+    return toJson(conversation.contact())
+        .put("unread_count", conversation.unreadCount())
+        .put("refused_count", conversation.refusedCount())
+        .put("draft", Draft.decode(conversation.draft()).text())
+        .set("last_message", describeLastMessage(conversation.lastItem()));
+  }
+
+  static ObjectNode toJson(Conversation.Item item) {
+    ObjectNode view = Json.createObject().put("type", "message").put("cursor", item.cursor());
+    ReceivedMessage received = item.received();
+    SentMessage sent = item.sent();
+    if (received != null) {
+      return view.put("direction", "in").setAll(toJson(received));
+    } else if (sent != null) {
+      view.put("direction", "out").setAll(toJson(sent));
+      return view.put("can_cancel", sent.state() == SentMessage.State.QUEUED)
+          .put(
+              "can_resend",
+              (RESENDABLE_STATES.contains(sent.state()) || sent.refusedCount() > 0)
+                  && !sent.resent());
+    }
+    return view.put("type", "gap").put("missing_count", item.missingCount());
+  }
+
+  private static @Nullable ObjectNode describeLastMessage(Conversation.@Nullable Item item) {
+    ReceivedMessage received = item == null ? null : item.received();
+    SentMessage sent = item == null ? null : item.sent();
+    if (received != null) {
+      return describeMessage("in", received.text(), received.createdSeconds())
+          .put("stored", formatTime(received.deliveredSeconds()))
+          .putNull("state");
+    }
+    return sent == null
+        ? null
+        : describeMessage("out", sent.text(), sent.createdSeconds())
+            .put("stored", formatTime(sent.createdSeconds()))
+            .put("state", formatName(sent.state()));
+  }
+
+  private static ObjectNode describeMessage(String direction, byte[] text, long seconds) {
+    return Json.createObject()
+        .put("direction", direction)
+        .put("text", MessageText.decode(text))
+        .put("time", formatTime(seconds));
   }
 }

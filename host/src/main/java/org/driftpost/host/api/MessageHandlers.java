@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -38,9 +40,7 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   JsonNode sendMessage() {
     String text = parameters.getText("text");
     int ttlSeconds =
-        parameters.has("ttl_seconds")
-            ? parameters.getInt("ttl_seconds", 1, Envelope.MAX_TTL_SECONDS)
-            : Envelope.MAX_TTL_SECONDS;
+        parameters.getCount("ttl_seconds", Envelope.MAX_TTL_SECONDS, Envelope.MAX_TTL_SECONDS);
     String key = parameters.getOptionalText("idempotency_key");
     if ("".equals(key)) {
       // An unset shell variable would make each repeat of a text vanish.
@@ -82,26 +82,15 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       boolean all = !parameters.has("contact") && !parameters.has("contact_id");
       String name = all ? null : parameters.getContact(messenger, "contact", "contact_id").name();
       MessageQuery query = MessageQuery.selectNewest(name, Integer.MAX_VALUE);
-      originals.addAll(
-          messenger.listOutbox(
-              query,
-              EnumSet.of(
-                  SentMessage.State.REFUSED,
-                  SentMessage.State.SENT,
-                  SentMessage.State.UNCONFIRMED)));
-      originals.removeIf(
-          message ->
-              message.refusedCount() == 0
-                  || message.resent()
-                  || (all && !canSendTo(message.contactId())));
+      Set<State> states = EnumSet.of(State.REFUSED, State.SENT, State.UNCONFIRMED);
+      originals.addAll(messenger.listOutbox(query, states));
+      originals.removeIf(message -> message.refusedCount() == 0 || message.resent());
+      originals.removeIf(message -> all && !canSendTo(message.contactId()));
     }
     ArrayNode results = Json.createArray();
-    messenger.runBatch(
-        () ->
-            originals.forEach(
-                message ->
-                    results.add(
-                        describeSend(messenger.resendMessage(message.id()), message.to()))));
+    Consumer<SentMessage> resend =
+        message -> results.add(describeSend(messenger.resendMessage(message.id()), message.to()));
+    messenger.runBatch(() -> originals.forEach(resend));
     return results;
   }
 
@@ -116,8 +105,8 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   }
 
   JsonNode receiveMessages() {
-    return toArray(
-        messenger.receive(parameters.getLimit(DEFAULT_RECEIVE_LIMIT)), JsonViews::toJson);
+    int limit = parameters.getCount("limit", Integer.MAX_VALUE, DEFAULT_RECEIVE_LIMIT);
+    return toArray(messenger.receive(limit), JsonViews::toJson);
   }
 
   JsonNode listInbox() {
@@ -137,16 +126,14 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
       }
       return toArray(List.of(findSentMessage()), JsonViews::toJson);
     }
-    Set<SentMessage.State> states =
+    Set<State> states =
         parameters.has("state")
-            ? EnumSet.of(parameters.getEnum("state", SentMessage.State.values()))
-            : EnumSet.allOf(SentMessage.State.class);
+            ? EnumSet.of(parameters.getEnum("state", State.values()))
+            : EnumSet.allOf(State.class);
     return toArray(messenger.listOutbox(parameters.getMessageQuery(), states), JsonViews::toJson);
   }
 
-  /**
-   * Replaces each contact's messages by as many of its last written, which may have come earlier.
-   */
+  /** Replaces each contact's messages by as many of its last written, whenever they arrived. */
   private List<ReceivedMessage> listLastWritten(List<ReceivedMessage> lastDelivered) {
     Map<Long, Integer> countsByContactId = new HashMap<>();
     lastDelivered.forEach(message -> countsByContactId.merge(message.contactId(), 1, Integer::sum));

@@ -13,20 +13,17 @@ public interface MessageListing {
   }
 
   /** Starts the listing that {@code request} asks for. */
-  static MessageListing open(ApiRequest request, Source source) {
+  static MessageListing open(ApiRequest request, Source source) throws IOException {
     Parameters parameters = new Parameters(request.route(), request.parameters());
     MessageQuery query = parameters.getMessageQuery();
     boolean onePage = query.maxCount() <= MessagePager.PAGE_MESSAGE_COUNT;
     if (request.route() == Route.LIST_INBOX && parameters.isWritingOrder() && !onePage) {
       // A parsed message takes up to 2 KB, so this is at most an eighth of the heap.
       long maxKeptCount = Runtime.getRuntime().maxMemory() / (16 * 1024);
+      MessageQuery all = MessageQuery.selectNewest(query.contactName(), Integer.MAX_VALUE);
       return parameters.hasCursor()
           ? new WritingOrderPager(source, query, Integer.MAX_VALUE, maxKeptCount)
-          : new WritingOrderPager(
-              source,
-              MessageQuery.selectNewest(query.contactName(), Integer.MAX_VALUE),
-              query.maxCount(),
-              maxKeptCount);
+          : new WritingOrderPager(source, all, query.maxCount(), maxKeptCount);
     }
     ObjectNode options = request.parameters().deepCopy().retain("id", "state", "order");
     return new MessagePager(page -> source.listMessages(page.setAll(options)), query);

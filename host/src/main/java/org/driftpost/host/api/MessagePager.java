@@ -74,19 +74,16 @@ final class MessagePager implements MessageListing {
     if (count > 0) {
       lowerBound = getSequenceNumber(page, count - 1);
     }
-    return count == page.size() ? page : JsonViews.truncateArray(page, count);
+    return JsonViews.toArray(count, page::get);
   }
 
   private JsonNode fetchPage(boolean forward, long cursor, long maxCount) throws IOException {
-    ObjectNode parameters = createParameters(Math.min(maxCount, PAGE_MESSAGE_COUNT));
+    ObjectNode parameters = Json.createObject().put("contact", query.contactName());
+    parameters.put("limit", Math.min(maxCount, PAGE_MESSAGE_COUNT));
     if (forward || cursor != Long.MAX_VALUE) {
       parameters.put(forward ? "after" : "before", cursor);
     }
     return source.listMessages(parameters);
-  }
-
-  private ObjectNode createParameters(long limit) {
-    return Json.createObject().put("contact", query.contactName()).put("limit", limit);
   }
 
   static long getSequenceNumber(JsonNode page, int index) {

@@ -27,12 +27,8 @@ public final class MessageText {
     }
     byte[] bytes = encode(text);
     if (bytes.length > Messenger.MAX_MESSAGE_BYTES) {
-      throw new RefusedException(
-          "text_too_long",
-          "the message has "
-              + bytes.length
-              + " bytes; the limit is "
-              + Messenger.MAX_MESSAGE_BYTES);
+      String problem = "the message has " + bytes.length + " bytes; the limit is ";
+      throw new RefusedException("text_too_long", problem + Messenger.MAX_MESSAGE_BYTES);
     }
     return bytes;
   }

@@ -1,5 +1,7 @@
 package org.driftpost.host.api;
 
+import static org.driftpost.host.api.JsonViews.toArray;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,22 +19,21 @@ import org.driftpost.core.model.RefusedException;
 public final class NodeApi {
   private final ApiHost host;
   private final Node node;
-  private final DeviceHandlers device;
   private final StatusReport statusReport;
 
   public NodeApi(ApiHost host) {
     this.host = host;
     node = host.getNode();
-    device = new DeviceHandlers(host, node);
     statusReport = new StatusReport(host);
   }
 
   /** Returns the result, which is on disk by then if the operation changes anything. */
   public JsonNode execute(Route route, ObjectNode values) throws IOException {
     Parameters parameters = new Parameters(route, values);
+    DeviceHandlers device = new DeviceHandlers(host, node, parameters);
     if (route == Route.WIPE_NODE) {
       // This must work even if the store cannot be read.
-      return device.wipeNode(parameters);
+      return device.wipeNode();
     }
     Messenger messenger = node.getMessenger();
     ContactHandlers contacts = new ContactHandlers(messenger, parameters);
@@ -40,7 +41,7 @@ public final class NodeApi {
     ConversationHandlers conversations = new ConversationHandlers(messenger, parameters);
     return switch (route) {
       case GET_STATUS -> statusReport.createReport();
-      case LIST_CONTACTS -> JsonViews.toArray(messenger.listContacts(), JsonViews::toJson);
+      case LIST_CONTACTS -> toArray(messenger.listContacts(), JsonViews::toJson);
       case ACCEPT_INVITATION -> contacts.acceptInvitation();
       case REMOVE_CONTACT -> contacts.removeContact();
       case RENAME_CONTACT -> contacts.renameContact();
@@ -55,11 +56,10 @@ public final class NodeApi {
       case CREATE_GROUP -> contacts.createGroup();
       case SET_GROUP_MEMBERS -> contacts.setGroupMembers();
       case LEAVE_GROUP -> contacts.leaveGroup();
-      case LIST_BLOCKED_CONTACTS ->
-          JsonViews.toArray(messenger.listBlockedContacts(), JsonViews::toJson);
+      case LIST_BLOCKED_CONTACTS -> toArray(messenger.listBlockedContacts(), JsonViews::toJson);
       case UNBLOCK_CONTACT -> contacts.unblockContact();
       case LIST_RECIPIENTS ->
-          JsonViews.toArray(messenger.listRecipients(parameters.getId("id")), JsonViews::toJson);
+          toArray(messenger.listRecipients(parameters.getId("id")), JsonViews::toJson);
       case LIST_GROUP_MEMBERS -> contacts.listGroupMembers();
       case SEND_MESSAGE -> messages.sendMessage();
       case DELETE_MESSAGE -> messages.deleteMessage();
@@ -76,25 +76,18 @@ public final class NodeApi {
       case MARK_READ -> conversations.markRead();
       case GET_UNREAD -> conversations.getUnread();
       case SET_DRAFT -> conversations.setDraft();
-      case UPDATE_SETTINGS -> OwnerSettings.updateSettings(node, parameters);
-      case SET_POSITION -> device.setPosition(parameters);
+      case UPDATE_SETTINGS -> device.updateSettings();
+      case SET_POSITION -> device.setPosition();
       case LIST_VILLAGES -> device.listVillages();
-      case SET_TRIP -> device.setTrip(parameters);
+      case SET_TRIP -> device.setTrip();
       case CLEAR_TRIP -> device.clearTrip();
-      case SET_CLOCK -> device.setClock(parameters);
+      case SET_CLOCK -> device.setClock();
       case GET_NETWORK -> Json.createObject().put("file", node.getNetwork().encode());
-      case UPDATE_NETWORK -> device.updateNetwork(parameters);
-      case ENROLL_NODE -> device.enrollNode(parameters);
+      case UPDATE_NETWORK -> device.updateNetwork();
+      case ENROLL_NODE -> device.enrollNode();
       case CREATE_ENROLLMENT_CODE -> device.createEnrollmentCode();
       case CREATE_QR_CODE -> QrCodes.toJson(parameters.getText("text"));
-      case START_SESSION,
-          WATCH_EVENTS,
-          SET_PEERS,
-          SAVE_BACKUP,
-          WIPE_NODE,
-          EXPORT_BACKUP,
-          GET_METRICS ->
-          host.executeHostRoute(route, parameters);
+      default -> host.executeHostRoute(route, parameters);
     };
   }
 

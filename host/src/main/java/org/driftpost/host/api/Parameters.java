@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.MessageQuery;
 import org.driftpost.core.channel.api.Messenger;
@@ -37,11 +38,7 @@ public final class Parameters {
   private final ObjectNode values;
 
   public Parameters(Route route, ObjectNode values) {
-    checkNames(route, values);
     this.values = values;
-  }
-
-  private static void checkNames(Route route, ObjectNode values) {
     for (var property : values.properties()) {
       if (!route.getParameterNames().contains(property.getKey())) {
         throw new MalformedDataException(
@@ -85,22 +82,18 @@ public final class Parameters {
 
   List<ObjectNode> getObjects(String name, int maxCount) {
     JsonNode array = values.path(name);
-    List<ObjectNode> objects = new ArrayList<>();
-    for (JsonNode element : array) {
-      if (element instanceof ObjectNode object) {
-        objects.add(object);
-      }
-    }
-    if (!array.isArray() || objects.size() != array.size() || objects.size() > maxCount) {
+    if (!array.isArray()
+        || array.size() > maxCount
+        || !array.valueStream().allMatch(JsonNode::isObject)) {
       throw createError(name, "an array of at most " + maxCount + " objects");
     }
-    return objects;
+    return array.valueStream().map(ObjectNode.class::cast).collect(Collectors.toList());
   }
 
   /** Returns the selection of {@link Route#LIST_INBOX} or {@link Route#LIST_OUTBOX}. */
   MessageQuery getMessageQuery() {
     String contactName = getOptionalText("contact");
-    int limit = getLimit(Integer.MAX_VALUE);
+    int limit = getCount("limit", Integer.MAX_VALUE, Integer.MAX_VALUE);
     checkExclusive("before", "after");
     if (has("after")) {
       return MessageQuery.selectAfter(contactName, getLong("after", 0, MAX_SEQUENCE_NUMBER), limit);
@@ -171,19 +164,17 @@ public final class Parameters {
         return choice;
       }
     }
-    throw createError(
-        name,
-        Arrays.stream(choices)
-            .map(JsonViews::formatName)
-            .collect(Collectors.joining(", ", "one of ", "")));
+    Stream<String> names = Arrays.stream(choices).map(JsonViews::formatName);
+    throw createError(name, "one of " + names.collect(Collectors.joining(", ")));
   }
 
-  int getLimit(int defaultLimit) {
-    return has("limit") ? getInt("limit", 1, Integer.MAX_VALUE) : defaultLimit;
+  /** Returns a value from 1 to {@code maximum}, or {@code defaultCount} if there is none. */
+  long getCount(String name, long maximum, long defaultCount) {
+    return has(name) ? getLong(name, 1, maximum) : defaultCount;
   }
 
-  int getInt(String name, int minimum, int maximum) {
-    return (int) getLong(name, minimum, maximum);
+  int getCount(String name, int maximum, int defaultCount) {
+    return has(name) ? (int) getLong(name, 1, maximum) : defaultCount;
   }
 
   long getLong(String name, long minimum, long maximum) {

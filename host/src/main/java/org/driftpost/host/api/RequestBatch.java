@@ -1,7 +1,6 @@
 package org.driftpost.host.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -33,8 +32,7 @@ public record RequestBatch(Route route, List<ObjectNode> requests) {
 
   public ObjectNode toParameters() {
     ObjectNode parameters = Json.createObject().put("path", route.getPath());
-    ArrayNode array = parameters.putArray("requests");
-    requests.forEach(array::add);
+    parameters.putArray("requests").addAll(requests);
     return parameters;
   }
 

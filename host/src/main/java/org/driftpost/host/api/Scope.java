@@ -11,10 +11,8 @@ public enum Scope {
 
   public void checkAccess(Route route) {
     if (this != OWNER && this != route.getScope()) {
-      throw new ApiError(
-          403,
-          "forbidden",
-          "the " + JsonViews.formatName(this) + " token does not allow " + route.getPath());
+      String token = "the " + JsonViews.formatName(this) + " token";
+      throw new ApiError(403, "forbidden", token + " does not allow " + route.getPath());
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.driftpost.host.api;
 
-import java.util.Locale;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -20,7 +19,13 @@ public final class StatedPosition {
   /** The position of a {@code moving} device counts as one fix, which ages. */
   static void setPosition(Node node, double latitude, double longitude, boolean moving) {
     Position position = node.getNetwork().getProjection().toPosition(latitude, longitude);
-    checkDistance(node.getNetwork().getZoneMap(), position);
+    double metres = getRelayDistanceMetres(node.getNetwork().getZoneMap(), position);
+    if (metres > MAX_DISTANCE_METRES) {
+      String problem =
+          "the position is " + Math.round(metres / 1000) + " km from the nearest relay";
+      throw new RefusedException(
+          "position_out_of_range", problem + "; check the order (latitude first) and the signs");
+    }
     node.setPosition(position);
     node.setStationary(!moving);
     node.runDueTasks();
@@ -32,24 +37,9 @@ public final class StatedPosition {
   }
 
   private static double getRelayDistanceMetres(ZoneMap zones, Position position) {
-    return zones.getSites(zones.findZone(position)).stream()
-        .mapToDouble(
-            site ->
-                Math.hypot(
-                    site.xMetres() - position.xMetres(), site.yMetres() - position.yMetres()))
-        .min()
-        .orElse(0);
-  }
-
-  private static void checkDistance(ZoneMap zones, Position position) {
-    double metres = getRelayDistanceMetres(zones, position);
-    if (metres > MAX_DISTANCE_METRES) {
-      throw new RefusedException(
-          "position_out_of_range",
-          String.format(
-              Locale.ROOT,
-              "the position is %.0f km from the nearest relay; check the order (latitude first) and the signs",
-              metres / 1000));
-    }
+    Position site = zones.findSitePosition(position);
+    return zones.getSites(zones.findZone(position)).isEmpty()
+        ? 0
+        : Math.hypot(site.xMetres() - position.xMetres(), site.yMetres() - position.yMetres());
   }
 }

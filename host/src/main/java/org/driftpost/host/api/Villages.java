@@ -31,12 +31,8 @@ final class Villages {
   /** Finds a village by its name. Letter case, accents and spaces matter only to break a tie. */
   static Village findVillage(NetworkFile network, String name) {
     String key = foldName(name);
-    List<Village> matches = new ArrayList<>();
-    for (Village village : network.getVillages()) {
-      if (foldName(village.name()).equals(key)) {
-        matches.add(village);
-      }
-    }
+    List<Village> matches = new ArrayList<>(network.getVillages());
+    matches.removeIf(village -> !foldName(village.name()).equals(key));
     if (matches.stream().anyMatch(village -> village.name().equals(name))) {
       matches.removeIf(village -> !village.name().equals(name));
     }
@@ -70,10 +66,8 @@ final class Villages {
             network.getVillages().stream()
                 .filter(village -> foldName(village.name()).contains(prefix))
                 .limit(MAX_SUGGESTION_COUNT));
-    return "there is no village named '"
-        + name
-        + "'"
-        + (similar.isEmpty() ? "" : "; similar names: " + similar);
+    String hint = similar.isEmpty() ? "" : "; similar names: " + similar;
+    return "there is no village named '" + name + "'" + hint;
   }
 
   private static String joinNames(Stream<Village> villages) {

@@ -26,48 +26,20 @@ final class WritingOrderPager implements MessageListing {
     long maxKey = Long.MIN_VALUE;
   }
 
-  private final Source source;
-  private final MessageQuery query;
   private final int maxCount;
-  private final long maxKeptCount;
   private final Queue<JsonNode> keptPages = new ArrayDeque<>();
   private final Map<String, ContactOrder> ordersByContactId = new LinkedHashMap<>();
   private @Nullable MessagePager secondPass;
   private int unreleasedCount;
-  private boolean started;
   private boolean finished;
 
   /**
-   * Lists the last {@code maxCount} of the messages that {@code query} selects. The second pass
-   * reads the source again only if they exceed {@code maxKeptCount}.
+   * Runs the first pass, to list the last {@code maxCount} messages that {@code query} selects. The
+   * second pass reads the source again only if they exceed {@code maxKeptCount}.
    */
-  WritingOrderPager(Source source, MessageQuery query, int maxCount, long maxKeptCount) {
-    this.maxKeptCount = maxKeptCount;
+  WritingOrderPager(Source source, MessageQuery query, int maxCount, long maxKeptCount)
+      throws IOException {
     this.maxCount = maxCount;
-    this.source = source;
-    this.query = query;
-  }
-
-  @Override
-  public boolean hasNextPage() {
-    return !finished;
-  }
-
-  @Override
-  public JsonNode readPage() throws IOException {
-    if (!started) {
-      started = true;
-      runFirstPass();
-    }
-    if (secondPass == null) {
-      JsonNode page = keptPages.remove();
-      return releaseMessages(page, keptPages.isEmpty());
-    }
-    JsonNode page = secondPass.readPage();
-    return releaseMessages(page, !secondPass.hasNextPage());
-  }
-
-  private void runFirstPass() throws IOException {
     MessagePager firstPass = new MessagePager(source, query);
     JsonNode firstPage = firstPass.readPage();
     unreleasedCount = noteOvertaken(firstPage);
@@ -86,6 +58,21 @@ final class WritingOrderPager implements MessageListing {
           new MessagePager(
               source, MessageQuery.selectAfter(query.contactName(), start, unreleasedCount));
     }
+  }
+
+  @Override
+  public boolean hasNextPage() {
+    return !finished;
+  }
+
+  @Override
+  public JsonNode readPage() throws IOException {
+    if (secondPass == null) {
+      JsonNode page = keptPages.remove();
+      return releaseMessages(page, keptPages.isEmpty());
+    }
+    JsonNode page = secondPass.readPage();
+    return releaseMessages(page, !secondPass.hasNextPage());
   }
 
   private int noteOvertaken(JsonNode page) {

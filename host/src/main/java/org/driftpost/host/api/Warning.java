@@ -1,0 +1,45 @@
+package org.driftpost.host.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+
+/** A condition that needs the owner's attention. Its lower-case name is its code in the API. */
+enum Warning {
+  OUTBOX_FULL("The outbox is nearly full. New messages may be refused."),
+  DISK_FULL("The disk is nearly full. Free some space."),
+  STORAGE_DAMAGED("Part of the store was damaged, and its records are lost."),
+  CLOCK_UNTRUSTED(
+      "The clock is untrusted, so nothing is sent or delivered. Run 'driftpost clock set'."),
+  CLOCK_DIFFERS("Nearby devices show another time. Check the clock."),
+  RESTORED(
+      "The data directory is a copy, or was damaged, so its latest changes may be missing. Your contacts are told which messages to send again."),
+  ZONE_UNKNOWN("The zone is unknown. %s"),
+  POSITION_NEEDED(
+      "Without a recent position, this phone only receives, carries, and delivers directly. %s"),
+  ZONE_KEY_MISSING(
+      "This phone is not enrolled in or next to this zone, so it cannot use the relays here. If you stay, ask a colleague for a code."),
+  SOFTWARE_OUTDATED("The network uses a later version. Update Driftpost."),
+  ENROLLMENT_USED(
+      "Another phone has used the one-time code. Ask for a new one; if no colleague used it, tell the operator."),
+  ENROLLMENT_EXPIRED("The one-time code expired unused. Ask for a new one."),
+  AD_HOC_NETWORK("This is an ad hoc network: %s"),
+  PRIVACY_OFF("This network has no enrollment: %s"),
+  NOT_ENROLLED("This phone is not enrolled, so it carries nothing. %s with your village's code."),
+  ENROLLMENT_PENDING("Enrollment is not complete. Stay near the phone that showed the code."),
+  ENROLLMENT_REVOKED("The operator has revoked this device's keys. %s with a new code."),
+  ENROLLED_ELSEWHERE("You seem to have moved to another zone. %s with your new village's code."),
+  CONTACT_NEEDS_DECISION("%s of your contacts need a decision. Run 'driftpost contact list'."),
+  MESSAGES_REFUSED("%s of your messages were not delivered. Run 'driftpost message resend --all'.");
+
+  private final String format;
+
+  Warning(String format) {
+    this.format = format;
+  }
+
+  void addIf(boolean condition, ArrayNode warnings, Object... arguments) {
+    if (condition) {
+      String message = String.format(format, arguments);
+      warnings.addObject().put("code", JsonViews.formatName(this)).put("message", message);
+    }
+  }
+}
