@@ -103,9 +103,8 @@ final class BleSession {
 
   /** Returns false if the peer does not speak the protocol. */
   private boolean receiveFrames(Node node, long nowMillis) {
-    for (byte[] bytes = channel.pollReceivedBytes();
-        bytes != null;
-        bytes = channel.pollReceivedBytes()) {
+    byte[] bytes;
+    while ((bytes = channel.pollReceivedBytes()) != null) {
       lastFrameMillis = nowMillis;
       if (!decoder.decodeBytes(bytes, frame -> handleFrame(node, frame))) {
         return false;

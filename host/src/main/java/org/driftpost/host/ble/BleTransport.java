@@ -91,9 +91,8 @@ public final class BleTransport implements Transport {
     if (getRestartMillis() <= nowMillis) {
       restartRadio(node, nowMillis);
     }
-    for (ScanReport report = radio.pollScanReport();
-        report != null;
-        report = radio.pollScanReport()) {
+    ScanReport report;
+    while ((report = radio.pollScanReport()) != null) {
       peers.addReport(report, nowMillis);
     }
     acceptChannels(nowMillis);
@@ -154,9 +153,8 @@ public final class BleTransport implements Transport {
   }
 
   private void acceptChannels(long nowMillis) {
-    for (BleChannel channel = radio.pollAcceptedChannel();
-        channel != null;
-        channel = radio.pollAcceptedChannel()) {
+    BleChannel channel;
+    while ((channel = radio.pollAcceptedChannel()) != null) {
       if (sessions.size() < MAX_CHANNEL_COUNT || tryEndOldestSession(nowMillis)) {
         sessions.add(new BleSession(channel, null, () -> BleProfile.LINK, nowMillis));
       } else {

@@ -56,9 +56,8 @@ public abstract class ThreadedRadio implements BleRadio {
   }
 
   protected final void closeAcceptedChannels() {
-    for (BleChannel channel = pollAcceptedChannel();
-        channel != null;
-        channel = pollAcceptedChannel()) {
+    BleChannel channel;
+    while ((channel = pollAcceptedChannel()) != null) {
       channel.close();
     }
   }

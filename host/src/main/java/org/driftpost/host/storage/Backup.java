@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.bouncycastle.util.io.StreamOverflowException;
 import org.bouncycastle.util.io.Streams;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -36,7 +37,9 @@ public final class Backup {
   public static byte[] createArchive(StoreFiles store) throws IOException {
     try (StoreSnapshot snapshot = store.openSnapshot()) {
       long archiveBytes = snapshot.estimateArchiveBytes();
-      checkArchiveBytes(archiveBytes);
+      if (archiveBytes > getMaxArchiveBytes()) {
+        throw createSizeRefusal();
+      }
       ByteArrayOutputStream bytes = new ByteArrayOutputStream((int) archiveBytes);
       snapshot.writeArchive(bytes);
       return bytes.toByteArray();
@@ -45,18 +48,18 @@ public final class Backup {
 
   /** Reads an archive to its end, unless it is too large for this process. */
   public static byte[] readArchive(InputStream input) throws IOException {
-    byte[] archive = readAtMost(input, getMaxArchiveBytes() + 1);
-    checkArchiveBytes(archive.length);
-    return archive;
+    try {
+      return Streams.readAllLimited(input, getMaxArchiveBytes());
+    } catch (StreamOverflowException e) {
+      throw createSizeRefusal();
+    }
   }
 
-  private static void checkArchiveBytes(long archiveBytes) {
-    if (archiveBytes > getMaxArchiveBytes()) {
-      throw new RefusedException(
-          "this process can back up or restore at most "
-              + getMaxArchiveBytes()
-              + " bytes, a quarter of its heap, but the store is larger; raise -Xmx in JAVA_OPTS");
-    }
+  private static RefusedException createSizeRefusal() {
+    return new RefusedException(
+        "this process can back up or restore at most "
+            + getMaxArchiveBytes()
+            + " bytes, a quarter of its heap, but the store is larger; raise -Xmx in JAVA_OPTS");
   }
 
   /** Sealing an archive copies it twice. */
@@ -73,7 +76,9 @@ public final class Backup {
   /** Reads a backup file to its end; {@code description} names it in errors. */
   public static Backup read(InputStream input, String description, SecretSource secretSource)
       throws IOException {
-    if (!Arrays.equals(readAtMost(input, FILE_HEADER.length), FILE_HEADER)) {
+    byte[] header = new byte[FILE_HEADER.length];
+    Streams.readFully(input, header);
+    if (!Arrays.equals(header, FILE_HEADER)) {
       throw new MalformedDataException(description + " is not a Driftpost backup of version 1");
     }
     return new Backup(
@@ -91,21 +96,6 @@ public final class Backup {
   public void write(OutputStream output, byte[] secret) throws IOException {
     output.write(FILE_HEADER);
     output.write(PassphraseCipher.seal(secret, archive));
-  }
-
-  /** Android API 26 lacks InputStream.readNBytes. */
-  private static byte[] readAtMost(InputStream input, int maxBytes) throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    byte[] buffer = new byte[COPY_BYTES];
-    while (output.size() < maxBytes) {
-      int length =
-          Streams.readFully(input, buffer, 0, Math.min(COPY_BYTES, maxBytes - output.size()));
-      if (length == 0) {
-        break;
-      }
-      output.write(buffer, 0, length);
-    }
-    return output.toByteArray();
   }
 
   public boolean isFromEncryptedStore() throws IOException {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
@@ -18,25 +17,14 @@ import java.util.concurrent.TimeUnit;
  * The marker records the inode number and status-change time of an empty anchor file, which no
  * copying tool can set, but which chmod and link change too.
  */
-final class ChangeTimeMarker {
+record ChangeTimeMarker(Path directory) {
   private static final String MARKER_NAME = ".restore-marker";
   private static final String ANCHOR_PREFIX = ".anchor-";
   private static final int VERSION = 1;
 
-  private final Path directory;
-
-  ChangeTimeMarker(Path directory) {
-    this.directory = directory;
-  }
-
   /** Returns false if the directory is a copy, or was never marked. */
   boolean isIntact() throws IOException {
-    byte[] marker;
-    try {
-      marker = Files.readAllBytes(directory.resolve(MARKER_NAME));
-    } catch (NoSuchFileException e) {
-      return false;
-    }
+    byte[] marker = PrivateFiles.readIfPresent(directory.resolve(MARKER_NAME));
     for (Path anchor : listAnchors()) {
       if (Arrays.equals(marker, describeAnchor(anchor))) {
         return true;

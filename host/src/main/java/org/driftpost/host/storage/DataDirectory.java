@@ -31,10 +31,6 @@ public final class DataDirectory {
   private final Path path;
   private final boolean readOnly;
 
-  private DataDirectory(Path path) {
-    this(path, false);
-  }
-
   private DataDirectory(Path path, boolean readOnly) {
     this.path = path;
     this.readOnly = readOnly;
@@ -47,24 +43,21 @@ public final class DataDirectory {
     try {
       owner = Files.getOwner(store).getName();
     } catch (NoSuchFileException e) {
-      throw new RefusedException(
-          "data directory "
-              + path
-              + (Files.exists(path) ? " holds no node" : " does not exist")
-              + "; check --data-dir, or create a node with 'driftpost init'");
+      String problem = Files.exists(path) ? "holds no node" : "does not exist";
+      throw createRefusal(
+          path, problem + "; check --data-dir, or create a node with 'driftpost init'");
     }
     String user = System.getProperty("user.name");
     // Files that root creates here would lock the owner's daemon out of its own store.
     if ("root".equals(user) && !owner.equals(user)) {
-      throw new RefusedException(
-          "data directory " + path + " belongs to user " + owner + "; run this as that user");
+      throw createRefusal(path, "belongs to user " + owner + "; run this as that user");
     }
-    return new DataDirectory(path);
+    return new DataDirectory(path, false);
   }
 
   /** Like {@link #find}, without the check of the owner, for an app's private directory. */
   public static @Nullable DataDirectory findPrivate(Path path) {
-    return Files.exists(path.resolve(STORE_NAME)) ? new DataDirectory(path) : null;
+    return Files.exists(path.resolve(STORE_NAME)) ? new DataDirectory(path, false) : null;
   }
 
   /**
@@ -74,11 +67,11 @@ public final class DataDirectory {
   static DataDirectory create(Path path, @Nullable KeyWrapper wrapper, Initializer initializer)
       throws IOException {
     PrivateFiles.createDirectory(path);
-    DataDirectory directory = new DataDirectory(path);
+    DataDirectory directory = new DataDirectory(path, false);
     Path staging = path.resolve(STAGING_NAME);
     try (DirectoryLock lock = DirectoryLock.tryAcquire(path)) {
       if (lock == null || Files.exists(directory.getStorePath())) {
-        throw new RefusedException("data directory " + path + " already holds a node");
+        throw createRefusal(path, "already holds a node");
       }
       try {
         PrivateFiles.deleteTree(staging);
@@ -108,10 +101,8 @@ public final class DataDirectory {
   /** Refuses a directory on a read-only disk. */
   public void checkWritable() {
     if (!isWritable()) {
-      throw new RefusedException(
-          "data directory "
-              + path
-              + " is read-only; 'driftpost backup export' still saves it to another disk");
+      throw createRefusal(
+          path, "is read-only; 'driftpost backup export' still saves it to another disk");
     }
   }
 
@@ -161,13 +152,9 @@ public final class DataDirectory {
 
   /** Returns the running daemon's base URL, or null. */
   public @Nullable String readApiAddress() throws IOException {
-    try {
-      String address =
-          new String(Files.readAllBytes(path.resolve(ADDRESS_NAME)), ISO_8859_1).trim();
-      return address.matches("http://[0-9a-f.:\\[\\]]+:[0-9]+") ? address : null;
-    } catch (NoSuchFileException e) {
-      return null;
-    }
+    byte[] line = PrivateFiles.readIfPresent(path.resolve(ADDRESS_NAME));
+    String address = new String(line, ISO_8859_1).trim();
+    return address.matches("http://[0-9a-f.:\\[\\]]+:[0-9]+") ? address : null;
   }
 
   /** Overwrites the file in place at a fixed length, which works on a full disk too. */
@@ -186,5 +173,9 @@ public final class DataDirectory {
     byte[] token = new SecureRandomSource().nextBytes(TOKEN_BYTES);
     byte[] line = (Hex.toHexString(token) + "\n").getBytes(ISO_8859_1);
     PrivateFiles.replaceFile(path.resolve(TOKEN_NAME), line);
+  }
+
+  private static RefusedException createRefusal(Path path, String problem) {
+    return new RefusedException("data directory " + path + " " + problem);
   }
 }

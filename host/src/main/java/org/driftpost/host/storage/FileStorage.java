@@ -47,7 +47,8 @@ public final class FileStorage implements Storage, Closeable {
   /** The files that are known to have no other hard link. */
   private final Set<String> unsharedNames = new HashSet<>();
 
-  private boolean readOnly;
+  /** While set, every append fails. */
+  boolean readOnly;
 
   /** Opens an existing directory, which no other process may be using. */
   public FileStorage(Path directory) throws IOException {
@@ -154,10 +155,6 @@ public final class FileStorage implements Storage, Closeable {
         closeChannel(name);
       }
     }
-  }
-
-  void setReadOnly(boolean readOnly) {
-    this.readOnly = readOnly;
   }
 
   boolean hasFile(String name) {

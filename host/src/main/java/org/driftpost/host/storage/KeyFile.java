@@ -31,7 +31,7 @@ final class KeyFile {
 
   /** Reads the keys, and repairs the copy that differs if the disk has free space. */
   StoreKeys read() throws IOException {
-    byte[] mirrored = readIfPresent(mirror);
+    byte[] mirrored = PrivateFiles.readIfPresent(mirror);
     byte[] wrapped = Files.exists(primary) ? Files.readAllBytes(primary) : mirrored;
     StoreKeys keys;
     try {
@@ -59,13 +59,9 @@ final class KeyFile {
 
   private void writeWrapped(byte[] wrapped) throws IOException {
     for (Path file : List.of(mirror, primary)) {
-      if (!Arrays.equals(readIfPresent(file), wrapped)) {
+      if (!Arrays.equals(PrivateFiles.readIfPresent(file), wrapped)) {
         PrivateFiles.replaceFile(file, wrapped);
       }
     }
-  }
-
-  private static byte[] readIfPresent(Path file) throws IOException {
-    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
   }
 }

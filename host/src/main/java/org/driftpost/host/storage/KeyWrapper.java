@@ -6,7 +6,7 @@ import java.io.IOException;
 public interface KeyWrapper {
   /** Returns a wrapper that asks {@code secretSource} only when it first needs the secret. */
   static KeyWrapper fromSecret(SecretSource secretSource) {
-    return new PassphraseKeyWrapper(secretSource, "the store's .encryption-key");
+    return new PassphraseKeyWrapper(secretSource);
   }
 
   byte[] wrap(byte[] keys) throws IOException;

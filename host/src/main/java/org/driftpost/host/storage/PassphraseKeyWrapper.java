@@ -5,15 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Wraps keys under a passphrase, and derives the wrapping key once. */
 final class PassphraseKeyWrapper implements KeyWrapper {
+  private static final String DESCRIPTION = "the store's .encryption-key";
+
   private final SecretSource secretSource;
-  private final String description;
   private byte @Nullable [] secret;
   private @Nullable PassphraseCipher cipher;
 
-  /** {@code description} names the wrapped bytes in errors. */
-  PassphraseKeyWrapper(SecretSource secretSource, String description) {
+  PassphraseKeyWrapper(SecretSource secretSource) {
     this.secretSource = secretSource;
-    this.description = description;
   }
 
   @Override
@@ -27,14 +26,14 @@ final class PassphraseKeyWrapper implements KeyWrapper {
   @Override
   public byte[] unwrap(byte[] wrapped) throws IOException {
     if (cipher != null && cipher.hasSaltOf(wrapped)) {
-      return cipher.decrypt(wrapped, description);
+      return cipher.decrypt(wrapped, DESCRIPTION);
     }
     // A second attempt, on the key file's mirror, must not prompt again.
     if (secret == null) {
       secret = secretSource.getSecret();
     }
-    cipher = PassphraseCipher.createForSealed(secret, wrapped, description);
-    byte[] keys = cipher.decrypt(wrapped, description);
+    cipher = PassphraseCipher.createForSealed(secret, wrapped, DESCRIPTION);
+    byte[] keys = cipher.decrypt(wrapped, DESCRIPTION);
     secret = null;
     return keys;
   }

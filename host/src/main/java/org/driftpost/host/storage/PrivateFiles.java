@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,10 +35,8 @@ public final class PrivateFiles {
   public static void createDirectory(Path directory) throws IOException {
     Path parent = directory.toAbsolutePath().getParent();
     if (Files.isDirectory(directory)) {
-      try (Stream<Path> entries = Files.list(directory)) {
-        if (!entries.iterator().hasNext()) {
-          Files.setPosixFilePermissions(directory, DIRECTORY_MODE);
-        }
+      if (listFiles(directory, "*").isEmpty()) {
+        Files.setPosixFilePermissions(directory, DIRECTORY_MODE);
       }
     } else if (parent != null) {
       if (!Files.isDirectory(parent)) {
@@ -96,6 +95,15 @@ public final class PrivateFiles {
       entries.forEach(files::add);
     }
     return files;
+  }
+
+  /** Returns the content of {@code file}, or no bytes if it does not exist. */
+  static byte[] readIfPresent(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    }
   }
 
   /** Opens a file for reading and writing, and creates it if it is absent. */

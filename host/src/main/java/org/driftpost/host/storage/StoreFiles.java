@@ -80,7 +80,7 @@ public final class StoreFiles implements Closeable {
 
   /** Makes every append fail, or succeed again. */
   void setReadOnly(boolean readOnly) {
-    files.setReadOnly(readOnly);
+    files.readOnly = readOnly;
   }
 
   @Override

@@ -1,8 +1,7 @@
 package org.driftpost.host.storage;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.util.Arrays;
+import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,24 +20,17 @@ record StoreKeys(byte[] logKey, byte[] cacheKey, byte @Nullable [] previousLogKe
 
   static StoreKeys decode(byte[] bytes) {
     if (bytes.length == 0 || bytes.length % KEY_BYTES != 0 || bytes.length > 3 * KEY_BYTES) {
-      throw new MalformedDataException(
-          "the key file holds "
-              + bytes.length
-              + " bytes of keys; a newer version may have written it");
+      String problem = "the key file holds " + bytes.length + " bytes of keys";
+      throw new MalformedDataException(problem + "; a newer version may have written it");
     }
     return new StoreKeys(
         getKey(bytes, 0),
-        bytes.length > KEY_BYTES ? getKey(bytes, 1) : hashKey(bytes),
+        bytes.length > KEY_BYTES ? getKey(bytes, 1) : Sha256.hash(bytes),
         bytes.length > 2 * KEY_BYTES ? getKey(bytes, 2) : null);
   }
 
   byte[] encode() {
-    byte[] previous = previousLogKey == null ? new byte[0] : previousLogKey;
-    return ByteBuffer.allocate(2 * KEY_BYTES + previous.length)
-        .put(logKey)
-        .put(cacheKey)
-        .put(previous)
-        .array();
+    return Arrays.concatenate(logKey, cacheKey, previousLogKey);
   }
 
   StoreKeys beginRotation() {
@@ -51,14 +43,6 @@ record StoreKeys(byte[] logKey, byte[] cacheKey, byte @Nullable [] previousLogKe
 
   private static byte[] getKey(byte[] bytes, int index) {
     return Arrays.copyOfRange(bytes, index * KEY_BYTES, (index + 1) * KEY_BYTES);
-  }
-
-  private static byte[] hashKey(byte[] key) {
-    SHA256Digest digest = new SHA256Digest();
-    digest.update(key, 0, key.length);
-    byte[] hash = new byte[KEY_BYTES];
-    digest.doFinal(hash, 0);
-    return hash;
   }
 
   private static byte[] generateKey() {

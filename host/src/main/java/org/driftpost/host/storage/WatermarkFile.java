@@ -36,8 +36,6 @@ final class WatermarkFile implements Closeable {
   /** The groups are the identity, its part up to the inode number, and the watermark. */
   private static final Pattern NAME = Pattern.compile("((\\.watermark--?\\d+-)\\d+-\\d+-)(.*)");
 
-  private static final int RADIX = 16;
-
   private final Path directory;
   private final ChangeTimeMarker changeTimeMarker;
   private Watermark watermark = Watermark.NONE;
@@ -157,13 +155,9 @@ final class WatermarkFile implements Closeable {
     // Without birth times Java reports the modification time, which this turns into 0.
     Files.setLastModifiedTime(candidate, FileTime.fromMillis(0));
     long birthMicros = readBirthMicros(candidate);
-    return PREFIX
-        + Files.getAttribute(candidate, "unix:ino")
-        + "-"
-        + birthMicros
-        + "-"
-        + (birthMicros == 0 ? 0 : readBirthMicros(directory))
-        + "-";
+    long directoryMicros = birthMicros == 0 ? 0 : readBirthMicros(directory);
+    Object inode = Files.getAttribute(candidate, "unix:ino");
+    return PREFIX + inode + "-" + birthMicros + "-" + directoryMicros + "-";
   }
 
   private static long readBirthMicros(Path path) throws IOException {
@@ -175,13 +169,11 @@ final class WatermarkFile implements Closeable {
   /** Raises the watermark to the one in {@code text}, if it holds one. */
   private void mergeWatermark(String text) {
     Matcher matcher = WATERMARK.matcher(text);
-    if (!matcher.matches()) {
-      return;
+    if (matcher.matches()) {
+      long commitEnd = Math.max(watermark.commitEnd(), Long.parseLong(matcher.group(1), 16));
+      long protectedEnd = Math.max(watermark.protectedEnd(), Long.parseLong(matcher.group(2), 16));
+      watermark = new Watermark(commitEnd, protectedEnd);
     }
-    watermark =
-        new Watermark(
-            Math.max(watermark.commitEnd(), Long.parseLong(matcher.group(1), RADIX)),
-            Math.max(watermark.protectedEnd(), Long.parseLong(matcher.group(2), RADIX)));
   }
 
   private static String appendChecksum(String text) {

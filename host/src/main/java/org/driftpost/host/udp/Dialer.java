@@ -6,7 +6,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,14 +46,6 @@ final class Dialer implements Closeable {
 
   boolean isStaticPeer(InetSocketAddress peer) {
     return retryMillisByStaticPeer.containsKey(peer);
-  }
-
-  /** Returns the encounters that this node started with any port of {@code host}. */
-  Map<InetSocketAddress, UdpSession> findSessions(InetAddress host) {
-    Map<InetSocketAddress, UdpSession> sessions = new HashMap<>();
-    sockets.values().forEach(socket -> sessions.putAll(socket.getSessions()));
-    sessions.keySet().removeIf(peer -> !peer.getAddress().equals(host));
-    return sessions;
   }
 
   /** Runs {@code encounter} over a new socket, or closes it if the peer is unreachable. */

@@ -2,15 +2,14 @@ package org.driftpost.host.udp;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.bouncycastle.util.Arrays;
 import org.driftpost.core.Node;
 import org.driftpost.core.encounter.Encounter;
 import org.driftpost.host.loop.EventLoop;
@@ -69,12 +68,11 @@ final class Discovery implements Closeable {
 
   /** Receives beacons and handshakes, sends a due beacon, and returns the next deadline. */
   long poll(Node node, long nowMillis) throws IOException {
-    for (UdpSocket beaconSocket : beaconSockets) {
-      beaconSocket.receiveDatagrams(
-          (socket, source, frame, length) -> handleHandshake(node, socket, source, frame, length));
+    for (UdpSocket socket : beaconSockets) {
+      socket.receiveDatagrams(
+          (source, frame, length) -> handleHandshake(node, socket, source, frame, length));
     }
-    receiver.receiveDatagrams(
-        (socket, source, frame, length) -> handleBeacon(node, source, frame, length));
+    receiver.receiveDatagrams((source, frame, length) -> handleBeacon(node, source, frame, length));
     if (nextBeaconMillis <= nowMillis) {
       int jitterMillis = ThreadLocalRandom.current().nextInt(MEAN_BEACON_INTERVAL_MILLIS);
       nextBeaconMillis = nowMillis + MEAN_BEACON_INTERVAL_MILLIS / 2 + jitterMillis;
@@ -109,7 +107,9 @@ final class Discovery implements Closeable {
   private void handleBeacon(Node node, InetSocketAddress source, byte[] frame, int length)
       throws IOException {
     InetAddress host = source.getAddress();
-    if (host.equals(localAddress) || hasAccepted(host) || !dialer.findSessions(host).isEmpty()) {
+    if (host.equals(localAddress)
+        || !UdpSocket.findPeers(beaconSockets, host).isEmpty()
+        || !UdpSocket.findPeers(dialer.getSockets(), host).isEmpty()) {
       return;
     }
     Encounter encounter = node.acceptEncounter(UdpTransport.LINK, frame, length);
@@ -121,29 +121,20 @@ final class Discovery implements Closeable {
   private void handleHandshake(
       Node node, UdpSocket socket, InetSocketAddress source, byte[] frame, int length)
       throws IOException {
-    Map<InetSocketAddress, UdpSession> dialed = dialer.findSessions(source.getAddress());
-    dialed.keySet().removeIf(dialer::isStaticPeer);
+    List<InetSocketAddress> dialed = UdpSocket.findPeers(dialer.getSockets(), source.getAddress());
+    dialed.removeIf(dialer::isStaticPeer);
     // If both nodes answered each other's beacons, the lower address keeps its encounter.
-    boolean lower =
-        new BigInteger(1, localAddress.getAddress())
-                .compareTo(new BigInteger(1, source.getAddress().getAddress()))
-            < 0;
-    if (lower && !dialed.isEmpty()) {
+    byte[] peerAddress = source.getAddress().getAddress();
+    if (Arrays.compareUnsigned(localAddress.getAddress(), peerAddress) < 0 && !dialed.isEmpty()) {
       return;
     }
     Encounter encounter = node.acceptEncounter(UdpTransport.LINK, frame, length);
     if (encounter != null) {
       socket.addSession(encounter, source);
-      for (InetSocketAddress peer : dialed.keySet()) {
+      for (InetSocketAddress peer : dialed) {
         dialer.disconnectPeer(peer);
       }
     }
-  }
-
-  private boolean hasAccepted(InetAddress host) {
-    return beaconSockets.stream()
-        .flatMap(socket -> socket.getSessions().keySet().stream())
-        .anyMatch(peer -> peer.getAddress().equals(host));
   }
 
   /** Linux accepts a subnet's last address as a broadcast even if none is configured. */

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sockets on one local address: the listener, the dialed encounters and discovery. */
 final class UdpEndpoint implements Closeable {
+  final InetSocketAddress localAddress;
+  final Dialer dialer;
   private final UdpSocket listener;
-  private final InetSocketAddress localAddress;
-  private final Dialer dialer;
   private final @Nullable Discovery discovery;
 
   UdpEndpoint(EventLoop loop, InetSocketAddress listenAddress, int discoveryPort)
@@ -35,14 +35,6 @@ final class UdpEndpoint implements Closeable {
     }
   }
 
-  InetSocketAddress getLocalAddress() {
-    return localAddress;
-  }
-
-  Dialer getDialer() {
-    return dialer;
-  }
-
   boolean isDiscovering() {
     return discovery != null;
   }
@@ -50,14 +42,14 @@ final class UdpEndpoint implements Closeable {
   /** Receives, dials and transmits, and returns the next deadline. */
   long poll(Node node, long nowMillis) throws IOException {
     listener.receiveDatagrams(
-        (socket, source, frame, length) -> {
+        (source, frame, length) -> {
           Encounter encounter = node.acceptEncounter(UdpTransport.LINK, frame, length);
           if (encounter != null) {
-            socket.addSession(encounter, source);
+            listener.addSession(encounter, source);
           }
         });
     for (UdpSocket socket : dialer.getSockets()) {
-      socket.receiveDatagrams((unusedSocket, source, frame, length) -> {});
+      socket.receiveDatagrams((source, frame, length) -> {});
     }
     long deadlineMillis = discovery == null ? Long.MAX_VALUE : discovery.poll(node, nowMillis);
     deadlineMillis = Math.min(deadlineMillis, dialer.poll(node, nowMillis));

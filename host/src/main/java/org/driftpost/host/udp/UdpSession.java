@@ -13,18 +13,14 @@ final class UdpSession {
   /** The wait before a frame that found the socket's buffer full is sent again. */
   private static final long RETRY_MILLIS = 2;
 
-  private final Encounter encounter;
-  private final InetSocketAddress peer;
+  final Encounter encounter;
+  final InetSocketAddress peer;
   private @Nullable ByteBuffer blockedFrame;
   private boolean answered;
 
   UdpSession(Encounter encounter, InetSocketAddress peer) {
     this.encounter = encounter;
     this.peer = peer;
-  }
-
-  Encounter getEncounter() {
-    return encounter;
   }
 
   /** Returns whether any datagram arrived after the one that may have opened the session. */

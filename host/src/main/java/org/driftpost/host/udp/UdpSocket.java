@@ -3,6 +3,7 @@ package org.driftpost.host.udp;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.Inet4Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
@@ -29,8 +30,7 @@ final class UdpSocket implements Closeable {
 
   /** Receives a datagram whose source has no encounter on the socket. */
   interface UnknownSourceHandler {
-    void handleDatagram(UdpSocket socket, InetSocketAddress source, byte[] frame, int length)
-        throws IOException;
+    void handleDatagram(InetSocketAddress source, byte[] frame, int length) throws IOException;
   }
 
   private final EventLoop loop;
@@ -65,6 +65,14 @@ final class UdpSocket implements Closeable {
     return sessions;
   }
 
+  /** Returns the ports of {@code host} that have a session on one of {@code sockets}. */
+  static List<InetSocketAddress> findPeers(Collection<UdpSocket> sockets, InetAddress host) {
+    List<InetSocketAddress> peers = new ArrayList<>();
+    sockets.forEach(socket -> peers.addAll(socket.sessions.keySet()));
+    peers.removeIf(peer -> !peer.getAddress().equals(host));
+    return peers;
+  }
+
   /** Restricts the socket to one peer, so that ICMP errors end its encounter at once. */
   void connect(InetSocketAddress peer) throws IOException {
     channel.connect(peer);
@@ -87,7 +95,7 @@ final class UdpSocket implements Closeable {
         ((Buffer) buffer).clear();
         source = (InetSocketAddress) channel.receive(buffer);
       } catch (IOException e) {
-        closeSessions(List.copyOf(sessions.keySet()));
+        List.copyOf(sessions.keySet()).forEach(this::closeSession);
         return;
       }
       if (source == null) {
@@ -103,14 +111,13 @@ final class UdpSocket implements Closeable {
   /** Sends what the encounters have, drops the closed ones, and returns the next deadline. */
   long transmitFrames() {
     long deadlineMillis = Long.MAX_VALUE;
-    var entries = new ArrayList<>(sessions.entrySet());
+    List<UdpSession> ordered = new ArrayList<>(sessions.values());
     // With a fixed order, the first sessions would keep a full socket buffer to themselves.
-    Collections.rotate(entries, transmitCount++);
-    for (var entry : entries) {
-      UdpSession session = entry.getValue();
+    Collections.rotate(ordered, transmitCount++);
+    for (UdpSession session : ordered) {
       boolean failed = false;
       try {
-        if (!session.getEncounter().isClosed()) {
+        if (!session.encounter.isClosed()) {
           long nowMillis = loop.getClock().getMonotonicMillis();
           deadlineMillis =
               Math.min(deadlineMillis, session.transmit(channel, buffer.array(), nowMillis));
@@ -122,8 +129,8 @@ final class UdpSocket implements Closeable {
         loop.reportFailure(e);
         failed = true;
       }
-      if (failed || session.getEncounter().isClosed()) {
-        closeSessions(List.of(entry.getKey()));
+      if (failed || session.encounter.isClosed()) {
+        closeSession(session.peer);
         // Released reservations may give the other encounters something to send.
         deadlineMillis = Long.MIN_VALUE;
       }
@@ -133,7 +140,7 @@ final class UdpSocket implements Closeable {
 
   @Override
   public void close() throws IOException {
-    closeSessions(List.copyOf(sessions.keySet()));
+    List.copyOf(sessions.keySet()).forEach(this::closeSession);
     channel.close();
   }
 
@@ -141,26 +148,24 @@ final class UdpSocket implements Closeable {
     UdpSession session = sessions.get(source);
     try {
       if (session == null) {
-        handler.handleDatagram(this, source, buffer.array(), buffer.position());
+        handler.handleDatagram(source, buffer.array(), buffer.position());
       } else {
         session.handleFrame(buffer.array(), buffer.position());
       }
     } catch (IOException | RuntimeException e) {
       loop.reportFailure(e);
-      closeSessions(List.of(source));
+      closeSession(source);
     }
   }
 
-  private void closeSessions(Collection<InetSocketAddress> peers) {
-    for (InetSocketAddress peer : peers) {
-      UdpSession session = sessions.remove(peer);
-      try {
-        if (session != null) {
-          session.getEncounter().close();
-        }
-      } catch (RuntimeException e) {
-        loop.reportFailure(e);
+  private void closeSession(InetSocketAddress peer) {
+    UdpSession session = sessions.remove(peer);
+    try {
+      if (session != null) {
+        session.encounter.close();
       }
+    } catch (RuntimeException e) {
+      loop.reportFailure(e);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
@@ -142,9 +143,7 @@ public final class UdpTransport implements Transport {
         "udp_encounters",
         findEncounters(UdpEndpoint::getSockets).count(),
         "udp_idle_dialed_encounters",
-        findEncounters(endpoint -> endpoint.getDialer().getSockets())
-            .filter(Encounter::isIdle)
-            .count());
+        findEncounters(endpoint -> endpoint.dialer.getSockets()).filter(Encounter::isIdle).count());
   }
 
   @Override
@@ -173,16 +172,14 @@ public final class UdpTransport implements Transport {
     InetSocketAddress socketAddress = new InetSocketAddress(address.address(), listenPort);
     UdpEndpoint endpoint = new UdpEndpoint(loop, socketAddress, discoveryPort);
     endpoints.put(address, endpoint);
-    localAddress = endpoint.getLocalAddress();
+    localAddress = endpoint.localAddress;
     applyStaticPeers(endpoint);
   }
 
   private void closeEndpointsExcept(List<LocalAddress> keptAddresses) throws IOException {
-    for (var entry : List.copyOf(endpoints.entrySet())) {
-      if (!keptAddresses.contains(entry.getKey())) {
-        UdpEndpoint endpoint = entry.getValue();
-        endpoints.remove(entry.getKey());
-        endpoint.close();
+    for (LocalAddress address : List.copyOf(endpoints.keySet())) {
+      if (!keptAddresses.contains(address)) {
+        Objects.requireNonNull(endpoints.remove(address)).close();
       }
     }
   }
@@ -190,8 +187,8 @@ public final class UdpTransport implements Transport {
   private void applyStaticPeers(UdpEndpoint endpoint) throws IOException {
     // Nodes may share one list of peers, which then includes each of them.
     List<InetSocketAddress> peers = new ArrayList<>(staticPeers);
-    peers.removeIf(peer -> isOwnAddress(peer, endpoint.getLocalAddress()));
-    endpoint.getDialer().setStaticPeers(peers);
+    peers.removeIf(peer -> isOwnAddress(peer, endpoint.localAddress));
+    endpoint.dialer.setStaticPeers(peers);
   }
 
   private Stream<Encounter> findEncounters(Function<UdpEndpoint, List<UdpSocket>> getSockets) {
@@ -199,7 +196,7 @@ public final class UdpTransport implements Transport {
         .flatMap(endpoint -> getSockets.apply(endpoint).stream())
         .flatMap(socket -> socket.getSessions().values().stream())
         .filter(UdpSession::isAnswered)
-        .map(UdpSession::getEncounter);
+        .map(session -> session.encounter);
   }
 
   private static boolean isOwnAddress(InetSocketAddress peer, InetSocketAddress local) {

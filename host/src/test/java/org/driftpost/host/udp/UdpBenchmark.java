@@ -102,8 +102,8 @@ public final class UdpBenchmark implements Clock {
         long deadlineMillis = Math.min(source.transmitFrames(), sink.transmitFrames());
         loop.getSelector().select(Math.max(1, deadlineMillis - getMonotonicMillis()));
         loop.getSelector().selectedKeys().clear();
-        source.receiveDatagrams((socket, address, frame, length) -> {});
-        sink.receiveDatagrams((socket, address, frame, length) -> {});
+        source.receiveDatagrams((address, frame, length) -> {});
+        sink.receiveDatagrams((address, frame, length) -> {});
       }
       return System.nanoTime() - startNanos;
     }
