@@ -97,6 +97,7 @@ final class Dialer implements Closeable {
 
   @Override
   public void close() throws IOException {
+    retryMillisByStaticPeer.clear();
     for (InetSocketAddress peer : List.copyOf(sockets.keySet())) {
       disconnectPeer(peer);
     }

@@ -83,6 +83,7 @@ final class Discovery implements Closeable {
 
   @Override
   public void close() throws IOException {
+    nextBeaconMillis = Long.MAX_VALUE;
     receiver.close();
     for (UdpSocket socket : beaconSockets) {
       socket.close();

@@ -68,6 +68,7 @@ final class UdpEndpoint implements Closeable {
     return sockets;
   }
 
+  /** A call between two datagrams may do this, so the rest of that poll must open no socket. */
   @Override
   public void close() throws IOException {
     try (listener;
