@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.driftpost.core.Node;
@@ -24,7 +25,7 @@ class FullPhoneHeapTest {
   private static final int PEER_COUNT = 16;
 
   @Test
-  void fullPhoneServesSixteenPeersAtOnce(@TempDir Path directory) throws Exception {
+  void fullPhoneServesSixteenPeersOrEightLinksOfOnePeer(@TempDir Path directory) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -44,7 +45,11 @@ class FullPhoneHeapTest {
   public static void main(String[] arguments) throws IOException {
     TestNetwork network = new TestNetwork(TestNetwork.createBuilder(6).build(), 1);
     TestDevice phone = createFullPhone(network, Path.of(arguments[0]));
-    List<TestDevice> peers = Stream.generate(() -> network.addPhone(0)).limit(PEER_COUNT).toList();
+    servePeers(phone, Stream.generate(() -> network.addPhone(0)).limit(PEER_COUNT).toList());
+    servePeers(phone, Collections.nCopies(8, network.addPhone(0)));
+  }
+
+  private static void servePeers(TestDevice phone, List<TestDevice> peers) {
     List<TestLink> links =
         peers.stream().map(peer -> new TestLink(phone, peer, TestLink.WIFI)).toList();
     for (int frame = 0; frame < 100; frame++) {
