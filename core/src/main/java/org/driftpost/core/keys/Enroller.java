@@ -22,8 +22,8 @@ import org.driftpost.core.store.RecordType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks and stages a node's enrollment and network file, and redeems its one-time code. It never
- * commits.
+ * Checks and stages a node's enrollment and network file, and redeems its one-time code. It
+ * reserves all space before it stages anything, and leaves the commit to its caller.
  */
 public final class Enroller {
   private static final int CLAIM_BYTES = X25519.KEY_BYTES + Siv.OVERHEAD_BYTES;
@@ -72,12 +72,12 @@ public final class Enroller {
       throw refuseCode("is revoked; ask the operator for a new one");
     }
     byte[] body = enrollment.encode();
-    // The record is mirrored.
-    int enrollmentBytes = 2 * RecordStore.getRecordBytes(body.length);
+    int enrollmentBytes = records.getChargedBytes(RecordType.ENROLLMENT, body.length);
     if (newer) {
       stageNetwork(code.getNetwork(), enrollmentBytes);
+    } else {
+      requireSpace(enrollmentBytes, "the enrollment");
     }
-    requireSpace(enrollmentBytes, "the enrollment");
     records.putSingle(RecordType.ENROLLMENT, body);
     issuer.removeTickets();
     if (keyring.getPendingTicket(nowSeconds.getAsLong()) != null) {
@@ -106,8 +106,8 @@ public final class Enroller {
     List<byte[]> replacedKeys = keyring.encodeReplacedKeys(update, nowSeconds.getAsLong());
     int keyBytes =
         replacedKeys.stream().mapToInt(keys -> RecordStore.getRecordBytes(keys.length)).sum();
-    requireSpace(
-        enrollmentBytes + keyBytes + StoredNetwork.getRequiredBytes(update), "the network file");
+    int fileBytes = StoredNetwork.getRequiredBytes(records, update);
+    requireSpace(enrollmentBytes + keyBytes + fileBytes, "the network file");
     StoredNetwork.stage(records, update);
     records.removeAll(RecordType.REPLACED_KEYS);
     replacedKeys.forEach(keys -> records.tryPut(-1, RecordType.REPLACED_KEYS, keys));

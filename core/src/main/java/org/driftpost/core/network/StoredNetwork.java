@@ -35,10 +35,12 @@ public final class StoredNetwork {
     }
   }
 
-  /** Returns the free space that {@link #stage} needs: every record is mirrored. */
-  public static int getRequiredBytes(NetworkFile network) {
+  /** Returns the free space that {@link #stage} needs. */
+  public static int getRequiredBytes(RecordStore records, NetworkFile network) {
     int length = network.getEncodedLength();
-    return 2 * (length + (length / PART_BYTES + 1) * RecordStore.getRecordBytes(1));
+    int partBytes = records.getChargedBytes(RecordType.NETWORK_PART, 1 + PART_BYTES);
+    int lastPartBytes = records.getChargedBytes(RecordType.NETWORK_PART, 1 + length % PART_BYTES);
+    return length / PART_BYTES * partBytes + lastPartBytes;
   }
 
   /** Stages {@code network} in place of any stored file. A refusal leaves the old file whole. */

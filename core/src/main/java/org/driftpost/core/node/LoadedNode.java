@@ -185,14 +185,19 @@ public final class LoadedNode implements EncounterHost {
     committer.commit();
   }
 
-  /** Frees space for the owner's data, and returns whether it now fits. */
+  /** Frees space for the owner's data, and returns whether it now fits. May commit. */
   public boolean reserveSpace(int recordBytes) {
+    if (ownCopies.reserveSpace(recordBytes)) {
+      return true;
+    }
+    // An evicted copy occupies its space until its removal is durable.
+    commit();
     return ownCopies.reserveSpace(recordBytes);
   }
 
   /** Stages a record of which the store has at most one, or refuses if it is full. */
   public void putRecord(RecordType type, byte[] body, String description) {
-    if (!reserveSpace(RecordStore.getRecordBytes(body.length))) {
+    if (!reserveSpace(records.getChargedBytes(type, body.length))) {
       throw new RefusedException(
           "the store has no free space for " + description + " of " + body.length + " bytes");
     }

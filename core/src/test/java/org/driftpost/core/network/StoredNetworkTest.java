@@ -11,8 +11,11 @@ import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 import org.driftpost.core.testing.SettableClock;
 import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
 
 class StoredNetworkTest {
@@ -36,6 +39,26 @@ class StoredNetworkTest {
     relay.node.runDueTasks();
     relay.restartAfterPowerLoss();
     assertThat(relay.node.getNetwork()).isSameAs(small);
+  }
+
+  @Test
+  void updateEvictsEnoughCopiesFromAFullStore() {
+    TestNetwork network = new TestNetwork(small, SIGNING_KEY, 1);
+    TestDevice phone = network.addDevice(Role.PHONE, 0, 1_000_000, NodeListener.NONE);
+    phone.node.close();
+    RecordStore records = RecordStore.open(phone.storage, NodeListener.NONE);
+    // Peers may fill the store up to this share.
+    while (records.getLiveBytes() < records.getLiveLimitBytes() * 15 / 16) {
+      byte[] envelope = network.createEnvelope(2, 0);
+      records.insert(RecordType.ENVELOPE, envelope, 0, envelope.length, 1);
+    }
+    records.commit();
+    phone.restartAfterPowerLoss();
+    NetworkFile update = createUpdate(small, 40_000);
+
+    phone.node.updateNetwork(update);
+
+    assertThat(phone.node.getNetwork()).isSameAs(update);
   }
 
   private TestDevice createRelay(long storageBytes) {
