@@ -21,7 +21,7 @@ public final class AddressPrf {
   /** Both buffers of a batch fit in the level 1 cache. */
   private static final int BATCH_BLOCKS = 256;
 
-  private static final ThreadLocal<Engine> ENGINES = ThreadLocal.withInitial(Engine::new);
+  private static final ThreadLocal<Engine> ENGINES = Backend.cachePerThread(Engine::new);
 
   // A node holds hundreds of keys, so they are not kept as key objects.
   private final long keyLow;
@@ -66,12 +66,8 @@ public final class AddressPrf {
     private final Cipher cipher;
     private @Nullable AddressPrf loadedPrf;
 
-    Engine() {
-      try {
-        cipher = Cipher.getInstance("AES/ECB/NoPadding");
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("the platform lacks AES", e);
-      }
+    Engine() throws GeneralSecurityException {
+      cipher = Cipher.getInstance("AES/ECB/NoPadding");
     }
 
     void encryptBlocks(AddressPrf prf, int blockCount) {

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * more than using it. Every result equals BouncyCastle's, so nodes may differ in their backends.
  */
 public final class Backend {
+  interface JcaFactory<T> {
+    T create() throws GeneralSecurityException;
+  }
+
   private static volatile @Nullable ThreadLocal<Backend> instances;
 
   final KeyFactory keyFactory;
@@ -50,5 +54,18 @@ public final class Backend {
   static @Nullable Backend getCurrent() {
     ThreadLocal<Backend> current = instances;
     return current == null ? null : current.get();
+  }
+
+  /** Returns a cache of one object per thread, from the platform's default provider. */
+  static <T> ThreadLocal<T> cachePerThread(JcaFactory<T> factory) {
+    return ThreadLocal.withInitial(
+        () -> {
+          try {
+            return factory.create();
+          } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(
+                "the platform lacks an algorithm: " + e.getMessage(), e);
+          }
+        });
   }
 }

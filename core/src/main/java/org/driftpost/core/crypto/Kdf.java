@@ -3,7 +3,6 @@ package org.driftpost.core.crypto;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.InvalidKeyException;
-import java.security.NoSuchAlgorithmException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.util.Pack;
@@ -11,7 +10,8 @@ import org.bouncycastle.util.Pack;
 /** Key derivation with the platform's HMAC-SHA-256. Thread-safe. */
 public final class Kdf {
   private static final String ALGORITHM = "HmacSHA256";
-  private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(Kdf::createMac);
+  private static final ThreadLocal<Mac> MACS =
+      Backend.cachePerThread(() -> Mac.getInstance(ALGORITHM));
 
   private Kdf() {}
 
@@ -55,13 +55,5 @@ public final class Kdf {
       throw new IllegalArgumentException("HMAC refused a key of " + key.length + " bytes", e);
     }
     return mac;
-  }
-
-  private static Mac createMac() {
-    try {
-      return Mac.getInstance(ALGORITHM);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the platform lacks " + ALGORITHM, e);
-    }
   }
 }

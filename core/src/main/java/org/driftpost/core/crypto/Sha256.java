@@ -1,7 +1,6 @@
 package org.driftpost.core.crypto;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.bouncycastle.util.Pack;
 
 /** The platform's SHA-256. Thread-safe. */
@@ -9,7 +8,7 @@ public final class Sha256 {
   public static final int HASH_BYTES = 32;
 
   private static final ThreadLocal<MessageDigest> DIGESTS =
-      ThreadLocal.withInitial(Sha256::createDigest);
+      Backend.cachePerThread(() -> MessageDigest.getInstance("SHA-256"));
 
   private Sha256() {}
 
@@ -27,13 +26,5 @@ public final class Sha256 {
     MessageDigest digest = DIGESTS.get();
     digest.update(buffer, offset, length);
     return Pack.bigEndianToLong(digest.digest(), 0);
-  }
-
-  private static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the platform lacks SHA-256", e);
-    }
   }
 }

@@ -61,11 +61,12 @@ public final class LoadedNode implements EncounterHost {
   public final RelayLinks relayLinks;
   public final PeerClocks peerClocks = new PeerClocks();
 
-  private final Platform platform;
-  private final Committer committer;
+  final Platform platform;
+  final Committer committer;
+  final RoutingPolicy policy;
+  final OwnCopies ownCopies;
+
   private final UsageMeter usage;
-  private final RoutingPolicy policy;
-  private final OwnCopies ownCopies;
   private final CopyReceiver receivedCopies;
   private final NodeParts parts;
   private List<Extension.Factory> extensions = List.of();
@@ -112,9 +113,7 @@ public final class LoadedNode implements EncounterHost {
             platform.random(),
             network.get(Setting.ADJUSTMENT_PROBABILITY),
             policy.getCopyRules().countCap());
-    ownCopies =
-        new OwnCopies(
-            records, copies, ledger, policy, movement, committer, clock, platform.random());
+    ownCopies = new OwnCopies(this, ledger);
     endpoint =
         new Endpoint(
             create,

@@ -9,27 +9,18 @@ import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.HandoffLedger;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.channel.state.Carrier;
-import org.driftpost.core.encounter.Committer;
 import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.RemovalReason;
-import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.policy.CopyRules;
 import org.driftpost.core.policy.CountedEviction;
 import org.driftpost.core.policy.RoutingPolicy;
-import org.driftpost.core.routing.MovementTracker;
-import org.driftpost.core.store.RecordStore;
-import org.driftpost.core.time.NodeClock;
 
 /** Carries the envelopes and vaccines that the node's channels create. */
 final class OwnCopies implements Carrier {
-  private final RecordStore records;
+  private final LoadedNode node;
   private final CopyStore copies;
   private final HandoffLedger ledger;
   private final RoutingPolicy policy;
-  private final MovementTracker movement;
-  private final Committer committer;
-  private final NodeClock clock;
-  private final RandomSource random;
   private final CountedEviction eviction;
 
   /** Withdrawn envelopes that an open handoff has kept from being removed. */
@@ -45,24 +36,13 @@ final class OwnCopies implements Carrier {
 
   private record DelayedVaccine(long address, long releaseSeconds) {}
 
-  OwnCopies(
-      RecordStore records,
-      CopyStore copies,
-      HandoffLedger ledger,
-      RoutingPolicy policy,
-      MovementTracker movement,
-      Committer committer,
-      NodeClock clock,
-      RandomSource random) {
-    this.records = records;
-    this.copies = copies;
+  /** {@code node} must have its copies and its policy. */
+  OwnCopies(LoadedNode node, HandoffLedger ledger) {
+    this.node = node;
     this.ledger = ledger;
-    this.policy = policy;
-    this.movement = movement;
-    this.committer = committer;
-    this.clock = clock;
-    this.random = random;
-    eviction = new CountedEviction(records, copies);
+    copies = node.copies;
+    policy = node.policy;
+    eviction = new CountedEviction(node.records, copies);
     CopyIndex vaccines = copies.getVaccines(Label.PRIVATE);
     for (int slot = 0; slot < vaccines.getSize(); slot++) {
       if (vaccines.hasFlag(slot, CopyIndex.DELAYED)) {
@@ -78,9 +58,9 @@ final class OwnCopies implements Carrier {
 
   @Override
   public boolean reserveSpace(int recordBytes) {
-    return records.hasDiskSpace()
+    return node.records.hasDiskSpace()
         && eviction.reserveForOwner(recordBytes)
-        && records.canStage(recordBytes);
+        && node.records.canStage(recordBytes);
   }
 
   @Override
@@ -96,7 +76,7 @@ final class OwnCopies implements Carrier {
       index.setFlag(slot, CopyIndex.CONTROL, control);
       index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
     }
-    committer.requestCommit();
+    node.committer.requestCommit();
     changeCount++;
   }
 
@@ -115,23 +95,23 @@ final class OwnCopies implements Carrier {
   public void addOwnVaccine(byte[] vaccine, long expirySeconds) {
     if (policy.getCopyRules().caching()) {
       PendingVaccine pending = new PendingVaccine(vaccine, (int) (expirySeconds / 3600));
-      committer.runAfterCommit(() -> committedVaccines.add(pending));
+      node.committer.runAfterCommit(() -> committedVaccines.add(pending));
     }
   }
 
   @Override
   public boolean needsPosition() {
-    return movement.needsPosition();
+    return node.movement.needsPosition();
   }
 
   @Override
   public int getHomeZone() {
-    return movement.getHomeZone();
+    return node.movement.getHomeZone();
   }
 
   @Override
   public int getTripZone() {
-    return movement.getTripZone();
+    return node.movement.getTripZone();
   }
 
   /** Stores and releases the vaccines that are due, and finishes withdrawals. */
@@ -156,7 +136,7 @@ final class OwnCopies implements Carrier {
       }
     }
     committedVaccines.clear();
-    long nowSeconds = clock.getNowSeconds();
+    long nowSeconds = node.clock.getNowSeconds();
     delayedVaccines.removeIf(
         delayed -> {
           boolean due = delayed.releaseSeconds <= nowSeconds;
@@ -169,8 +149,11 @@ final class OwnCopies implements Carrier {
 
   private void delayVaccine(long address) {
     long delaySeconds =
-        (long) (2 * random.nextDouble() * policy.getCopyRules().meanVaccineDelaySeconds());
-    delayedVaccines.add(new DelayedVaccine(address, clock.getNowSeconds() + delaySeconds));
+        (long)
+            (2
+                * node.platform.random().nextDouble()
+                * policy.getCopyRules().meanVaccineDelaySeconds());
+    delayedVaccines.add(new DelayedVaccine(address, node.clock.getNowSeconds() + delaySeconds));
   }
 
   /** A local copy stays, since its absence would show the recipient to a worker link. */

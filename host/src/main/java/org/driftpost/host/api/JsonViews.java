@@ -79,13 +79,11 @@ public final class JsonViews {
     return zone < 0 ? null : zone;
   }
 
-  static @Nullable ObjectNode describeTrip(NetworkFile network, @Nullable Trip trip) {
-    return trip == null
-        ? null
-        : Json.createObject()
-            .put("village", Villages.formatZone(network, trip.zone()))
-            .put("zone", trip.zone())
-            .put("until", formatTime(trip.untilSeconds()));
+  static ObjectNode describeTrip(NetworkFile network, Trip trip) {
+    return Json.createObject()
+        .put("village", Villages.formatZone(network, trip.zone()))
+        .put("zone", trip.zone())
+        .put("until", formatTime(trip.untilSeconds()));
   }
 
   static ObjectNode describeSettings(Node node, NodeStatus status) {

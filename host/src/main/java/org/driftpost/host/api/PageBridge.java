@@ -8,19 +8,12 @@ import java.util.function.Consumer;
 /**
  * Answers the chat page's requests without a socket, for an app that shows the page in a web view.
  * Call it on the node's thread.
+ *
+ * @param failureListener gets each disk failure and each bug, for the log
  */
-public final class PageBridge {
+public record PageBridge(NodeApi api, Consumer<Exception> failureListener) {
   /** {@code body} is JSON: the result for status 200, and otherwise the error. */
   public record Response(int statusCode, String body) {}
-
-  private final NodeApi api;
-  private final Consumer<Exception> failureListener;
-
-  /** {@code failureListener} gets each disk failure and each bug, for the log. */
-  public PageBridge(NodeApi api, Consumer<Exception> failureListener) {
-    this.api = api;
-    this.failureListener = failureListener;
-  }
 
   /** Executes a request whose parameters are one JSON object, for any method. Never throws. */
   public Response handleRequest(String method, String path, String parametersJson) {

@@ -12,6 +12,7 @@ import org.driftpost.core.keys.EnrollmentStatus.CodeState;
 import org.driftpost.core.keys.EnrollmentStatus.State;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Role;
+import org.driftpost.core.model.Trip;
 import org.driftpost.core.network.NetworkFile;
 
 /** The node's status for its owner, with a warning for each condition that needs attention. */
@@ -64,7 +65,8 @@ final class StatusReport {
     report.put("home_village", Villages.formatZone(network, status.homeZone()));
     report.set("enrollment", JsonViews.toJson(status.enrollment()));
     report.set("settings", JsonViews.describeSettings(node, status));
-    report.set("trip", JsonViews.describeTrip(network, status.trip()));
+    Trip trip = status.trip();
+    report.set("trip", trip == null ? null : JsonViews.describeTrip(network, trip));
     report.put("last_encounter", JsonViews.formatOptionalTime(status.lastEncounterSeconds()));
     host.describeLinks(report);
     return report;

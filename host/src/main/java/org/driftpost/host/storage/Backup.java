@@ -22,16 +22,9 @@ import org.driftpost.core.platform.Storage;
  * The archive of a {@link StoreSnapshot}, in memory. A backup file is a line that names the format,
  * then the archive sealed by {@link PassphraseCipher}.
  */
-public final class Backup {
+public record Backup(byte[] archive) {
   private static final byte[] FILE_HEADER = "driftpost backup 1\n".getBytes(US_ASCII);
   private static final int COPY_BYTES = 64 * 1024;
-
-  private final byte[] archive;
-
-  /** Wraps the result of {@link #createArchive}. */
-  public Backup(byte[] archive) {
-    this.archive = archive;
-  }
 
   /** Returns the archive of a store that no call is changing. */
   public static byte[] createArchive(StoreFiles store) throws IOException {
