@@ -104,7 +104,7 @@ class GroupMessageTest extends GroupFixture {
     assertThat(listStates(alice, id))
         .containsExactly("ben REFUSED", "carol DELIVERED", "dawa SENT");
 
-    assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("group").id())).isOne();
+    assertThat(alice.resendRefusedMessages("group")).isOne();
     exchangeAll(RECEIPT_HOURS);
     assertThat(List.of(ben, carol, dawa))
         .allMatch(member -> describeInbox(member).equals(List.of("group: in transit")));

@@ -42,8 +42,7 @@ class QuotaTest extends EndpointPairFixture {
     assertThat(alice.getOutboxStates())
         .hasSize(storedCount)
         .containsOnly(SentMessage.State.REFUSED);
-    assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("bob").id()))
-        .isEqualTo(storedCount);
+    assertThat(alice.resendRefusedMessages("bob")).isEqualTo(storedCount);
     exchangeEnvelopes(RECEIPT_HOURS);
     assertThat(bob.receiveTexts()).hasSize(storedCount);
   }

@@ -33,8 +33,7 @@ class RestoreReportTest extends EndpointPairFixture {
     assertThat(describeConversation(bob, "alice")).containsExactly("gap of 200");
     assertThat(alice.getContact("bob").restoredSeconds()).isPositive();
     assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.REFUSED);
-    assertThat(alice.getMessenger().resendRefusedMessages(alice.getContact("bob").id()))
-        .isEqualTo(200);
+    assertThat(alice.resendRefusedMessages("bob")).isEqualTo(200);
     alice.restart();
     exchange(direct);
     assertThat(bob.receiveTexts()).isEqualTo(texts);

@@ -138,6 +138,17 @@ final class TestEndpoint implements Carrier, NodeListener {
     return getMessenger().send(name, text.getBytes(UTF_8), TTL_SECONDS, null);
   }
 
+  /** Resends in one batch, and returns the number of messages. */
+  int resendRefusedMessages(String name) {
+    List<SentMessage> refused =
+        getMessenger().listOutbox(name, Integer.MAX_VALUE).stream()
+            .filter(message -> message.refusedCount() > 0 && !message.resent())
+            .toList();
+    getMessenger()
+        .runBatch(() -> refused.forEach(message -> getMessenger().resendMessage(message.id())));
+    return refused.size();
+  }
+
   List<String> receiveTexts() {
     return getMessenger().receive(Integer.MAX_VALUE).stream()
         .map(message -> new String(message.text(), UTF_8))

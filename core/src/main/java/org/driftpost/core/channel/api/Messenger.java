@@ -135,9 +135,6 @@ public interface Messenger {
    */
   long resendMessage(long messageId);
 
-  /** Resends each refused message to the contact, and returns their number. */
-  int resendRefusedMessages(long contactId);
-
   /** Withdraws a queued message. Refuses one of which a copy has left. */
   void cancelMessage(long messageId);
 

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Contact.State;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.Recipient;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
+import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.StaticKeys;
@@ -90,6 +93,28 @@ public record ContactViews(ChannelContext context) implements ChannelService {
       }
     }
     return describeAll(introduced);
+  }
+
+  /** Returns the members' states of a message, or the one of a direct message. */
+  List<Recipient> listRecipients(OutboxEntry entry) {
+    SentMessage.State state = entry.getState(clock().getWallSeconds());
+    Group group = entry.channel.group;
+    List<Recipient> recipients = new ArrayList<>();
+    if (entry.progress == null || group == null) {
+      recipients.add(new Recipient(entry.channel.id, entry.channel.name, state));
+      return recipients;
+    }
+
+    for (int index : entry.progress.listRecipients()) {
+      long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
+      Channel contact = channels().find(contactId);
+      recipients.add(
+          new Recipient(
+              contactId,
+              contact == null ? "" : contact.name,
+              entry.progress.getState(index, state)));
+    }
+    return recipients;
   }
 
   private String findName(long contactId, String fallbackName) {

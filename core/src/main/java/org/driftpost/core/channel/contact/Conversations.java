@@ -145,10 +145,7 @@ public final class Conversations implements ChannelService {
   }
 
   private List<Row> listRows(Channel channel) {
-    List<InboxEntry> received =
-        inbox()
-            .entries
-            .select(entry -> entry.getConversation().equals(channel) && entry.isListed());
+    List<InboxEntry> received = inbox().entries.selectListed(channel);
     received.sort(Comparator.comparingLong(entry -> entry.orderKey));
     List<Row> rows = new ArrayList<>();
     long position = Long.MAX_VALUE;

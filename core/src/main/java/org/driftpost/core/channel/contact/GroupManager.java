@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.MessageComposer;
@@ -186,10 +185,6 @@ public record GroupManager(
     }
   }
 
-  List<SentMessage.Recipient> listRecipients(OutboxEntry entry) {
-    return sender.listRecipients(entry);
-  }
-
   /** Stages what follows from new entries, keys and contacts. Cheap if there are none. */
   public void runDueTasks() {
     long nowSeconds = clock().getNowSeconds();
@@ -210,11 +205,8 @@ public record GroupManager(
     }
     pairs.scanContacts();
     done &= !notices.takeBacklog();
-    groups()
-        .finishScan(
-            channels().keyVersion,
-            nowSeconds,
-            done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS);
+    int intervalSeconds = done ? Durations.HOUR_SECONDS : Scheduler.RETRY_SECONDS;
+    groups().finishScan(channels().keyVersion, nowSeconds, intervalSeconds);
   }
 
   private void scanGroup(Channel channel, @Nullable DeviceIndex devices) {

@@ -1,9 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
-import java.util.List;
 import org.driftpost.core.channel.api.Contact;
-import org.driftpost.core.channel.api.SentMessage.Recipient;
 import org.driftpost.core.channel.api.SentMessage.State;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -156,28 +154,6 @@ public record GroupSender(
         sendCopy(entry, index, contact);
       }
     }
-  }
-
-  /** Returns the members' states of a message, or the one of a direct message. */
-  List<Recipient> listRecipients(OutboxEntry entry) {
-    State state = entry.getState(clock().getWallSeconds());
-    Group group = entry.channel.group;
-    List<Recipient> recipients = new ArrayList<>();
-    if (entry.progress == null || group == null) {
-      recipients.add(new Recipient(entry.channel.id, entry.channel.name, state));
-      return recipients;
-    }
-
-    for (int index : entry.progress.listRecipients()) {
-      long contactId = index < group.members.size() ? group.members.get(index).contactId : 0;
-      Channel contact = channels().find(contactId);
-      recipients.add(
-          new Recipient(
-              contactId,
-              contact == null ? "" : contact.name,
-              entry.progress.getState(index, state)));
-    }
-    return recipients;
   }
 
   private void sendCopy(OutboxEntry entry, int index, Channel contact) {

@@ -169,14 +169,11 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     if (invitation == null) {
       return new byte[0];
     }
-    return pending == null || !pending.hasIntroduction()
-        ? notice.encode()
-        : new Notice(
-                notice.type(),
-                pairs.createInvitation(invitation.staticKey(), invitation.zone()),
-                notice.name(),
-                notice.replacedKeyHashes())
-            .encode();
+    if (pending != null && pending.hasIntroduction()) {
+      invitation = pairs.createInvitation(invitation.staticKey(), invitation.zone());
+    }
+    return new Notice(notice.type(), invitation, notice.name(), notice.replacedKeyHashes())
+        .encode();
   }
 
   private boolean isValid(Invitation invitation, String name) {

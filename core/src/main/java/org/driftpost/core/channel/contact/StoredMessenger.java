@@ -235,21 +235,6 @@ public record StoredMessenger(
   }
 
   @Override
-  public int resendRefusedMessages(long contactId) {
-    Channel channel = channels().get(contactId);
-    List<OutboxEntry> refused =
-        outbox().entries.select(entry -> entry.channel.equals(channel) && entry.isRefused());
-    List<Long> resentIds = new ArrayList<>();
-    // A resend can remove an expired message to make space.
-    runBatch(
-        () ->
-            refused.stream()
-                .filter(OutboxEntry::isListed)
-                .forEach(entry -> resentIds.add(resendMessage(entry.messageId))));
-    return resentIds.size();
-  }
-
-  @Override
   public void cancelMessage(long messageId) {
     refresh();
     OutboxEntry entry = getSentEntry(messageId);
@@ -273,10 +258,7 @@ public record StoredMessenger(
   public void deleteConversation(long contactId) {
     refresh();
     Channel channel = channels().getIncludingRemoved(contactId);
-    outbox()
-        .entries
-        .select(entry -> entry.getConversation().equals(channel) && entry.isListed())
-        .forEach(this::deleteSent);
+    outbox().entries.selectListed(channel).forEach(this::deleteSent);
     inbox().deleteMessages(entry -> entry.getConversation().equals(channel));
     context.drafts().saveDraft(channel, new byte[0]);
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
@@ -291,10 +273,8 @@ public record StoredMessenger(
   @Override
   public List<ReceivedMessage> receive(int maxCount) {
     refresh();
-    if (!maintenance.isReady()) {
-      return new ArrayList<>();
-    }
-    List<ReceivedMessage> messages = inbox().takeReceivable(maxCount);
+    List<ReceivedMessage> messages =
+        maintenance.isReady() ? inbox().takeReceivable(maxCount) : new ArrayList<>();
     if (!messages.isEmpty()) {
       store().commitNow();
     }
@@ -305,12 +285,11 @@ public record StoredMessenger(
   public List<ReceivedMessage> listInbox(MessageQuery query) {
 
     Predicate<Channel> filter = channels().createNameFilter(query.contactName());
-    return inbox()
-        .entries
-        .listMessages(
-            query,
-            entry -> filter.test(entry.getConversation()),
-            entry -> entry.readMessage(store()));
+    return listInbox(query, entry -> filter.test(entry.getConversation()));
+  }
+
+  private List<ReceivedMessage> listInbox(MessageQuery query, Predicate<InboxEntry> filter) {
+    return inbox().entries.listMessages(query, filter, entry -> entry.readMessage(store()));
   }
 
   @Override
@@ -340,7 +319,7 @@ public record StoredMessenger(
   @Override
   public List<SentMessage.Recipient> listRecipients(long messageId) {
     clock().update();
-    return groupManager.listRecipients(getSentEntry(messageId));
+    return views.listRecipients(getSentEntry(messageId));
   }
 
   @Override
@@ -361,14 +340,9 @@ public record StoredMessenger(
   public void markRead(long contactId, long @Nullable [] messageIds) {
     Channel channel = channels().getIncludingRemoved(contactId);
     LongHashSet selectedIds = messageIds == null ? null : LongHashSet.from(messageIds);
-    List<InboxEntry> selected =
-        inbox()
-            .entries
-            .select(
-                entry ->
-                    entry.getConversation().equals(channel)
-                        && isUnread(entry)
-                        && (selectedIds == null || selectedIds.contains(entry.messageId)));
+    List<InboxEntry> selected = inbox().entries.selectListed(channel);
+    selected.removeIf(entry -> !isUnread(entry));
+    selected.removeIf(entry -> selectedIds != null && !selectedIds.contains(entry.messageId));
     if (!selected.isEmpty()) {
       selected.forEach(inbox()::markRead);
       channels().markChanged(channel);
@@ -386,12 +360,7 @@ public record StoredMessenger(
   public @Nullable ReceivedMessage findNewestUnread() {
 
     List<ReceivedMessage> newest =
-        inbox()
-            .entries
-            .listMessages(
-                MessageQuery.selectNewest(null, 1),
-                StoredMessenger::isUnread,
-                entry -> entry.readMessage(store()));
+        listInbox(MessageQuery.selectNewest(null, 1), StoredMessenger::isUnread);
     return newest.isEmpty() ? null : newest.get(0);
   }
 

@@ -8,6 +8,7 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.GroupMember;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.jspecify.annotations.Nullable;
@@ -58,19 +59,23 @@ public record TeamContacts(
     if (contact != null && contact.removed && contact.restriction == null) {
       contact = null;
     }
-    if (entry.isActive() && contact == null) {
+    // The creator's own entry has no name.
+    Group team = channel.getGroup();
+    String name =
+        GroupNotices.toValidName(
+            entry.name().isEmpty() ? team.creatorName : entry.name(), "creator");
+    if (contact == null) {
       boolean declined = member.deviceHash == hashKey(entry.staticKey()) && !isAccepted(channel);
-      contact = declined || !channel.getGroup().isActive() ? null : offer(channel, entry, index);
-    } else if (entry.isActive() && contact != null && contact.removed) {
+      contact =
+          entry.isActive() && team.isActive() && !declined
+              ? offer(channel, entry, name, index)
+              : null;
+    } else if (entry.isActive() && contact.removed) {
       if (isNewDevice || contact.name.isEmpty()) {
         store().requireSpace(0);
-        devices.updateBlock(
-            contact, entry.staticKey(), entry.zone(), getName(channel.getGroup(), entry));
+        devices.updateBlock(contact, entry.staticKey(), entry.zone(), name);
       }
-    } else if (entry.isActive()
-        && contact != null
-        && !member.matches(contact)
-        && isAccepted(channel)) {
+    } else if (entry.isActive() && !member.matches(contact) && isAccepted(channel)) {
       switchDevice(channel, member, contact, isNewDevice);
       index.addCurrent(contact);
     }
@@ -108,21 +113,17 @@ public record TeamContacts(
     channels().save(contact);
   }
 
-  private @Nullable Channel offer(Channel channel, RosterEntry entry, DeviceIndex index) {
+  private @Nullable Channel offer(Channel team, RosterEntry entry, String name, DeviceIndex index) {
     if (!PairHandshakes.isValid(entry.staticKey(), entry.zone())) {
       return null;
     }
     store().requireSpace(0);
-    Channel introducer = channels().find(channel.introducerId);
-    Notice introduction =
-        new Notice(
-            Notice.Type.INTRODUCTION_TO_INITIATOR,
-            pairs.createInvitation(entry.staticKey(), entry.zone()),
-            getName(channel.getGroup(), entry),
-            Fields.NO_LONGS);
+    Channel introducer = channels().find(team.introducerId);
+    Invitation invitation = pairs.createInvitation(entry.staticKey(), entry.zone());
+    Notice notice =
+        new Notice(Notice.Type.INTRODUCTION_TO_INITIATOR, invitation, name, Fields.NO_LONGS);
     Channel contact =
-        referrals.addIntroduced(
-            introducer == null ? channel : introducer, channel.id, introduction);
+        referrals.addIntroduced(introducer == null ? team : introducer, team.id, notice);
     if (contact != null) {
       index.addCurrent(contact);
     }
@@ -138,12 +139,6 @@ public record TeamContacts(
 
   private static boolean isAccepted(Channel team) {
     return team.referral == null && team.getGroup().isActive();
-  }
-
-  /** The creator's own entry has no name. */
-  private static String getName(Group team, RosterEntry entry) {
-    return GroupNotices.toValidName(
-        entry.name().isEmpty() ? team.creatorName : entry.name(), "creator");
   }
 
   private static int hashKey(byte[] staticKey) {

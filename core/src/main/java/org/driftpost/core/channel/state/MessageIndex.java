@@ -76,6 +76,10 @@ public final class MessageIndex<E extends MessageEntry> {
     }
   }
 
+  public List<E> selectListed(Channel conversation) {
+    return select(entry -> entry.getConversation().equals(conversation) && entry.isListed());
+  }
+
   /** Returns a copy of the list of stored entries that match {@code filter}, oldest first. */
   public List<E> select(Predicate<E> filter) {
     return entries.stream()
