@@ -36,6 +36,7 @@ final class CacheState {
 
   private static final int PRIVATE_BIT = 0x80;
   private static final int BACKOFF_BITS = 3;
+  private static final int UNIT_SHIFT = BACKOFF_BITS + Integer.SIZE;
   private static final int SEGMENT_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int COUNTED_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -67,7 +68,7 @@ final class CacheState {
   static void save(
       StateLog file, CacheLog log, List<CopyIndex> indexes, long stayId, byte[] stayState) {
     long copyCount = indexes.stream().mapToInt(CopyIndex::getSize).sum();
-    int changeCount = indexes.stream().mapToInt(i -> i.getUnsavedSlots().cardinality()).sum();
+    int changeCount = indexes.stream().mapToInt(i -> i.unsavedSlots.cardinality()).sum();
     // A longer file needs fewer snapshots, but would displace copies from a full store.
     long maxEntryCount = log.isMostlyEmpty() ? 4 * copyCount : copyCount * 3 / 2;
     boolean snapshot =
@@ -78,7 +79,7 @@ final class CacheState {
     }
     for (int i = 0; i < indexes.size(); i++) {
       CopyIndex index = indexes.get(i);
-      index.getUnsavedSlots().set(0, snapshot ? index.getSize() : 0);
+      index.unsavedSlots.set(0, snapshot ? index.getSize() : 0);
       collectEntries(index, i % 2 == 0 ? 0 : PRIVATE_BIT, log, counted);
     }
     int entryCount = log.getSegments().stream().mapToInt(s -> s.unsavedEntries.size()).sum();
@@ -104,7 +105,7 @@ final class CacheState {
   /** Returns the entry of a cache item: its rounded offset above its attributes. */
   static long createEntry(int location, long attributes) {
     long unit = CacheLog.getOffset(location) / OFFSET_UNIT_BYTES;
-    return unit << (BACKOFF_BITS + Integer.SIZE) | attributes;
+    return unit << UNIT_SHIFT | attributes;
   }
 
   /** Returns the sequence from which a new segment cannot be taken for one that is covered. */
@@ -118,20 +119,13 @@ final class CacheState {
     long[] attributesByUnit = new long[segment.size / OFFSET_UNIT_BYTES + 1];
     for (StateLog.Batch run : saved.runs) {
       ByteBuffer input = run.body();
-      int unit = 0;
+      long entry = 0;
       for (int remaining = input.getInt(); remaining > 0; remaining--) {
-        int backoff = 0;
-        if (run.version() == 1) {
-          unit += decodeGap(input);
-        } else {
-          int highBits = (input.get() & 0xff) << Character.SIZE | input.getChar();
-          unit = highBits >>> BACKOFF_BITS;
-          backoff = highBits & ((1 << BACKOFF_BITS) - 1);
-        }
-        long attributes = toLong(backoff, input.getInt());
+        entry = decodeEntry(input, run.version(), entry);
+        int unit = (int) (entry >>> UNIT_SHIFT);
         // A power loss may have truncated the segment.
-        if (unit >= 0 && unit < attributesByUnit.length) {
-          attributesByUnit[unit] = attributes;
+        if (unit < attributesByUnit.length) {
+          attributesByUnit[unit] = entry & ((1L << UNIT_SHIFT) - 1);
         }
       }
     }
@@ -161,7 +155,7 @@ final class CacheState {
   /** Adds the unsaved cache copies to their segments, and the others' keys and attributes. */
   private static void collectEntries(
       CopyIndex index, int labelBit, CacheLog log, LongArrayList counted) {
-    BitSet slots = index.getUnsavedSlots();
+    BitSet slots = index.unsavedSlots;
     for (int slot = slots.nextSetBit(0);
         slot >= 0 && slot < index.getSize();
         slot = slots.nextSetBit(slot + 1)) {
@@ -204,20 +198,19 @@ final class CacheState {
       // The entries are decoded one segment at a time, which keeps the heap small.
       saved.runs.add(new StateLog.Batch(batch.version(), input.slice()));
       for (int remaining = input.getInt(); remaining > 0; remaining--) {
-        if (batch.version() == 1) {
-          decodeGap(input);
-        } else {
-          input.get();
-          input.getChar();
-        }
-        input.getInt();
+        decodeEntry(input, batch.version(), 0);
       }
     }
   }
 
-  private static int decodeGap(ByteBuffer input) {
-    int gap = input.get() & 0xff;
-    return gap == LONG_GAP ? input.getInt() : gap;
+  private static long decodeEntry(ByteBuffer input, int version, long previousEntry) {
+    int firstByte = input.get() & 0xff;
+    if (version != 1) {
+      return toLong(firstByte << Character.SIZE | input.getChar(), input.getInt());
+    }
+    long unit =
+        (previousEntry >>> UNIT_SHIFT) + (firstByte == LONG_GAP ? input.getInt() : firstByte);
+    return unit << UNIT_SHIFT | toLong(0, input.getInt());
   }
 
   /** A record ID is reused, so the key includes part of the address. */

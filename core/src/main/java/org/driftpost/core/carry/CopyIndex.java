@@ -61,7 +61,7 @@ public final class CopyIndex {
    * The slots that have changed since the state was saved, by more than a back-off or half an
    * octave of weight. Bits from the size on mean nothing.
    */
-  private final BitSet unsavedSlots = new BitSet();
+  final BitSet unsavedSlots = new BitSet();
 
   private long[] addresses = new long[0];
 
@@ -320,10 +320,6 @@ public final class CopyIndex {
 
   public boolean contains(long address) {
     return find(address) != ABSENT;
-  }
-
-  BitSet getUnsavedSlots() {
-    return unsavedSlots;
   }
 
   int getFlags(int slot) {

@@ -55,7 +55,8 @@ public final class CopyLoader {
     }
     long address = Envelope.getAddress(buffer, offset);
     long attributes = state.getCountedAttributes(id, address);
-    boolean authored = store.counted.isAuthored(id);
+    int flags = store.counted.getFlags(id);
+    boolean authored = (flags & CopyIndex.AUTHORED) != 0;
     // A stay starts with a save, so a newer record was received in that stay.
     Label label =
         sameStay && attributes == CacheState.UNKNOWN
@@ -68,8 +69,6 @@ public final class CopyLoader {
         store.discard(index, index.find(address));
       }
     }
-    int flags = CopyIndex.COUNTED | (authored ? CopyIndex.AUTHORED : 0);
-    flags |= authored && store.counted.isUnsent(id) ? CopyIndex.UNSENT : 0;
     int slot = store.indexEnvelope(index, buffer, offset, id, flags);
     if (attributes == CacheState.UNKNOWN) {
       index.setWeight(slot, DEFAULT_WEIGHT * store.counted.getCount(id));

@@ -266,12 +266,6 @@ public final class CopyStore {
     }
   }
 
-  /** Frees a cache copy that another entry has made redundant. */
-  public void removeRedundant(CopyIndex index, int slot) {
-    assert !index.hasFlag(slot, CopyIndex.COUNTED) : "a counted copy is never redundant";
-    discard(index, slot);
-  }
-
   /** Removes the count of a counted copy, and keeps a cache copy if there is space. */
   public void demote(Label label, long address, RemovalReason reason) {
     CopyIndex index = getCopies(label);
@@ -375,8 +369,8 @@ public final class CopyStore {
     return index.add(address, location, CacheItem.VACCINE_BYTES, zone, expiryHour, flags);
   }
 
-  /** Frees an entry and its payload, without a report. */
-  void discard(CopyIndex index, int slot) {
+  /** Frees an entry that another has made redundant, and its payload, without a report. */
+  public void discard(CopyIndex index, int slot) {
     releasePayload(index, slot);
     index.remove(slot);
   }

@@ -63,12 +63,11 @@ public final class CountedRecords {
     return records.getState(id) >>> ARRIVAL_SHIFT;
   }
 
-  boolean isAuthored(int id) {
-    return (records.getState(id) & AUTHORED) != 0;
-  }
-
-  boolean isUnsent(int id) {
-    return decodeUnsent(records.getState(id));
+  /** Returns the {@link CopyIndex} flags that the record stores. */
+  int getFlags(int id) {
+    long state = records.getState(id);
+    int authoredFlags = CopyIndex.AUTHORED | (decodeUnsent(state) ? CopyIndex.UNSENT : 0);
+    return CopyIndex.COUNTED | ((state & AUTHORED) == 0 ? 0 : authoredFlags);
   }
 
   void markSent(int id) {

@@ -72,13 +72,12 @@ final class LabelMerger {
     if (store.hasPayload(privateCopies, privateSlot, envelope, 0)) {
       store.counted.changeCount(
           privateCopies.getLocation(privateSlot), store.getCount(localCopies, localSlot));
-      store.releasePayload(localCopies, localSlot);
-      return;
+    } else {
+      // One of the two is forged, and an index holds one envelope per address: the older stays.
+      long address = localCopies.getAddress(localSlot);
+      store.listener.onCountChanged(address, store.getCount(privateCopies, privateSlot));
+      store.listener.onEnvelopeRemoved(address, RemovalReason.EVICTED);
     }
-    // One of the two is forged, and an index holds one envelope per address: the older stays.
-    long address = localCopies.getAddress(localSlot);
     store.releasePayload(localCopies, localSlot);
-    store.listener.onCountChanged(address, store.getCount(privateCopies, privateSlot));
-    store.listener.onEnvelopeRemoved(address, RemovalReason.EVICTED);
   }
 }

@@ -132,7 +132,7 @@ public final class CopyReceiver {
     if (privateSlot != CopyIndex.ABSENT
         && !privateCopies.hasFlag(privateSlot, CopyIndex.COUNTED)
         && privateCopies.getWeight(privateSlot) <= REDUNDANT_WEIGHT_RATIO * weight) {
-      copies.removeRedundant(privateCopies, privateSlot);
+      copies.discard(privateCopies, privateSlot);
     }
     changeCount++;
     return copies.addCached(Label.LOCAL, buffer, offset);

@@ -36,8 +36,13 @@ public final class EncounterTable {
     this.prefersProvedPeers = prefersProvedPeers;
   }
 
-  public int getOpenCount() {
+  /** Drops the closed encounters, whose buffers must not wait for the next one. */
+  public void removeClosed() {
     entries.removeIf(entry -> entry.encounter().isClosed());
+  }
+
+  public int getOpenCount() {
+    removeClosed();
     return entries.size();
   }
 
@@ -51,10 +56,7 @@ public final class EncounterTable {
     if (replaced != null) {
       replaced.close();
     }
-    Entry entry = new Entry(encounter, clock.getMonotonicMillis());
-    entries.add(entry);
-    // A closed encounter holds its buffers, which must not wait for the next one.
-    encounter.setCloseListener(() -> entries.remove(entry));
+    entries.add(new Entry(encounter, clock.getMonotonicMillis()));
     return encounter;
   }
 

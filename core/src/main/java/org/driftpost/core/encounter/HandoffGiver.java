@@ -52,11 +52,10 @@ final class HandoffGiver {
     }
     int keptBits = 0;
     for (int item = 0; item < handoffs.size(); item++) {
-      Handoff handoff = handoffs.get(item);
       if (stored.isSet(item)) {
-        keptBits |= node.ledger().subtract(handoff) ? 1 << item : 0;
+        keptBits |= node.ledger().subtract(handoffs.get(item)) ? 1 << item : 0;
       } else {
-        node.ledger().releaseReservation(handoff);
+        node.ledger().releaseReservation(handoffs.get(item));
       }
     }
     node.committer().commit();

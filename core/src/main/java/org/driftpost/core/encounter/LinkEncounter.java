@@ -20,7 +20,6 @@ public final class LinkEncounter implements Encounter {
   private final Exchange exchange;
   private final Link link;
   private boolean closed;
-  private Runnable closeListener = () -> {};
 
   /** {@code clock} times the link and its rounds. */
   public LinkEncounter(
@@ -36,11 +35,6 @@ public final class LinkEncounter implements Encounter {
     this.properties = properties;
     exchange = new Exchange(host, node, clock, properties);
     link = new Link(initiator, networkKey, properties, clock, node.random(), exchange);
-  }
-
-  /** Sets the action that each call of {@link #close} runs. */
-  void setCloseListener(Runnable listener) {
-    closeListener = listener;
   }
 
   /** Handles a frame, and returns whether it was authentic. */
@@ -141,7 +135,6 @@ public final class LinkEncounter implements Encounter {
   public void close() {
     boolean wasOpen = !isClosed();
     closed = true;
-    closeListener.run();
     if (wasOpen) {
       exchange.close();
     }

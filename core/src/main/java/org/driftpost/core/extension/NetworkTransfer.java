@@ -234,11 +234,8 @@ public final class NetworkTransfer implements Extension.Factory {
 
     @Override
     public byte @Nullable [] pollRecord() {
-      if (!controlRecords.isEmpty()) {
-        return controlRecords.remove();
-      }
-      if (pendingSymbolCount == 0) {
-        return null;
+      if (!controlRecords.isEmpty() || pendingSymbolCount == 0) {
+        return controlRecords.poll();
       }
       pendingSymbolCount--;
       int seed = (int) random.nextLong();

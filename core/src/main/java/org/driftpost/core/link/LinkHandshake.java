@@ -83,11 +83,8 @@ final class LinkHandshake {
   }
 
   private boolean readSecondMessage(byte[] message) {
-    if (!initiator || noise == null) {
-      return false;
-    }
-    byte[] payload = noise.readMessage(message);
-    if (payload == null) {
+    byte[] payload = initiator && noise != null ? noise.readMessage(message) : null;
+    if (noise == null || payload == null) {
       return false;
     }
     if (!Arrays.equals(payload, VERSION)) {

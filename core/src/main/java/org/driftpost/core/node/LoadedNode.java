@@ -381,6 +381,7 @@ public final class LoadedNode implements EncounterHost {
 
   @Override
   public void handleEncounterClosed() {
+    encounters.removeClosed();
     // The host may close long after the last frame, and expiry is judged now.
     clock.update();
     receivedCopies.deliverCarriedIfDue();

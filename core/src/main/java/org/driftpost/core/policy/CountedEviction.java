@@ -47,11 +47,10 @@ public record CountedEviction(RecordStore records, CopyStore copies) {
   void demotePrivateDownTo(long limitBytes) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     if (index.getCountedBytes() > limitBytes) {
-      for (long address :
-          copies.listCounted(index, slot -> !index.hasFlag(slot, CopyIndex.AUTHORED))) {
-        if (index.getCountedBytes() > limitBytes) {
-          copies.demote(Label.PRIVATE, address, RemovalReason.EVICTED);
-        }
+      long[] addresses =
+          copies.listCounted(index, slot -> !index.hasFlag(slot, CopyIndex.AUTHORED));
+      for (int i = 0; i < addresses.length && index.getCountedBytes() > limitBytes; i++) {
+        copies.demote(Label.PRIVATE, addresses[i], RemovalReason.EVICTED);
       }
     }
   }

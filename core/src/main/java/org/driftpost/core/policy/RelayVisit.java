@@ -8,6 +8,7 @@ import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
 import org.driftpost.core.carry.Weight;
+import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.platform.RandomSource;
 
 /** A phone's decisions in one round with a blind relay: what to upload, and what to keep. */
@@ -50,15 +51,16 @@ public final class RelayVisit {
 
   private static final float MIN_KEPT_VALUE = 0.003f;
 
+  /** Whether the phone has no other way to send within its zone. */
+  public final boolean isolated;
+
   private final CopyStore copies;
   private final Valuation valuation;
   private final float[] utilities;
   private final RandomSource random;
   private final CacheBudget cacheBudget;
-  private final boolean isolated;
   private int remainingUrgentCount;
 
-  /** An {@code isolated} phone has no other way to send within its zone. */
   RelayVisit(
       CopyStore copies,
       Valuation valuation,
@@ -72,10 +74,6 @@ public final class RelayVisit {
     this.cacheBudget = cacheBudget;
     this.isolated = isolated;
     utilities = valuation.computeUtilities(own);
-  }
-
-  public boolean isIsolated() {
-    return isolated;
   }
 
   /**
@@ -173,7 +171,9 @@ public final class RelayVisit {
     return STREAMED_SHARE * base * (float) Math.sqrt(base);
   }
 
-  public boolean isWorthKeeping(float weight, int destination, int expiryHour) {
+  public boolean isWorthKeeping(byte[] buffer, int offset, float weight) {
+    int destination = valuation.resolveZone(Envelope.getZone(buffer, offset));
+    int expiryHour = (int) (Envelope.getExpirySeconds(buffer, offset) / 3600);
     boolean local = valuation.isLocal(destination);
     float factor = CacheBudget.getTimeAndAgeFactor(expiryHour - valuation.nowHour, local);
     float value = weight * utilities[destination] * factor;

@@ -63,7 +63,8 @@ final class Valuation {
     this.nowHour = nowHour;
     costs = zone == NO_ZONE ? new float[routes.getZoneCount()] : routes.getCosts(zone);
     hints = new int[costs.length];
-    Arrays.setAll(hints, destination -> quantizeCost(costs[destination]));
+    // Steps widen with the cost, so that one byte resolves both villages and districts.
+    Arrays.setAll(hints, i -> (int) (HINT_STEPS_PER_ROOT_COST * Math.sqrt(costs[i])));
   }
 
   /** Returns the utility of the node that makes {@code claim}, by destination. */
@@ -121,7 +122,7 @@ final class Valuation {
 
   /** Returns the hint of a copy for {@code destination} that is here. */
   int getHintHere(int destination) {
-    return hints[destination];
+    return Math.min(CopyIndex.NO_HINT - 1, hints[destination]);
   }
 
   boolean isAhead(CopyIndex index, int slot) {
@@ -131,10 +132,5 @@ final class Valuation {
   /** Records that the envelope has reached this zone's residents or relay. */
   void markDeposited(CopyIndex index, int slot) {
     index.setHint(slot, Math.min(index.getHint(slot), getHintHere(index.getZone(slot))));
-  }
-
-  /** Steps widen with the cost, so that one byte resolves both villages and districts. */
-  static int quantizeCost(float cost) {
-    return (int) Math.min(CopyIndex.NO_HINT - 1, HINT_STEPS_PER_ROOT_COST * Math.sqrt(cost));
   }
 }

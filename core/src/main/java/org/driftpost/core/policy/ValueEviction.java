@@ -1,5 +1,6 @@
 package org.driftpost.core.policy;
 
+import java.util.function.IntToDoubleFunction;
 import org.driftpost.core.carry.CopyIndex;
 import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Weight;
@@ -9,21 +10,17 @@ import org.driftpost.core.model.RemovalReason;
 final class ValueEviction {
   private static final int BUCKET_SHIFT = 5;
 
-  /** The value of the entry at a slot. */
-  interface ValueFunction {
-    float getValue(int slot);
-  }
-
   private ValueEviction() {}
 
   /** Frees at least {@code bytes} if it can, and returns the highest value that it evicted. */
-  static float evict(CopyStore copies, CopyIndex index, long bytes, ValueFunction values) {
+  static float evict(CopyStore copies, CopyIndex index, long bytes, IntToDoubleFunction values) {
     char[] buckets = new char[index.getSize()];
     int[] bytesByBucket = new int[(Weight.CODE_LIMIT >> BUCKET_SHIFT) + 1];
     int protectedBucket = bytesByBucket.length - 1;
     for (int slot = 0; slot < buckets.length; slot++) {
       boolean counted = index.hasFlag(slot, CopyIndex.COUNTED);
-      int bucket = counted ? protectedBucket : Weight.encode(values.getValue(slot)) >> BUCKET_SHIFT;
+      float value = (float) values.applyAsDouble(slot);
+      int bucket = counted ? protectedBucket : Weight.encode(value) >> BUCKET_SHIFT;
       buckets[slot] = (char) bucket;
       bytesByBucket[bucket] += index.getChargedBytes(slot);
     }

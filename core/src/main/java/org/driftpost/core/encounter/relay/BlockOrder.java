@@ -1,5 +1,6 @@
 package org.driftpost.core.encounter.relay;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.driftpost.core.encounter.relay.BlockLog.Entry;
@@ -15,11 +16,14 @@ final class BlockOrder {
   /** The newest period gives three times this many blocks before the next gives any. */
   private static final int HEAD_START_COUNT = 16;
 
-  private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>(
+          Comparator.<Cursor>comparingLong(cursor -> cursor.cost)
+              .thenComparingInt(cursor -> cursor.age));
   private final long knownSequence;
   private final long linkNumber;
 
-  private static final class Cursor implements Comparable<Cursor> {
+  private static final class Cursor {
     final int age;
     final Entry[] entries;
     int position;
@@ -31,11 +35,6 @@ final class BlockOrder {
       entries = period.getEntries();
       this.age = age;
       cost = (long) age * age * HEAD_START_COUNT;
-    }
-
-    @Override
-    public int compareTo(Cursor other) {
-      return cost != other.cost ? Long.compare(cost, other.cost) : Integer.compare(age, other.age);
     }
   }
 

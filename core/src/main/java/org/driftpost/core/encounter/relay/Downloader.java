@@ -2,32 +2,25 @@ package org.driftpost.core.encounter.relay;
 
 import com.carrotsearch.hppc.LongHashSet;
 import org.driftpost.core.carry.CopyIndex;
-import org.driftpost.core.carry.CopyStore;
 import org.driftpost.core.carry.Label;
-import org.driftpost.core.encounter.CopyReceiver;
 import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.envelope.Vaccine;
-import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.RelayVisit;
 
 /** Keeps what the phone chooses from the blocks of one round. The relay learns nothing of it. */
 final class Downloader {
   private static final int MAX_VACCINE_COUNT = 1 << 16;
 
-  private final CopyStore copies;
-  private final CopyReceiver receiver;
+  private final NodeParts node;
   private final RelayVisit visit;
-  private final ZoneMap zones;
 
   /** The newest blocks come first, so a vaccine precedes its envelope. */
   private final LongHashSet vaccinatedAddresses = new LongHashSet();
 
   Downloader(NodeParts node, RelayVisit visit) {
+    this.node = node;
     this.visit = visit;
-    copies = node.copies();
-    receiver = node.receiver();
-    zones = node.network().getZoneMap();
   }
 
   /** Handles the {@code content} of a block that {@code streamCount} phones have had before. */
@@ -42,10 +35,10 @@ final class Downloader {
 
   /** Handles an envelope of the relay itself, whose weight the relay must not choose. */
   void handleReport(byte[] buffer, int offset) {
-    receiver.deliverIfOwn(buffer, offset);
-    CopyIndex index = copies.getCopies(Label.LOCAL);
+    node.receiver().deliverIfOwn(buffer, offset);
+    CopyIndex index = node.copies().getCopies(Label.LOCAL);
     if (!index.contains(Envelope.getAddress(buffer, offset))) {
-      int slot = receiver.storeCached(buffer, offset, 0);
+      int slot = node.receiver().storeCached(buffer, offset, 0);
       if (slot != CopyIndex.ABSENT) {
         index.setWeight(slot, RelayVisit.REPORT_WEIGHT);
       }
@@ -53,18 +46,15 @@ final class Downloader {
   }
 
   private void handleEnvelope(byte[] content, int offset, float weight, boolean urgent) {
-    receiver.deliverIfOwn(content, offset);
+    node.receiver().deliverIfOwn(content, offset);
     long address = Envelope.getAddress(content, offset);
-    CopyIndex index = copies.getCopies(Label.LOCAL);
+    CopyIndex index = node.copies().getCopies(Label.LOCAL);
     int slot = index.find(address);
     if (slot == CopyIndex.ABSENT
         && !vaccinatedAddresses.contains(address)
-        && receiver.isAdmissible(content, offset)
-        && visit.isWorthKeeping(
-            weight,
-            zones.resolveZone(Envelope.getZone(content, offset)),
-            (int) (Envelope.getExpirySeconds(content, offset) / 3600))) {
-      slot = receiver.storeCached(content, offset, weight);
+        && node.receiver().isAdmissible(content, offset)
+        && visit.isWorthKeeping(content, offset, weight)) {
+      slot = node.receiver().storeCached(content, offset, weight);
       if (slot != CopyIndex.ABSENT) {
         index.setWeight(slot, weight);
       }
@@ -72,7 +62,7 @@ final class Downloader {
     if (slot != CopyIndex.ABSENT) {
       visit.markAtRelay(index, slot);
       if (urgent) {
-        copies.markUrgent(index, slot);
+        node.copies().markUrgent(index, slot);
       }
     }
   }
@@ -83,10 +73,10 @@ final class Downloader {
       vaccinatedAddresses.add(address);
     }
     for (Label label : Label.VALUES) {
-      if (copies.getCopies(label).contains(address)) {
-        receiver.applyVaccine(content, offset);
+      if (node.copies().getCopies(label).contains(address)) {
+        node.receiver().applyVaccine(content, offset);
       }
-      CopyIndex vaccines = copies.getVaccines(label);
+      CopyIndex vaccines = node.copies().getVaccines(label);
       int slot = vaccines.find(address);
       if (slot != CopyIndex.ABSENT) {
         vaccines.setFlag(slot, CopyIndex.AT_RELAY, true);

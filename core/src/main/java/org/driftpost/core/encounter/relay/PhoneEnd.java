@@ -124,7 +124,7 @@ final class PhoneEnd implements RelaySession {
     }
     if (!link.isFast() && !heldPositions.isEmpty()) {
       if (requester == null) {
-        requester = new BlockRequester(node, links::tryTakeRequest, getVisit().isIsolated());
+        requester = new BlockRequester(node, links::tryTakeRequest, getVisit().isolated);
       }
       urgentRecords.add(requester.createRequest(indexes, heldPositions));
     }
