@@ -127,3 +127,35 @@ The first and the last show in about 1 seed of 1,000, so those two checks are we
 **The replay keeps its own device.** Its disk shares envelopes outside the heap, and this one tears, damages and copies files. The two were not merged.
 
 Before rosters and the new key rules (dd571bd), 150 of seeds 1 to 400 failed, mostly the checks `roster` (49), `keys` (37) and `conversation` (27).
+
+## The search before release 0.3.0
+
+**Gateways.** Seeds 196, 388, 588 and 927 stalled because a restart began a new stay at a gateway, whose copies then became private. A real gateway has a stated
+position, so the simulated ones are now stationary. But a real one had a smaller form of the fault: a copy whose label was not saved, or was lost with the
+state file, loaded as private and never crossed. A stationary courier now loads it as local. The planted bug for `forwarding` removes that fallback too, and shows in 19 of 4,000 seeds.
+
+**Rate.** Batches of 15,000 new seeds, each on the newest commit, had 27, 9, 1, 5, 4, 0, 2, 0, 4, 5, 5, 1 and 0 violations, all of the kind `conversation`.
+The last five ran only that kind. Most needed a restore, a block or a leave, and a second rare event. Among the product's faults were:
+
+| Seeds | Fault |
+|---|---|
+| 148567 | A restored member took an old invitation's roster for complete, and a replaced phone read its message |
+| 160835 | A restored member repeated a pair handshake from a carrier's copy, and showed a message twice |
+| 415 | Two members that were also introduced both showed `established`, and nothing arrived |
+| 104218, 107745 | A member that was added again got only its own entry; a leave before the member's entry never reached the creator |
+| 115428, 127326 | An introduction was lost at a restored node; a contact that was silent for a week got no invitation |
+
+**Corrections of the model.** Each of these expected something that no node could know, or that the protocol does not do on purpose:
+
+| Seeds | The model now |
+|---|---|
+| 1275, 7235 | Lets a restored author wait its 24 h for a member that cannot answer, counts that, and then allows 3 round trips |
+| 8228, 3966 | Restores a backup's blocks, and expects no team to connect the next device of a blocked worker |
+| 645 | Expects no removal from a block and an unblock by a creator whose restored roster lacked the worker |
+| 111225 | Does not take a member for an outsider whose addition the creator's restore has lost |
+| 232746 | Does not require a member's message to reach a worker whose removal and new addition are both on their way |
+| 150158, 257607 | Follows a worker's second contact name, and a creator that was never told of a replacement |
+| 254277 | Handles a disk fault in the reload that a read starts |
+
+Seeds 152665 and 257298 were first taken for such errors too. The product could be fixed, so both changes were taken back.
+The earlier exemption for seed 367 is sound, and is now narrower: a witness of a removal knows it, whatever its node lists.

@@ -77,7 +77,7 @@ final class GroupModel {
     Entry entry = entries.get(owner);
     return isKnownAs(owner, true)
         && isKnownAs(author.owner, true)
-        && (entry == null || !entry.wasRemoved || entry.witnesses.contains(author));
+        && (entry == null || author == creator || !(entry.wasRemoved && entry.additionPending));
   }
 
   /** Returns whether {@code phone} has applied the removal of {@code owner}, or none is needed. */
