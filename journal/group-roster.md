@@ -75,6 +75,8 @@ At 74c6c8ee, 26 of the 2,800 `conversation` seeds in 3001..10000 failed, some of
 | Without traffic, the creator never learned of an entry that only a member had | 162805 at b825c683 | That member sends it the header |
 | A lost disk and its restored copy both answered one message 1 | 192517 at 62b4f696 | For an envelope's lifetime after a restore, the answer is a reset |
 | A roster stayed incomplete for ever if only the creator's lost disk had an entry | | The creator's count after its catch-up is final |
+| A receipt for an earlier inventory or reply cancelled the next one | 4926 at 3adc4604 | Each one replaces the pending notice |
+| A member that a restored creator recovered after its catch-up missed the changes since | 303127 at 6903ebdc | It gets an inventory |
 
 Rejected by argument: ending a restored node's wait after a few round trips. A member that has blocked the creator looks like one that is offline and alone knows of a removal,
 so the 24 hours stay, and the simulator now expects them.

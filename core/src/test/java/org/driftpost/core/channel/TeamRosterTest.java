@@ -478,4 +478,19 @@ class TeamRosterTest extends GroupFixture {
     assertThat(getState(alice, questionId)).isEqualTo(SentMessage.State.DELIVERED);
     assertThat(getState(ben, answerId)).isEqualTo(SentMessage.State.DELIVERED);
   }
+
+  @Test
+  void memberThatTheCreatorRecoversLateGetsTheChangesSinceTheRestore() {
+    addContact("dawa");
+    createGroup(false, "ben");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "carol");
+    List<byte[]> addition = alice.takeEnvelopes();
+    restore(alice, backup);
+    setMembers("ben", "dawa");
+    exchangeAll(RECEIPT_HOURS);
+    ben.fetch(addition);
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(listMemberNames(carol)).containsExactlyInAnyOrder("alice", "ben", "dawa");
+  }
 }

@@ -161,6 +161,10 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     } else if (team.isOwned()) {
       // A member that leaves may have a channel only to the creator.
       announce(team, member);
+      if (member.isPeer()) {
+        // A member that a restore had lost has missed the changes since.
+        member.addDueItem(GroupNotices.INVENTORY);
+      }
     }
     if (team.isRosterComplete() && team.expectedEntryCount > 0) {
       team.members.forEach(other -> other.setActive(other.isActive() && other.getEntry() != null));

@@ -206,7 +206,7 @@ public record TeamSync(
     }
     boolean canMerge = team.signatureKey.length > 0 && team.members.size() < Group.MAX_TEAM_INDEXES;
     if (!isReply) {
-      peer.addDueItem(INVENTORY_REPLY);
+      notices.repeat(team, peer, INVENTORY_REPLY);
     } else if (!differs || peerLacksEntry || !canMerge) {
       peer.answered = true;
 
@@ -229,7 +229,7 @@ public record TeamSync(
     }
     GroupMember member = team.findByDevice(sender);
     if (peer != null && takePull(team, sender)) {
-      peer.addDueItem(INVENTORY);
+      notices.repeat(team, peer, INVENTORY);
     } else if ((team.leavePending || member == null || member.getEntry() == null)
         && takePull(team, sender)) {
       notices.send(sender, team.id, INVENTORY, () -> encodeInventory(team, INVENTORY));
