@@ -8,6 +8,7 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -492,5 +493,24 @@ class TeamRosterTest extends GroupFixture {
     ben.fetch(addition);
     exchangeAll(2 * RECEIPT_HOURS);
     assertThat(listMemberNames(carol)).containsExactlyInAnyOrder("alice", "ben", "dawa");
+  }
+
+  @Test
+  void lastMessageOfALeaverWithAFastClockIsShown() {
+    SettableClock fastClock = new SettableClock();
+    TestEndpoint dawa = new TestEndpoint(fastClock, NETWORK, 99);
+    fastClock.advanceSeconds((clock.getWallMillis() - fastClock.getWallMillis()) / 1000 + 60);
+    connect(alice, "alice", dawa, "dawa");
+    alice.getMessenger().createGroup("group", List.of("dawa"), false);
+    dawa.fetch(alice.takeEnvelopes());
+    acceptGroup(dawa);
+    dawa.send("group", "goodbye");
+    List<byte[]> message = dawa.takeEnvelopes();
+    dawa.getMessenger().leaveGroup(dawa.getContact("group").id());
+    alice.fetch(dawa.takeEnvelopes());
+    assertThat(listMemberNames(alice)).isEmpty();
+
+    alice.fetch(message);
+    assertThat(describeInbox(alice)).containsExactly("group: goodbye");
   }
 }

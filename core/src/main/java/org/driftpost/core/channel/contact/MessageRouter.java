@@ -196,7 +196,9 @@ public record MessageRouter(
         && member != null
         && sender.session.peerStaticKey != null
         && (member.isActive()
-            || (entry != null && entry.isLeave() && packet.createdSeconds <= member.term));
+            || (entry != null
+                && entry.isLeave()
+                && packet.createdSeconds - packet.maxSenderLeadSeconds <= member.term));
   }
 
   private @Nullable Channel findGroup(Channel sender, Packet packet) {
