@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.lang.reflect.AnnotatedElement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,13 +24,11 @@ import org.driftpost.cli.node.Converters;
 import org.driftpost.cli.node.GroupCommand;
 import org.driftpost.cli.node.InitCommand;
 import org.driftpost.cli.node.InviteCommand;
+import org.driftpost.cli.node.MailboxCommands;
 import org.driftpost.cli.node.MessageCommand;
-import org.driftpost.cli.node.MessageListCommand;
 import org.driftpost.cli.node.NodeSession;
 import org.driftpost.cli.node.PositionCommand;
-import org.driftpost.cli.node.ReceiveCommand;
 import org.driftpost.cli.node.RunCommand;
-import org.driftpost.cli.node.SendCommand;
 import org.driftpost.cli.node.SettingsCommand;
 import org.driftpost.cli.node.StatusCommand;
 import org.driftpost.cli.node.TripCommand;
@@ -54,17 +53,14 @@ import picocli.CommandLine.RunLast;
     scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
   private static final Class<?>[] SUBCOMMANDS = {
-    // One subcommand per line, in the order of the help text.
+    // In the order of the help text. A class without @Command stands for its methods.
     DemoCommand.class,
     InitCommand.class,
     RunCommand.class,
     InviteCommand.class,
     ContactCommand.class,
     GroupCommand.class,
-    SendCommand.class,
-    ReceiveCommand.class,
-    MessageListCommand.Inbox.class,
-    MessageListCommand.Outbox.class,
+    MailboxCommands.class,
     MessageCommand.class,
     ConversationCommand.class,
     StatusCommand.class,
@@ -131,9 +127,13 @@ public final class Main {
   /** Reflecting on every subcommand would double the start-up time, so a named one is alone. */
   private static CommandLine createCommandLine(String name) {
     CommandLine commandLine = new CommandLine(new Main());
-    List<Class<?>> subcommands = new ArrayList<>(List.of(SUBCOMMANDS));
+    List<AnnotatedElement> subcommands = new ArrayList<>();
+    for (Class<?> type : SUBCOMMANDS) {
+      boolean isCommand = type.isAnnotationPresent(Command.class);
+      subcommands.addAll(isCommand ? List.of(type) : CommandLine.getCommandMethods(type, null));
+    }
     REPLAY_CLASSES_BY_COMMAND.values().forEach(type -> findClass(type).ifPresent(subcommands::add));
-    for (Class<?> subcommand : subcommands) {
+    for (AnnotatedElement subcommand : subcommands) {
       if (subcommand.getAnnotation(Command.class).name().equals(name)) {
         return commandLine.addSubcommand(new CommandLine(subcommand));
       }

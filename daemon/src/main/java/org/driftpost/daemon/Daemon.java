@@ -1,15 +1,11 @@
 package org.driftpost.daemon;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.driftpost.core.Node;
@@ -21,6 +17,7 @@ import org.driftpost.daemon.api.EventStream;
 import org.driftpost.daemon.api.HttpApiServer;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.daemon.host.StateFiles;
 import org.driftpost.host.api.ChangeListener;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.NodeApi;
@@ -29,7 +26,6 @@ import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.host.storage.DataDirectory;
-import org.driftpost.host.storage.PrivateFiles;
 import org.driftpost.host.storage.SecretSource;
 import org.driftpost.host.udp.SocketAddresses;
 import org.driftpost.host.udp.UdpTransport;
@@ -81,7 +77,8 @@ public final class Daemon implements Closeable {
       }
       host.attachLinks(loop, udp);
       String token = directory.loadApiToken();
-      writeMetricsToken(directory, token);
+      Path tokenFile = directory.getPath().resolve(METRICS_TOKEN_NAME);
+      StateFiles.tryWrite(tokenFile, ApiCredentials.deriveMetricsToken(token) + "\n", log);
       JsonNode status = new NodeApi(host).execute(Route.GET_STATUS, Json.createObject());
       HttpApiServer server =
           addResource(new HttpApiServer(settings.apiAddress(), token, loop, host, events));
@@ -125,19 +122,6 @@ public final class Daemon implements Closeable {
   private <T extends Closeable> T addResource(T resource) {
     resources.push(resource);
     return resource;
-  }
-
-  private void writeMetricsToken(DataDirectory directory, String ownerToken) {
-    Path file = directory.getPath().resolve(METRICS_TOKEN_NAME);
-    byte[] line = (ApiCredentials.deriveMetricsToken(ownerToken) + "\n").getBytes(US_ASCII);
-    try {
-      if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), line)) {
-        PrivateFiles.replaceFile(file, line);
-      }
-    } catch (IOException e) {
-      // A full disk must not keep the daemon from starting.
-      log.logWarning("cannot write " + file + ": " + e.getMessage());
-    }
   }
 
   private void logStart(JsonNode status, String apiUrl) {

@@ -1,17 +1,23 @@
 package org.driftpost.cli.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.host.udp.SocketAddresses;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.TypeConversionException;
 
@@ -69,9 +75,25 @@ public final class Converters {
     try {
       return text.matches(".*T.*[Z+-].*")
           ? OffsetDateTime.parse(text).toInstant()
-          : LocalTimes.toInstant(LocalDateTime.parse(text), System.getenv("TZ"));
+          : toInstant(LocalDateTime.parse(text), System.getenv("TZ"));
     } catch (DateTimeException e) {
       throw createError(value, "a time such as '2030-01-31 18:00' or 2030-01-31T15:00Z");
+    }
+  }
+
+  /** Java ignores the daylight-saving rule of a POSIX {@code tz}, the variable TZ. */
+  static Instant toInstant(LocalDateTime time, @Nullable String tz) {
+    if (tz == null || !tz.matches("(<.*>|[A-Za-z]{3,})[-+]?[0-9][0-9:]*[A-Za-z<].*")) {
+      return time.atZone(ZoneId.systemDefault()).toInstant();
+    }
+    ProcessBuilder date = new ProcessBuilder("date", "--date=" + time, "+%s");
+    date.environment().put("TZ", tz);
+    try (InputStream output = date.start().getInputStream()) {
+      return Instant.ofEpochSecond(
+          Long.parseLong(new String(output.readAllBytes(), US_ASCII).strip()));
+    } catch (IOException | NumberFormatException e) {
+      throw new TypeConversionException(
+          "cannot place " + time + " in TZ=" + tz + "; add its offset, as in " + time + "+02:00");
     }
   }
 

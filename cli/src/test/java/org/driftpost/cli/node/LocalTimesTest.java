@@ -21,13 +21,13 @@ class LocalTimesTest {
         "<-04>4<-03>,M9.1.6/24,M4.1.6/24 2030-01-01T18:00 2030-01-01T21:00:00Z"
       })
   void posixRuleGivesTheOffsetOfTheTypedDate(String tz, LocalDateTime time, Instant expected) {
-    assertThat(LocalTimes.toInstant(time, tz)).isEqualTo(expected);
+    assertThat(Converters.toInstant(time, tz)).isEqualTo(expected);
   }
 
   @Test
   void skippedTimeIsRefusedWithItsCause() {
     assertThatThrownBy(
-            () -> LocalTimes.toInstant(LocalDateTime.parse("2030-03-31T02:30"), CENTRAL_EUROPE))
+            () -> Converters.toInstant(LocalDateTime.parse("2030-03-31T02:30"), CENTRAL_EUROPE))
         .hasMessageContaining("TZ=" + CENTRAL_EUROPE);
   }
 }

@@ -10,11 +10,15 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.daemon.host.HostedNode;
 import org.driftpost.daemon.host.Metrics;
+import org.driftpost.daemon.host.StateFiles;
 import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.ApiRequest;
 import org.driftpost.host.api.Json;
@@ -24,6 +28,7 @@ import org.driftpost.host.api.Parameters;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.api.Scope;
 import org.driftpost.host.api.WebResource;
+import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.loop.EventLoop;
 import org.driftpost.host.storage.StoreSnapshot;
 import org.driftpost.host.udp.SocketAddresses;
@@ -33,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApiServer implements Closeable {
   private static final int THREAD_COUNT = EventStream.MAX_CLIENTS + 8;
   private static final int MAX_BUFFERED_ITEM_COUNT = 1000;
+  private static final int MAX_BIND_COUNT = 100;
 
   static {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
@@ -65,9 +71,7 @@ public final class HttpApiServer implements Closeable {
     this.events = events;
     api = new NodeApi(host);
     server =
-        address == null
-            ? StablePort.bindServer(host.getDirectory(), ownerToken, loop.getLog())
-            : bindAddress(address);
+        address == null ? bindStablePort(host, ownerToken, loop.getLog()) : bindAddress(address);
     credentials = new ApiCredentials(ownerToken, server.getAddress().getPort());
     server.setExecutor(executor);
     server.createContext("/", this::handleExchange);
@@ -82,6 +86,34 @@ public final class HttpApiServer implements Closeable {
   public synchronized void close() {
     server.stop(0);
     executor.shutDown();
+  }
+
+  /**
+   * Binds the port of the daemon's last run, because an open chat page reconnects only there. A
+   * file records each move to a later port of the directory's sequence, so that no start moves
+   * back.
+   */
+  private static HttpServer bindStablePort(HostedNode host, String ownerToken, DaemonLog log)
+      throws IOException {
+    Path file = host.getDirectory().resolve("api-port-index");
+    String text = StateFiles.readText(file);
+    int lastIndex = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+    for (int index = lastIndex; ; index++) {
+      int port = ApiCredentials.derivePort(ownerToken, index);
+      try {
+        HttpServer server =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+        if (index != lastIndex) {
+          log.logWarning("the API's last port is in use; run 'driftpost chat' again");
+          StateFiles.tryWrite(file, String.valueOf(index), log);
+        }
+        return server;
+      } catch (BindException e) {
+        if (index == lastIndex + MAX_BIND_COUNT) {
+          throw new IOException("cannot serve the API on loopback: " + e.getMessage(), e);
+        }
+      }
+    }
   }
 
   private static HttpServer bindAddress(InetSocketAddress address) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Clock;
@@ -58,21 +59,20 @@ public final class HostClock implements Clock {
     return runningMillis + suspendedMillis;
   }
 
-  /** Makes the wall clock read {@code wallMillis} now, and keeps it running until the next boot. */
-  public void setOverride(long wallMillis) throws IOException {
+  /** Makes the wall clock run from {@code time} until the next boot. Null ends an override. */
+  public void setOverride(@Nullable Instant time) throws IOException {
+    if (time == null) {
+      Files.deleteIfExists(overrideFile);
+      bootWallMillis = null;
+      return;
+    }
     if (!Files.exists(BOOT_ID_FILE)) {
       throw new RefusedException("setting a time needs Linux; set the system clock instead");
     }
-    long newBootWallMillis = wallMillis - getMonotonicMillis();
+    long newBootWallMillis = time.toEpochMilli() - getMonotonicMillis();
     byte[] content = (getOverridePrefix() + newBootWallMillis).getBytes(ISO_8859_1);
     PrivateFiles.replaceFile(overrideFile, content);
     bootWallMillis = newBootWallMillis;
-  }
-
-  /** Returns to the system's wall clock. */
-  public void clearOverride() throws IOException {
-    Files.deleteIfExists(overrideFile);
-    bootWallMillis = null;
   }
 
   private static String getOverridePrefix() throws IOException {

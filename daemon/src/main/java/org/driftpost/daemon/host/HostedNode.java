@@ -126,11 +126,7 @@ public final class HostedNode implements ApiHost, Closeable {
 
   @Override
   public void setClockOverride(@Nullable Instant time) throws IOException {
-    if (time == null) {
-      clock.clearOverride();
-    } else {
-      clock.setOverride(time.toEpochMilli());
-    }
+    clock.setOverride(time);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package org.driftpost.daemon.tcp;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.driftpost.core.platform.Clock;
+import org.driftpost.daemon.host.StateFiles;
 import org.driftpost.host.loop.DaemonLog;
-import org.driftpost.host.storage.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +44,7 @@ final class DataBudget {
     this.log = log;
     updateDay();
     if (capBytes != null && Files.exists(file)) {
-      Matcher matcher = FORMAT.matcher(Files.readString(file, ISO_8859_1));
+      Matcher matcher = FORMAT.matcher(StateFiles.readText(file));
       if (matcher.matches()) {
         day = Long.parseLong(matcher.group(1));
         usedBytes = Long.parseLong(matcher.group(2));
@@ -106,10 +104,6 @@ final class DataBudget {
 
   private void storeUsage(long bytes) {
     storedBytes = bytes;
-    try {
-      PrivateFiles.replaceFile(file, ("1 " + day + " " + bytes + "\n").getBytes(ISO_8859_1));
-    } catch (IOException e) {
-      log.logWarning("cannot store the gateway's data usage: " + e.getMessage());
-    }
+    StateFiles.tryWrite(file, "1 " + day + " " + bytes + "\n", log);
   }
 }

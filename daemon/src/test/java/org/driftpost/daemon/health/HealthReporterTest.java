@@ -178,7 +178,7 @@ class HealthReporterTest {
   }
 
   private static void setTime(HostedNode host, Instant time) throws IOException {
-    host.getClock().setOverride(time.toEpochMilli());
+    host.getClock().setOverride(time);
     host.getNode().confirmWallClock();
   }
 

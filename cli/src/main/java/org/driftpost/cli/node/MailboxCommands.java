@@ -1,0 +1,223 @@
+package org.driftpost.cli.node;
+
+import static org.driftpost.host.api.Json.createObject;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
+import org.driftpost.daemon.api.NodeClient;
+import org.driftpost.daemon.host.RetryTimer;
+import org.driftpost.host.api.ApiRequest;
+import org.driftpost.host.api.MessageListing;
+import org.driftpost.host.api.Route;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The top-level commands that send and list messages. */
+public final class MailboxCommands {
+  private static final int RECEIVE_BATCH_SIZE = 500;
+
+  private MailboxCommands() {}
+
+  @Command(
+      name = "send",
+      customSynopsis = {
+        "driftpost send [OPTIONS] NAME TEXT",
+        "   or: driftpost send [OPTIONS] (--to NAME | --to-file NAMES.csv)... TEXT"
+      },
+      description =
+          "Store a message of at most 230 bytes (about 225 letters of one alphabet), and print its ID.")
+  static int sendMessage(
+      @Mixin NodeSession node,
+      @Parameters(
+              paramLabel = "NAME TEXT",
+              hideParamSyntax = true,
+              description =
+                  "The contact and the text. Put -- before a text that starts with a hyphen.")
+          @Nullable List<String> operands,
+      @Option(names = "--to", paramLabel = "NAME", description = "One of several recipients.")
+          @Nullable List<String> recipients,
+      @Option(
+              names = "--to-file",
+              paramLabel = "NAMES.csv",
+              description = "A CSV file whose column name lists recipients.")
+          @Nullable List<Path> recipientFiles,
+      @Option(
+              names = "--ttl",
+              paramLabel = "DURATION",
+              defaultValue = "72h",
+              description = "The time until expiry, such as 30m or 2d. Default and maximum: 72h.")
+          Duration timeToLive,
+      @Option(
+              names = "--idempotency-key",
+              paramLabel = "KEY",
+              description =
+                  "Makes a repeat of this command print the first ID and send nothing new.")
+          @Nullable String key,
+      @Option(
+              names = "--urgent",
+              description = "Also flood the message. At most 3 in 24 hours, each to one contact.")
+          boolean urgent) {
+    boolean batch = recipients != null || recipientFiles != null;
+    List<String> words = operands == null ? List.of() : operands;
+    node.checkUsage(
+        words.size() == (batch ? 1 : 2),
+        "expected %s, but got %s arguments; put the text in quotes"
+            .formatted(batch ? "TEXT" : "NAME and TEXT", words.size()));
+    long ttlSeconds = timeToLive.toSeconds();
+    if (ttlSeconds < 1 || ttlSeconds > Envelope.MAX_TTL_SECONDS) {
+      throw new RefusedException("--ttl must be from 1s to 72h, but is " + ttlSeconds + "s");
+    }
+    ObjectNode request =
+        createObject().put("text", words.get(batch ? 0 : 1)).put("ttl_seconds", ttlSeconds);
+    // With a key, the client can safely repeat a request whose answer was lost.
+    request.put("idempotency_key", key == null ? UUID.randomUUID().toString() : key);
+    // A daemon of an earlier release refuses the field.
+    if (urgent) {
+      request.put("urgent", true);
+    }
+    if (!batch) {
+      request.put("to", words.get(0));
+      node.printFields(node.execute(Route.SEND_MESSAGE, request), "%s", "id");
+      return ExitCode.OK;
+    }
+    Set<String> names = new LinkedHashSet<>(recipients == null ? List.of() : recipients);
+    if (recipientFiles != null) {
+      recipientFiles.forEach(file -> names.addAll(ContactTables.readNames(file)));
+    }
+    return node.executeItems(
+        Route.SEND_MESSAGE,
+        names,
+        name -> request.deepCopy().put("to", name),
+        (name, message) -> node.printRecord(message, message.path("id").asText() + "  " + name));
+  }
+
+  @Command(
+      name = "receive",
+      description = "Print each new, unexpired message once. The messages stay in the inbox.")
+  static void receiveMessages(
+      @Mixin NodeSession node,
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              defaultValue = "0s",
+              description = "If there is no message, wait this long for one, such as 30s.")
+          Duration timeout)
+      throws IOException {
+    NodeClient client = node.getClient();
+    // Polling, unlike a long request, hands nothing out after this process has been killed.
+    RetryTimer timer = new RetryTimer(timeout.toMillis());
+    while (!printNewMessages(node)) {
+      boolean daemonAbsent = client.isLocal();
+      client.releaseNode();
+      if (!timer.awaitRetry()) {
+        return;
+      }
+      // Nothing arrives without a daemon, and an open node would keep one from starting.
+      while (daemonAbsent) {
+        daemonAbsent = client.getDirectory().readApiAddress() == null && timer.awaitRetry();
+      }
+    }
+  }
+
+  private static boolean printNewMessages(NodeSession node) throws IOException {
+    boolean printed = false;
+    JsonNode batch;
+    do {
+      batch = node.execute(Route.RECEIVE_MESSAGES, createObject().put("limit", RECEIVE_BATCH_SIZE));
+      for (JsonNode message : batch) {
+        String gap = OutputLines.formatGapBefore(message);
+        if (gap != null && !node.json) {
+          node.printDiagnostic(gap);
+        }
+        node.printRecord(
+            message, OutputLines.formatSender(message) + ": " + message.path("text").asText());
+        printed = true;
+      }
+      if (node.getCommandLine().getOut().checkError()) {
+        throw new IOException("cannot write to standard output; 'inbox' shows the messages");
+      }
+    } while (batch.size() == RECEIVE_BATCH_SIZE);
+    return printed;
+  }
+
+  @Command(
+      name = "inbox",
+      description =
+          "Print the delivered messages, each contact's in the order of writing. Changes nothing.")
+  static void showInbox(@Mixin ListingSession node) throws IOException {
+    String order = node.cursor == null ? "writing" : "delivery";
+    node.listMessages(Route.LIST_INBOX, createObject().put("order", order));
+  }
+
+  @Command(
+      name = "outbox",
+      description = "Print the sent messages and their states.",
+      footer = {
+        "%nStates: queued (still only here), sent (another device has a copy),",
+        "delivered (a receipt came back), unconfirmed (expired without a receipt),",
+        "refused (it will not arrive; see 'message resend'), cancelled."
+      })
+  static void showOutbox(
+      @Mixin ListingSession node,
+      @Option(names = "--id", paramLabel = "ID", description = "Only this message.")
+          @Nullable String id,
+      @Option(names = "--state", paramLabel = "STATE", description = "Only messages in this state.")
+          @Nullable String state)
+      throws IOException {
+    node.listMessages(Route.LIST_OUTBOX, createObject().put("id", id).put("state", state));
+  }
+
+  static final class ListingSession extends NodeSession {
+    @Option(names = "--contact", paramLabel = "NAME", description = "Only this contact's messages.")
+    private @Nullable String contactName;
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description = "Only the newest N messages, or with --after the oldest.")
+    private @Nullable Integer limit;
+
+    @Option(
+        names = "--after",
+        paramLabel = "NUMBER",
+        description = "Only messages with a higher sequence_number, in that order. Start with 0.")
+    private @Nullable Long cursor;
+
+    void listMessages(Route route, ObjectNode parameters) throws IOException {
+      parameters.put("contact", contactName).put("limit", limit).put("after", cursor);
+      MessageListing listing =
+          MessageListing.open(new ApiRequest(route, parameters), page -> execute(route, page));
+      do {
+        List<JsonNode> pages = new ArrayList<>(List.of(listing.readPage()));
+        // A reader of the output may block for any time, and must not keep the node locked.
+        while (getClient().isLocal() && listing.hasNextPage()) {
+          pages.add(listing.readPage());
+        }
+        getClient().releaseNode();
+        pages.forEach(page -> page.forEach(this::printMessage));
+      } while (listing.hasNextPage() && !getCommandLine().getOut().checkError());
+    }
+
+    private void printMessage(JsonNode message) {
+      String gap = OutputLines.formatGapBefore(message);
+      if (gap != null && !json) {
+        printLine(gap);
+      }
+      printLine(json ? message.toString() : OutputLines.formatMessage(message));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package org.driftpost.daemon.host;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.driftpost.host.loop.DaemonLog;
+import org.driftpost.host.storage.PrivateFiles;
+
+/** Small ASCII files beside the store, which a full disk must not turn into a failure. */
+public final class StateFiles {
+  private StateFiles() {}
+
+  /** Returns "" if there is no {@code file}. */
+  public static String readText(Path file) throws IOException {
+    return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+  }
+
+  public static void tryWrite(Path file, String text, DaemonLog log) {
+    try {
+      if (!readText(file).equals(text)) {
+        PrivateFiles.replaceFile(file, text.getBytes(ISO_8859_1));
+      }
+    } catch (IOException e) {
+      log.logWarning("cannot write " + file + ": " + e.getMessage());
+    }
+  }
+}
