@@ -6,7 +6,101 @@ A defence that is measured with a weak attack looks good. Each attack has to rea
 not from the defences' assumptions. The first attacks (at 5b57290) opened one link per visit, and missed both of the probes that
 broke that protocol: a second link that shows who requests twice, and a merge that shows who holds a planted envelope.
 
-## Design
+## Release 0.3.0
+
+The protocol of 74c6c8ee, with the attacks of 3a18810c. [The threat model](../docs/threat-model.md) has the commands: three days of `highlands` 0.1,
+fitted on seed 1 and scored on seed 11, one run each, about 70 core-minutes. Each run's trials were saved, and the active `relay` and `one_phone`
+rows, "other phones" and the ablations were scored from those files. A cell reads: success (95% interval; on the surest 5%) / without records.
+
+| Keys | Metric | `android` | `scenario` | Chance | Times alone | Trials, phones |
+|---|---|---|---|---|---|---|
+| `relay` | `relay_tracking` | 0.146 (0.117-0.174; 0.27) / 0.127 | 0.135 (0.108-0.162; 0.28) / 0.120 | 0.057 | 0.116 | 2,678, 210 |
+| `relay` | `active_tracking` | 0.178 (0.148-0.212; 0.42) / 0.127 | 0.182 (0.149-0.220; 0.37) / 0.120 | 0.057 | 0.116 | 2,678, 210 |
+| `relay` | `targeted_tracking` | 0.171 (0.116-0.237; 0.39) / 0.143 | 0.149 (0.098-0.215; 0.14) / 0.124 | 0.060 | 0.135 | 729, 109 |
+| `relay` | `marker_tracing` | 0.427 (0.369-0.487; 0.92) / 0.427 | 0.428 (0.369-0.487; 0.92) / 0.428 | 0.056 | 0.425 | 4,327, 587 |
+| `relay` | `sender_recipient` | 0.013 (0.009-0.017; 0.00) / 0.018 | 0.015 (0.012-0.018; 0.00) / 0.018 | 0.005 | 0.005 | 3,624, 2,434 |
+| `relay` | `same_zone` | 0.023 (0.017-0.029; 0.01) / 0.024 | 0.023 (0.018-0.029; 0.00) / 0.025 | 0.006 | 0.016 | 2,663, 1,840 |
+| `one_phone`, all zones | `active_tracking` | 0.703 (0.656-0.752; 1.00) / 0.127 | 0.517 (0.460-0.571; 0.96) / 0.120 | 0.057 | 0.116 | 2,678, 210 |
+| `one_phone`, all zones | `targeted_tracking` | 0.772 (0.659-0.871; 1.00) / 0.143 | 0.576 (0.477-0.686; 1.00) / 0.124 | 0.060 | 0.135 | 729, 109 |
+| `one_phone`, all zones | `marker_tracing` | 0.556 (0.496-0.616; 0.94) / 0.427 | 0.539 (0.479-0.597; 0.95) / 0.428 | 0.056 | 0.425 | 4,327, 587 |
+| `one_phone`, all zones | `sender_recipient` | 0.072 (0.063-0.080; 0.64) / 0.018 | 0.072 (0.064-0.081; 0.58) / 0.018 | 0.005 | 0.005 | 3,624, 2,434 |
+| `one_phone`, all zones | `same_zone` | 0.059 (0.046-0.073; 0.44) / 0.024 | 0.070 (0.056-0.085; 0.41) / 0.025 | 0.006 | 0.016 | 2,663, 1,840 |
+| `one_phone`, other zones | `active_tracking` | 0.611 (0.541-0.679; 0.99) / 0.123 | 0.397 (0.331-0.462; 0.78) / 0.128 | 0.064 |  | 1,570, 157 |
+| `one_phone`, other zones | `targeted_tracking` | 0.632 (0.470-0.772; 1.00) / 0.110 | 0.465 (0.325-0.619; 0.95) / 0.131 | 0.069 |  | 419, 66 |
+| `one_phone`, other zones | `marker_tracing` | 0.461 (0.397-0.527; 1.00) / 0.409 | 0.451 (0.389-0.514; 1.00) / 0.409 | 0.056 |  | 2,328, 328 |
+| `one_phone`, other zones | `sender_recipient` | 0.067 (0.058-0.077; 0.60) / 0.023 | 0.074 (0.063-0.085; 0.59) / 0.023 | 0.005 |  | 2,312, 1,564 |
+| `one_phone`, other zones | `same_zone` | 0.031 (0.023-0.039; 0.07) / 0.025 | 0.021 (0.014-0.029; 0.04) / 0.025 | 0.005 |  | 1,629, 1,168 |
+| `every_zone`, private travel | `active_tracking` | 0.360 (0.270-0.459; 0.72) / 0.108 | 0.382 (0.287-0.478; 0.97) / 0.100 | 0.057 |  | 783, 68 |
+| `every_zone`, private travel | `targeted_tracking` | 0.621 (0.464-0.738; 0.67) / 0.089 | 0.598 (0.387-0.740; 1.00) / 0.089 | 0.054 |  | 180, 35 |
+| `every_zone`, private travel | `marker_tracing` | 0.385 (0.304-0.469; 0.97) / 0.394 | 0.391 (0.306-0.475; 0.96) / 0.394 | 0.056 |  | 1,324, 179 |
+| `every_zone`, other phones | `active_tracking` | 0.875 (0.820-0.922; 0.97) / 0.122 | 0.872 (0.820-0.917; 1.00) / 0.118 | 0.057 | 0.112 | 1,895, 142 |
+| `every_zone`, other phones | `targeted_tracking` | 0.923 (0.851-0.975; 1.00) / 0.128 | 0.925 (0.867-0.977; 1.00) / 0.112 | 0.062 | 0.131 | 549, 74 |
+| `every_zone`, other phones | `marker_tracing` | 0.684 (0.629-0.743; 0.99) / 0.401 | 0.672 (0.617-0.733; 0.98) / 0.401 | 0.056 | 0.401 | 3,003, 408 |
+| `every_zone`, all phones | `active_tracking` | 0.756 (0.688-0.822; 1.00) / 0.127 | 0.723 (0.657-0.788; 1.00) / 0.120 | 0.057 | 0.116 | 2,678, 210 |
+| `every_zone`, all phones | `targeted_tracking` | 0.840 (0.768-0.904; 1.00) / 0.143 | 0.866 (0.805-0.913; 1.00) / 0.124 | 0.060 | 0.135 | 729, 109 |
+| `every_zone`, all phones | `marker_tracing` | 0.595 (0.539-0.652; 0.97) / 0.427 | 0.601 (0.544-0.657; 0.97) / 0.428 | 0.056 | 0.425 | 4,327, 587 |
+| `every_zone`, all phones | `sender_recipient` | 0.206 (0.193-0.220; 0.96) / 0.018 | 0.218 (0.204-0.232; 0.93) / 0.018 | 0.005 | 0.005 | 3,624, 2,434 |
+| `every_zone`, all phones | `same_zone` | 0.096 (0.084-0.109; 0.57) / 0.024 | 0.106 (0.091-0.119; 0.48) / 0.025 | 0.006 | 0.016 | 2,663, 1,840 |
+
+| Control | Required | `android`, `scenario` |
+|---|---|---|
+| `relay_tracking` on `baseline` (both seeds at scale 0.05; 741 trials of 72 phones) | 0.5 | 0.80, 0.82 |
+| `active_tracking`, the same | 0.9 | 1.00, 1.00 |
+| `targeted_tracking` with `every_zone` | 0.5 | 0.84, 0.87 |
+| `sender_recipient` with `every_zone` | 10 times chance | about 40 times |
+| `marker_tracing` with `every_zone`, phones without private travel | half the map's errors | **missed**: 53% and 55% remain |
+
+With shuffled labels each attack is within 0.02 of chance. False beacons and slot exhaustion are not among the attacks.
+
+### What leaks
+
+`active_tracking` with one group of features at a time, `relay` keys:
+
+| Features | `android` | `scenario` |
+|---|---|---|
+| None | 0.127 | 0.120 |
+| All records of relay links, and a phone connected to itself | 0.127 | 0.121 |
+| Overheard frames | 0.135 | 0.102 |
+| Frames of the candidate's tunnelled links | 0.159 | 0.203 |
+| Only their byte totals | 0.155 | 0.189 |
+| Only their counts of bursts and short frames | 0.174 | 0.184 |
+
+So the relay link's invariant holds, and the miss comes from how much a visitor exchanges with a phone that the relay connects it to.
+Byte totals suffice, so padding frames would not close it. A subset beats the full attack, which shows that more fitting data would raise the figures.
+The intervals of the excess are 0.022-0.084 and 0.032-0.095, around a floor of 0.05.
+
+With a code, on `android`:
+
+| Features | `one_phone`, other zones | The same without the echo | `every_zone`, private travel |
+|---|---|---|---|
+| None | 0.123 | 0.123 | 0.108 |
+| Shared addresses and offer prefixes | 0.274 | 0.532 | 0.117 |
+| Tracers | 0.241 | 0.481 | 0.201 |
+| Cookie markers | 0.417 | 0.533, with their count | 0.197 |
+| Counts of records, and the claim | 0.234 | 0.233 | 0.332 |
+| Frames | 0.182 | | 0.299 |
+| All | 0.611 | 0.742 | 0.360 |
+
+No whole cookie linked the two visits in any of these trials. Private travel shows as a nearly empty store.
+
+**Missing local copies.** Without the echo, the right candidate has *fewer* of the earlier visit's envelopes than the others: 1.2% against 8.4%, and 2 cookie markers
+against 16, though it offers over half as many copies. A phone answers a resident's offer with "held" for a `private` copy, and so gets no `local` one. A worker link
+then finds exactly those envelopes missing. Reproduced with two phones: after meeting a resident that held six markers, an unmarked phone held all six on a worker link,
+and one marked in the previous zone held none. `WorkerLinkInvariantTest` misses this, since its phones meet no resident in the compared stay. The share of a newcomer's smaller
+store in the figure was not separated. Untried fix: create the `local` record when answering "held" from a `private` copy; it costs local space, so delivery must be measured again.
+
+**The echo.** A relay with only the worker key streams a phone's upload back. The phone stores those envelopes as `local`, and offers them on a worker link.
+Wrong guess: this was expected to cause the `one_phone` miss, but tracking is better without it. It does name contacts: `sender_recipient` for
+senders in other zones is 0.067 with it and 0.032 without, through queries stored in the zones with a key (0.064 of 0.074 on `scenario`). Ignoring one's own blocks would
+not help, since any enrolled phone can serve to decrypt them. `scenario` was not run without the echo.
+
+### Fitting
+
+Fitted on scale 0.05 (936 trials), the attack on `scenario` scored exactly the figure of times alone, and would have met the floor. Scale 0.1 gave 0.160.
+One trip yields many nearly equal trials, which the trees memorized. Cross-validated on seed 1 (`android`), from 0.200: starting each stage without the discarded
+trees 0.193; then five members alone 0.203, a weight of at most 3 trials for each phone alone 0.220, both 0.240. Both were kept. A depth of 3 made no clear difference.
+
+## Design of the attacks on 0.2.0
 
 A lying relay replaces its node. It spends the visit's airtime on links to the phone, one after another, and on a Wi-Fi visit it also
 uses the radio. Nothing but those links' plaintext reaches the features.
@@ -35,7 +129,7 @@ what it has seen itself.
 A cookie or header code goes to every phone, so that one run serves all metrics. That has a price: markers hide each other. With plain envelopes for
 every phone, the rarest size class rose from 1% to 21% of all uploads and marked nobody. So only a third of the phones are targets.
 
-## What leaked, with `relay` keys
+## What leaked in 0.2.0, with `relay` keys
 
 All cross-validated, one run each, with 2,000 phones of `valleys` (seed 1, cut to 2 or 3 days) unless stated. "Wi-Fi" is that scenario with 85% of
 the relay visits moved to Wi-Fi and phones of 2 MB, like `highlands`, which has too few travellers at a small scale (111 trials at 0.03).
