@@ -8,6 +8,7 @@ import java.util.List;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -204,6 +205,33 @@ class GroupMessageTest extends GroupFixture {
     exchangeAll(RECEIPT_HOURS);
     assertThat(describeInbox(ben)).containsExactly("group: hello");
     assertThat(describeInbox(carol)).containsExactly("group: hello");
+  }
+
+  @Test
+  void messageAtThePositionOfOneFromALostDiskIsShown() {
+    SettableClock fastClock = new SettableClock();
+    TestEndpoint dawa = new TestEndpoint(fastClock, NETWORK, 99);
+    fastClock.advanceSeconds((clock.getWallMillis() - fastClock.getWallMillis()) / 1000 + 60);
+    connect(alice, "alice", dawa, "dawa");
+    alice.getMessenger().createGroup("group", List.of("dawa"), false);
+    dawa.fetch(alice.takeEnvelopes());
+    acceptGroup(dawa);
+    dawa.send("group", "dated ahead");
+    alice.fetch(dawa.takeEnvelopes());
+    MemoryStorage backup = alice.storage.copy();
+    alice.send("group", "first");
+    dawa.fetch(alice.takeEnvelopes());
+
+    clock.advanceSeconds(5);
+    fastClock.advanceSeconds(5);
+    alice.restore(backup);
+    alice.send("group", "second");
+    for (int roundTrip = 0; roundTrip < 4; roundTrip++) {
+      dawa.fetch(alice.takeEnvelopes());
+      alice.fetch(dawa.takeEnvelopes());
+    }
+
+    assertThat(describeInbox(dawa)).containsExactly("group: first", "group: second");
   }
 
   @Test

@@ -22,7 +22,7 @@ import org.driftpost.core.testing.TestNetwork;
 
 /**
  * Measures delivery from a relay that holds 60,000 envelopes, which arrive evenly over 3 days. All
- * nodes are real, and the passes use a radio link with 5% loss. See docs/measurements.md.
+ * nodes are real, and the passes use a radio link with 5% loss.
  */
 public final class AnnouncementBenchmark {
   private static final int STEP_SECONDS = 1200;

@@ -3,6 +3,7 @@ package org.driftpost.core.channel.mailbox;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -73,11 +74,18 @@ public final class Inbox {
     return delivered.get(messageId ^ channel.id);
   }
 
-  /** Returns whether {@code author}'s message at this position of a team is or was stored. */
-  public boolean hasTeamMessage(Channel author, Channel group, long orderKey) {
+  /**
+   * Returns whether {@code author}'s message at this position of a team has {@code text}, or was
+   * deleted. A restored author can give the position of a lost message to another text.
+   */
+  public boolean hasTeamMessage(Channel author, Channel group, long orderKey, byte[] text) {
     Predicate<InboxEntry> filter =
         entry ->
-            entry.orderKey == orderKey && group.equals(entry.group) && author.equals(entry.channel);
+            entry.orderKey == orderKey
+                && group.equals(entry.group)
+                && author.equals(entry.channel)
+                && (entry.hasAnyFlag(InboxEntry.HIDDEN)
+                    || Arrays.equals(entry.readText(store), text));
     return !entries.select(filter).isEmpty() || held.stream().anyMatch(filter);
   }
 

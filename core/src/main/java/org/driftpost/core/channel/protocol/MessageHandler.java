@@ -62,7 +62,7 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     }
     boolean isRepeat =
         conversation.isTeam()
-            ? inbox().hasTeamMessage(channel, conversation, orderKey)
+            ? inbox().hasTeamMessage(channel, conversation, orderKey, packet.body)
             : repeatsShownMessage(conversation, packet, orderKey);
     boolean visible = packet.kind == Packet.Kind.MESSAGE && !isRepeat;
     InboxEntry entry = inbox().add(channel, group, packet, orderKey, visible);
