@@ -106,3 +106,17 @@ sender, the newest message was not delivered when it was fetched before the othe
 A run of commit 30cec95 on 15 one-core virtual machines (AMD EPYC, ext4; `plan --node-count 15 --seed 8 --fault-seconds 300 --calm-seconds 90`) had
 **no violation**, in 483 kills, 75 power losses, 58 full disks, 5 restores and 5,320 acknowledged sends. It has no groups, gateways or key rotations,
 and did not reach the known reuse of an address after a restore. As a control, a build of 0.1.0 without fsync had 996 violations.
+
+## With teams, lists, gateways and key rotations
+
+Ten runs on one machine, on successive commits up to 99ac61a2. Eight had no violation, four of them only after the checks were relaxed: repeated
+handshakes and restored nodes may reuse the address of a packet that is no message, and messages need not arrive from a removed member, from a restored
+member that leaves, or from a list's owner before its restore. The last, of 9 daemons, had 196 kills, 25 full disks, 3 restores,
+3 rotations and 1,785 acknowledged sends. Both findings need clocks that differ between a team's members.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A leaver's last 4 messages never arrived | Their time was compared with the recipient's clock | a003e942 |
+| A team message was `delivered` and never shown | A restored author reused a lost message's position | 7cefb5bc, unless the member has deleted the lost message |
+
+The test was not repeated after the second fix, and has not run on separate machines or with power loss for this release.
