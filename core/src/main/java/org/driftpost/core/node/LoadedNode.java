@@ -30,6 +30,7 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.network.StoredNetwork;
 import org.driftpost.core.platform.Clock;
 import org.driftpost.core.platform.Platform;
+import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 import org.driftpost.core.policy.UsageMeter;
 import org.driftpost.core.routing.MovementTracker;
@@ -100,12 +101,12 @@ public final class LoadedNode implements EncounterHost {
     restorePosition();
     copies = new CopyStore(storage, records, clock, network.getZoneMap(), platform, counters);
     boolean gateway = keyring.isCourier() && preferences.stationaryPosition() != null;
-    boolean blindRelay = RoutingPolicy.isBlindRelay(network, role);
+    boolean blindRelay = Policies.isBlindRelay(network, role);
     byte[] stayState = CopyLoader.load(copies, movement.getStayId(), blindRelay, gateway);
     usage = new UsageMeter(platform.clock(), role == Role.PHONE && !keyring.isCourier());
     usage.setLimits(preferences.limits());
     restoreStay(ByteBuffer.wrap(stayState));
-    policy = RoutingPolicy.create(network, role, records, clock, copies, movement, usage, platform);
+    policy = Policies.create(network, role, records, clock, copies, movement, usage, platform);
     policy.setPrivateTravel(preferences.privateTravel());
     HandoffLedger ledger =
         new HandoffLedger(
@@ -277,7 +278,7 @@ public final class LoadedNode implements EncounterHost {
 
   private void startStay() {
     staying = !needsPosition();
-    if (!RoutingPolicy.isBlindRelay(network, role)) {
+    if (!Policies.isBlindRelay(network, role)) {
       copies.endStay();
       policy.handleStayEnded();
       relayLinks.handleStayEnded();

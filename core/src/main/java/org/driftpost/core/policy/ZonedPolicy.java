@@ -66,7 +66,7 @@ final class ZonedPolicy implements RoutingPolicy {
     rules = new CopyRules(/* caching= */ true, message, control, 2 * count, delaySeconds);
     cacheBudget = new CacheBudget(copies, movement, this::createValuation, getCountedLimitBytes());
     stayZone = movement.getCurrentZone();
-    blindRelay = RoutingPolicy.isBlindRelay(network, role);
+    blindRelay = Policies.isBlindRelay(network, role);
     sweepNumber = copies.getNowHour() / WeightAging.SWEEP_HOURS;
   }
 

@@ -30,7 +30,7 @@ import org.driftpost.core.network.Setting;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.policy.Policies;
 import org.driftpost.core.testing.MemoryStorage;
 import org.driftpost.core.testing.ScriptedUploader;
 import org.driftpost.core.testing.SeededRandom;
@@ -232,7 +232,7 @@ final class EncounterFuzzTarget implements FuzzTarget {
   private static List<String> listEnvelopes(Node node) {
     List<String> envelopes = new ArrayList<>();
     // A blind relay knows no zone.
-    boolean blind = RoutingPolicy.isBlindRelay(node.getNetwork(), node.getStatus().role());
+    boolean blind = Policies.isBlindRelay(node.getNetwork(), node.getStatus().role());
     node.forEachEnvelope(
         (address, zone, count) -> envelopes.add(address + " " + (blind ? 0 : zone) + " " + count));
     return envelopes.stream().sorted().toList();

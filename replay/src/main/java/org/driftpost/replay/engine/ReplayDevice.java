@@ -19,7 +19,7 @@ import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.platform.Platform;
 import org.driftpost.core.platform.RandomSource;
-import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.policy.Policies;
 import org.driftpost.host.loop.PhoneProfile;
 import org.driftpost.replay.disk.ChunkPool;
 import org.driftpost.replay.disk.SimulatedDisk;
@@ -223,7 +223,7 @@ public final class ReplayDevice {
 
   /** Returns whether encounters change nothing in this node but its log of blocks. */
   boolean isPassiveRelay() {
-    return spec.contacts().length == 0 && RoutingPolicy.isBlindRelay(issuer.network, role);
+    return spec.contacts().length == 0 && Policies.isBlindRelay(issuer.network, role);
   }
 
   /** Starts a batch of visits, during which the device's clock stands still. */

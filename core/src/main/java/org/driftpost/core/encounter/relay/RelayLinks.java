@@ -9,7 +9,7 @@ import org.driftpost.core.encounter.NodeParts;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.Role;
-import org.driftpost.core.policy.RoutingPolicy;
+import org.driftpost.core.policy.Policies;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the links that have a blind relay at one end, and keeps what outlives one of them. */
@@ -32,10 +32,7 @@ public final class RelayLinks {
 
   public RelayLinks(NodeParts node, SharedStorage storage) {
     this.node = node;
-    log =
-        RoutingPolicy.isBlindRelay(node.network(), node.role())
-            ? new BlockLog(node, storage)
-            : null;
+    log = Policies.isBlindRelay(node.network(), node.role()) ? new BlockLog(node, storage) : null;
   }
 
   /** Returns how many envelopes a blind relay's blocks have space for; it cannot count them. */
@@ -49,7 +46,7 @@ public final class RelayLinks {
 
   /** Returns whether this node or a peer that claims {@code peerRole} is a blind relay. */
   public boolean isRelayLink(Role peerRole) {
-    return log != null || RoutingPolicy.isBlindRelay(node.network(), peerRole);
+    return log != null || Policies.isBlindRelay(node.network(), peerRole);
   }
 
   /** Returns this node's end of a link for which {@link #isRelayLink} holds. */
