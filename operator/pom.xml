@@ -16,7 +16,7 @@
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
-      <version>4.0.0</version>
+      <version>4.4.0</version>
     </dependency>
     <dependency>
       <groupId>org.locationtech.jts</groupId>

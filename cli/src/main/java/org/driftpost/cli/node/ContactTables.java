@@ -1,7 +1,5 @@
 package org.driftpost.cli.node;
 
-import static java.util.Objects.requireNonNull;
-
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -55,8 +53,15 @@ final class ContactTables {
     StringWriter text = new StringWriter().append('\uFEFF');
     try (CsvWriter writer = CsvWriter.builder().build(text)) {
       writeRow(writer, "name", "uri", invitees.labels());
-      urisByName.forEach(
-          (name, uri) -> writeRow(writer, name, uri, requireNonNull(invitees.rows().get(name))));
+      invitees
+          .rows()
+          .forEach(
+              (name, row) -> {
+                String uri = urisByName.get(name);
+                if (uri != null) {
+                  writeRow(writer, name, uri, row);
+                }
+              });
     }
     return text.toString().getBytes(StandardCharsets.UTF_8);
   }

@@ -4,12 +4,9 @@ import static org.driftpost.host.api.Json.createObject;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import org.driftpost.host.api.Route;
-import org.driftpost.host.storage.PrivateFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,27 +59,7 @@ public final class InviteCommand {
                   "The new CSV file, with the column uri added. A repeated name gets a number. Keep it private.")
           Path outputFile)
       throws IOException {
-    ContactTables.Table invitees = ContactTables.readInvitees(namesFile);
-    // A node that does not open must stop the command before it creates the output, and an
-    // unwritable output before it creates any contact.
-    node.execute(Route.GET_STATUS);
-    PrivateFiles.createFile(outputFile, new byte[0]);
-    Map<String, String> urisByName = new LinkedHashMap<>();
-    int exitStatus;
-    try {
-      exitStatus =
-          node.executeItems(
-              Route.CREATE_INVITATION,
-              invitees.rows().keySet(),
-              name -> createObject().put("name", name),
-              (name, invitation) -> urisByName.put(name, invitation.path("uri").asText()));
-    } finally {
-      Files.delete(outputFile);
-      PrivateFiles.createFile(outputFile, ContactTables.formatInvitations(invitees, urisByName));
-    }
-    String line = "Wrote " + urisByName.size() + " invitations to " + outputFile + ".";
-    node.printRecord(createObject().put("created", urisByName.size()), line);
-    return exitStatus;
+    return new InvitationExport(node, ContactTables.readInvitees(namesFile)).writeTo(outputFile);
   }
 
   @Command(name = "import", description = "Accept each invitation in a spreadsheet.")

@@ -4,12 +4,15 @@ import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +37,11 @@ public final class TableReader implements AutoCloseable {
   /** A remark in a header, as in "Latitude (degrees)". */
   private static final Pattern UNIT = Pattern.compile("(?<=\\S)\\s*[(\\[][^(\\[]*[)\\]]\\s*$");
 
+  /** What remains in a label that was split at the wrong separator, or not split at all. */
+  private static final Pattern WRONG_SPLIT = Pattern.compile("[,;\\t|()\\[\\]]");
+
+  private static final Pattern LINE_BREAK = Pattern.compile("\\r\\n?|\\n");
+
   /** "1.000" is excluded, since it is one thousand in many countries. */
   private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]0{1,2}$");
 
@@ -47,9 +55,17 @@ public final class TableReader implements AutoCloseable {
   private final int[] fieldIndexes;
   private final CloseableIterator<CsvRecord> records;
   private final Header header;
-  private @Nullable CsvRecord current;
+  private CsvRecord current;
 
-  private record Header(int line, char separator, List<String> labels, List<String> keys) {}
+  private record Header(int line, char separator, List<String> labels, List<String> keys) {
+    /** Returns how many of the columns {@code names} show signs of a wrong separator. */
+    long countWrongSplits(List<String> names) {
+      return names.stream()
+          .map(name -> removeUnit(labels.get(findField(keys, name))))
+          .filter(label -> WRONG_SPLIT.matcher(label).find())
+          .count();
+    }
+  }
 
   /**
    * Opens {@code file}. A column's index is its index in {@code names}, whose first {@code
@@ -62,34 +78,43 @@ public final class TableReader implements AutoCloseable {
       header = findHeader(file, List.of(names).subList(0, requiredCount));
       fieldIndexes = Arrays.stream(names).mapToInt(name -> findField(header.keys, name)).toArray();
       checkRepeatedColumns();
-      BufferedReader reader = TextFiles.openText(file);
-      for (int line = 0; line < header.line; line++) {
-        reader.readLine();
-      }
-      records =
-          CsvReader.builder()
-              .fieldSeparator(header.separator)
-              .allowExtraFields(true)
-              .allowMissingFields(true)
-              .ofCsvRecord(reader)
-              .iterator();
+      records = openRecords(file, header.line, header.separator);
+      current = records.next();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** Skips to {@code firstLine} by lines, since a title need not be valid CSV. */
+  private static CloseableIterator<CsvRecord> openRecords(Path file, int firstLine, char separator)
+      throws IOException {
+    BufferedReader reader = TextFiles.openText(file);
+    for (int line = 1; line < firstLine; line++) {
+      reader.readLine();
+    }
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false)
+        .skipEmptyLines(false)
+        .ofCsvRecord(reader)
+        .iterator();
+  }
+
   private static Header findHeader(Path file, List<String> required) throws IOException {
-    try (BufferedReader reader = TextFiles.openText(file)) {
-      String text;
-      for (int line = 1; line <= MAX_TITLE_LINES && (text = reader.readLine()) != null; line++) {
-        for (char separator : new char[] {',', ';', '\t', '|'}) {
-          List<String> labels = splitHeader(text, separator);
-          List<String> keys =
-              labels.stream().map(label -> toKey(UNIT.matcher(label).replaceAll(""))).toList();
-          if (required.stream().allMatch(name -> findField(keys, name) >= 0)) {
-            return new Header(line, separator, labels, keys);
-          }
+    for (int line = 1; line <= MAX_TITLE_LINES; line++) {
+      List<Header> candidates = new ArrayList<>();
+      for (char separator : new char[] {',', ';', '\t', '|'}) {
+        List<String> labels = readLabels(file, line, separator);
+        List<String> keys = labels.stream().map(label -> toKey(removeUnit(label))).toList();
+        if (required.stream().allMatch(name -> findField(keys, name) >= 0)) {
+          candidates.add(new Header(line, separator, labels, keys));
         }
+      }
+      if (!candidates.isEmpty()) {
+        candidates.sort(Comparator.comparingLong(header -> header.countWrongSplits(required)));
+        return candidates.get(0);
       }
     }
     String columns = String.join(",", required.stream().map(TableReader::getMainName).toList());
@@ -98,19 +123,24 @@ public final class TableReader implements AutoCloseable {
             .formatted(file, MAX_TITLE_LINES, columns));
   }
 
-  private static List<String> splitHeader(String text, char separator) {
-    try (CloseableIterator<CsvRecord> rows =
-        CsvReader.builder().fieldSeparator(separator).ofCsvRecord(text).iterator()) {
+  private static List<String> readLabels(Path file, int line, char separator) throws IOException {
+    try (CloseableIterator<CsvRecord> rows = openRecords(file, line, separator)) {
       return rows.hasNext() ? rows.next().getFields() : List.of();
-    } catch (CsvParseException | IOException otherSeparator) {
+    } catch (CsvParseException otherSeparator) {
       return List.of();
     }
+  }
+
+  private static String removeUnit(String label) {
+    return UNIT.matcher(label).replaceAll("");
   }
 
   private void checkRepeatedColumns() {
     for (int field : fieldIndexes) {
       if (field >= 0 && header.keys.lastIndexOf(header.keys.get(field)) != field) {
-        throw createError("two columns have the name " + quote(header.labels.get(field)));
+        String label = quote(header.labels.get(field));
+        throw new MalformedDataException(
+            formatLocation(header.line) + ": two columns have the name " + label);
       }
     }
   }
@@ -153,7 +183,11 @@ public final class TableReader implements AutoCloseable {
       }
       return false;
     } catch (CsvParseException e) {
-      throw createError("the next row is not valid CSV; check its quotes");
+      long breakCount =
+          current.getFields().stream().flatMap(text -> LINE_BREAK.matcher(text).results()).count();
+      throw new MalformedDataException(
+          formatLocation(getLine() + breakCount + 1)
+              + ": the row is not valid CSV; check that each of its quotes is closed");
     }
   }
 
@@ -168,10 +202,9 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns whether the row has a value right of the header, as an unquoted separator causes. */
   public boolean hasFieldsBeyondHeader() {
-    return current != null
-        && current.getFields().stream()
-            .skip(header.labels.size())
-            .anyMatch(field -> !field.isBlank());
+    return current.getFields().stream()
+        .skip(header.labels.size())
+        .anyMatch(field -> !field.isBlank());
   }
 
   /** Returns the trimmed value, or "" if the row or the file lacks the column. */
@@ -208,9 +241,7 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns the trimmed value at an index of the file's own order, or "" beyond the row. */
   public String getFieldText(int field) {
-    return current == null || field < 0 || field >= current.getFieldCount()
-        ? ""
-        : current.getField(field).strip();
+    return field < 0 || field >= current.getFieldCount() ? "" : current.getField(field).strip();
   }
 
   public int getInt(int column, int minimum, int maximum) {
@@ -287,9 +318,15 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns the file and the line of the current row, for a message. */
   public String getLocation() {
-    return file
-        + " line "
-        + (header.line + (current == null ? 0 : current.getStartingLineNumber()));
+    return formatLocation(getLine());
+  }
+
+  private long getLine() {
+    return header.line - 1 + current.getStartingLineNumber();
+  }
+
+  private String formatLocation(long line) {
+    return file + " line " + line;
   }
 
   @Override

@@ -1,0 +1,110 @@
+package org.driftpost.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.driftpost.cli.Main;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command reads a table whole or refuses it, and an export loses no invitation. */
+class SpreadsheetInputTest {
+  private TestNode node;
+  private Path namesFile;
+  private Path outputFile;
+
+  @BeforeEach
+  void createNode(@TempDir Path root) {
+    node = TestNode.create(root, "phone");
+    namesFile = root.resolve("names.csv");
+    outputFile = root.resolve("invitations.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,note\nAmina,\n\nBimal,\"by the ford\nCarl,\n",
+        "Team\nname,note\nAmina,\n\"Bimal\nCarl,\n",
+        "name,note\r\nAmina,\"two\r\nlines\"\r\nBimal,\"ford\r\nCarl,\"mill\r\n",
+        "name,\"a\nb\"\nAmina,\nBimal,\"ford"
+      })
+  void unclosedQuoteStopsTheCommandAndNamesItsLine(String table) throws IOException {
+    Files.writeString(namesFile, table);
+    node.run("invite", "create", "Amina");
+
+    node.checkFailure(1, "line 4: the row is not valid", "send", "--to-file=" + namesFile, "text");
+    node.checkFailure(1, "line 4", "invite", "export", "" + namesFile, "--out=" + outputFile);
+
+    assertThat(node.runJson("outbox")).isEmpty();
+    assertThat(node.runJson("contact", "list")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#;Name\n1;Amina\n2;Bimal\n",
+        "name;गाउँ\nAmina;Ridge\nBimal;Ford\n",
+        "name\tगाउँ, जिल्ला\nAmina\tRidge\nBimal\tFord\n",
+        "Name (नाम, थर)|गाउँ\nAmina|Ridge\nBimal|Ford\n",
+        "Name (नाम; थर),गाउँ\nAmina,Ridge\nBimal,Ford\n",
+        "Name;\nAmina;\nBimal;new\n",
+        "Name,\"Phone\nnumber\"\nAmina,1\nBimal,2\n",
+        "\"Phone\r\nnumber\";Name\r\n1;Amina\r\n2;Bimal\r\n",
+        "\"Workers of the 5 districts\nname\nAmina\nBimal\n"
+      })
+  void headerIsSplitAtItsOwnSeparatorAndEnd(String table) throws IOException {
+    Files.writeString(namesFile, table);
+    node.run("invite", "export", "" + namesFile, "--out=" + outputFile);
+    assertThat(node.listField("name", "contact", "list")).containsExactly("Amina", "Bimal");
+  }
+
+  @Test
+  void exportOfOnlyRefusedRowsLeavesNoFile() throws IOException {
+    Files.writeString(namesFile, "name\nAmina\n");
+    node.run("invite", "create", "Amina");
+    node.checkFailure(1, "Amina", "invite", "export", "" + namesFile, "--out=" + outputFile);
+    assertThat(outputFile).doesNotExist();
+  }
+
+  @Test
+  void repeatOfAFailedExportWritesTheInvitationsOfBothRuns() throws Exception {
+    List<String> names = IntStream.range(0, 120).mapToObj(index -> "worker " + index).toList();
+    Files.writeString(namesFile, "name\n" + String.join("\n", names));
+    String earlierUri = node.run("invite", "create", "worker 7");
+    String[] arguments = {"invite", "export", "" + namesFile, "--out=" + outputFile};
+
+    // The report of the refused row ends the first run in its first batch.
+    PrintWriter failingWriter =
+        new PrintWriter(new StringWriter()) {
+          @Override
+          public void write(String text, int offset, int length) {
+            if (text.contains("worker 7")) {
+              throw new IllegalStateException("ends the command");
+            }
+          }
+        };
+    String[] withDirectory =
+        Stream.concat(Stream.of(arguments), Stream.of("--data-dir=" + node.directory()))
+            .toArray(String[]::new);
+    assertThat(Main.execute(failingWriter, failingWriter, withDirectory)).isEqualTo(1);
+    assertThat(node.runJson("contact", "list")).hasSize(50);
+    assertThat(outputFile).doesNotExist();
+    TestNode.Result second = node.tryRun(arguments);
+
+    assertThat(second.err().lines()).singleElement().asString().contains("worker 7: ");
+    assertThat(Files.readAllLines(outputFile)).hasSize(names.size());
+    assertThat(Files.readString(outputFile))
+        .contains("worker 0," + node.run("invite", "show", "worker 0"))
+        .doesNotContain(earlierUri);
+  }
+}
