@@ -48,9 +48,10 @@ final class SerialConnection implements ModemSession.Output {
   private volatile boolean reading;
 
   /** Starts to open the device. {@code wakeUp} runs whenever there is something new to poll. */
-  SerialConnection(Path device, int baudRate, Runnable wakeUp) {
+  SerialConnection(Path device, int baudRate, Path dataDirectory, Runnable wakeUp) {
     this.wakeUp = wakeUp;
-    writer = startThread("driftpost-serial-writer", () -> runWriter(device, baudRate));
+    writer =
+        startThread("driftpost-serial-writer", () -> runWriter(device, baudRate, dataDirectory));
   }
 
   /** Returns whether the port is open yet, or throws why it is not usable. */
@@ -103,8 +104,9 @@ final class SerialConnection implements ModemSession.Output {
     }
   }
 
-  private void runWriter(Path device, int baudRate) {
+  private void runWriter(Path device, int baudRate, Path dataDirectory) {
     try {
+      SerialLibrary.load(dataDirectory);
       SerialPort opened = openPort(device, baudRate);
       try {
         port = opened;

@@ -20,6 +20,7 @@ public final class SerialTransport implements Transport {
   private static final long MAX_RETRY_MILLIS = 4_000;
 
   private final RadioSettings settings;
+  private final Path dataDirectory;
   private final EventLoop loop;
   private final AirtimeLedger ledger;
   private final RadioChannel channel;
@@ -39,6 +40,7 @@ public final class SerialTransport implements Transport {
       throws IOException {
     this.loop = loop;
     this.settings = settings;
+    this.dataDirectory = dataDirectory;
     long nowMillis = loop.getClock().getMonotonicMillis();
     Path file = dataDirectory.resolve(LEDGER_NAME);
     byte[] savedState = Files.exists(file) ? Files.readAllBytes(file) : null;
@@ -105,7 +107,8 @@ public final class SerialTransport implements Transport {
       if (previousConnection != null && previousConnection.isReading()) {
         return nowMillis + FIRST_RETRY_MILLIS;
       }
-      connection = new SerialConnection(settings.device(), settings.baudRate(), loop::wakeUp);
+      connection =
+          new SerialConnection(settings.device(), settings.baudRate(), dataDirectory, loop::wakeUp);
     }
     try {
       return connection.checkOpen() ? pollSession(connection, source, nowMillis) : Long.MAX_VALUE;
