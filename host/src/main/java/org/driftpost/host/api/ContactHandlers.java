@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.ContactNames;
@@ -20,10 +18,6 @@ import org.driftpost.core.model.RefusedException;
 
 /** The operations on contacts, invitations, introductions and groups, for one request. */
 record ContactHandlers(Messenger messenger, Parameters parameters) {
-  private static final Pattern URI_START = Pattern.compile("(?i)driftpost:\\s*[\\w-]{20,}");
-  private static final Pattern CONTINUATION = Pattern.compile("\\s+[\\w-]+");
-  private static final int MAX_URI_LINE_COUNT = 8;
-
   JsonNode createInvitation() {
     String name = parameters.getText("name");
     String uri = messenger.createInvitation(name);
@@ -42,19 +36,8 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
 
   JsonNode acceptInvitation() {
     String name = parameters.getText("name");
-    RefusedException refusal = null;
-    for (String uri : listUriCandidates(parameters.getText("uri"))) {
-      try {
-        messenger.acceptInvitation(name, uri);
-        return JsonViews.toJson(Parameters.findContactByName(messenger, name));
-      } catch (RefusedException e) {
-        if (!e.getCode().equals("invitation_invalid")) {
-          throw e;
-        }
-        refusal = e;
-      }
-    }
-    throw Objects.requireNonNull(refusal);
+    messenger.acceptInvitation(name, parameters.getText("uri"));
+    return JsonViews.toJson(Parameters.findContactByName(messenger, name));
   }
 
   JsonNode renameContact() {
@@ -176,30 +159,6 @@ record ContactHandlers(Messenger messenger, Parameters parameters) {
             .mapToObj(id -> Parameters.findContactById(messenger, id).name())
             .collect(Collectors.toList())
         : parameters.getTexts("members");
-  }
-
-  /**
-   * People paste a URI with words around it, and mail wraps it, so only its checksum tells where it
-   * ends. Returns the URI up to each possible end.
-   */
-  private static List<String> listUriCandidates(String text) {
-    Matcher start = URI_START.matcher(text);
-    if (!start.find()) {
-      return List.of(text.trim());
-    }
-    List<String> candidates = new ArrayList<>(List.of(start.group()));
-    Matcher next = CONTINUATION.matcher(text).region(start.end(), text.length());
-    while (next.lookingAt() && candidates.size() < MAX_URI_LINE_COUNT) {
-      candidates.add(text.substring(start.start(), next.end()));
-      next.region(next.end(), text.length());
-    }
-    while (start.find()) {
-      if (!start.group().equals(candidates.get(0))) {
-        throw new RefusedException(
-            "invitation_invalid", "the text holds several invitations; give only one");
-      }
-    }
-    return candidates;
   }
 
   private Contact findContact() {

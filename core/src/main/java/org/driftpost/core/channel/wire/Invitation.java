@@ -3,6 +3,10 @@ package org.driftpost.core.channel.wire;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.crypto.Sha256;
@@ -10,6 +14,7 @@ import org.driftpost.core.crypto.X25519;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.network.NetworkFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an initiator needs to reach a responder: the content of a {@code driftpost:} URI.
@@ -25,6 +30,16 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
   private static final String SCHEME = "driftpost:";
   private static final int VERSION = 2;
   private static final int CHECKSUM_BYTES = 4;
+  private static final Pattern IGNORED = Pattern.compile("[\\s\\p{Z}\\p{Cf}\\p{Cc}\\p{Mn}]");
+
+  /** The Base64 that may follow the scheme. It leaves room for later versions. */
+  private static final Pattern CANDIDATE =
+      Pattern.compile("(?i)" + SCHEME + "(?=([a-z0-9_-]{0,256}))");
+
+  /** The first line of a URI, unlike a word after the product's name. */
+  private static final Pattern URI_START = Pattern.compile("(?i)" + SCHEME + "([a-z0-9_-]{20,})");
+
+  private static final int MAX_CANDIDATE_COUNT = 32;
 
   public static int computeNetworkId(NetworkFile network) {
     return (int)
@@ -81,22 +96,56 @@ public record Invitation(byte[] staticKey, byte[] secret, int zone, int firstEpo
     return SCHEME + Base64.getUrlEncoder().withoutPadding().encodeToString(output.array());
   }
 
-  /** Parses a URI, ignoring the white space and invisible characters that other apps add. */
-  public static Invitation parse(String uri) {
-    String compact = uri.replaceAll("[\\s\\p{Z}\\p{Cf}\\p{Cc}\\p{Mn}]", "");
-    if (!compact.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      throw createRefusal("an invitation must start with '" + SCHEME + "'");
-    }
-    try {
-      byte[] bytes = Base64.getUrlDecoder().decode(compact.substring(SCHEME.length()));
-      int length = bytes.length - CHECKSUM_BYTES;
-      if (length > 0 && Pack.bigEndianToInt(bytes, length) == computeChecksum(bytes, length)) {
-        return decode(ByteBuffer.wrap(bytes, 0, length));
+  /**
+   * Parses the one URI in {@code text}. People paste it with words around it, and other apps add
+   * white space and invisible characters, so only its checksum tells where it ends.
+   */
+  public static Invitation parse(String text) {
+    Matcher candidate = CANDIDATE.matcher(IGNORED.matcher(text).replaceAll(""));
+    Set<String> uris = new HashSet<>();
+    int candidateCount = 0;
+    for (; candidate.find() && candidateCount <= MAX_CANDIDATE_COUNT; candidateCount++) {
+      String uri = findValidPrefix(candidate.group(1));
+      if (uri != null) {
+        uris.add(uri);
       }
-    } catch (IllegalArgumentException | BufferUnderflowException malformed) {
-      // Refused below, like any other mistyped text.
     }
-    throw createRefusal("the invitation is incomplete or mistyped: its checksum is wrong");
+    if (uris.isEmpty()) {
+      throw createRefusal(
+          candidateCount == 0
+              ? "an invitation must start with '" + SCHEME + "'"
+              : "the invitation is incomplete or mistyped: its checksum is wrong");
+    }
+    String uri = uris.iterator().next();
+    boolean hasOthers = uris.size() > 1 || candidateCount > MAX_CANDIDATE_COUNT;
+    // The damaged one may be the one that was meant.
+    for (Matcher start = URI_START.matcher(text); start.find(); ) {
+      hasOthers |= !uri.startsWith(start.group(1)) && !start.group(1).startsWith(uri);
+    }
+    if (hasOthers) {
+      throw createRefusal("the text holds several invitations; give only one");
+    }
+    byte[] bytes = Base64.getUrlDecoder().decode(uri);
+    try {
+      return decode(ByteBuffer.wrap(bytes, 0, bytes.length - CHECKSUM_BYTES));
+    } catch (BufferUnderflowException e) {
+      throw createRefusal("the invitation is incomplete");
+    }
+  }
+
+  /** Returns the prefix of {@code base64} that ends with its own checksum, or null. */
+  private static @Nullable String findValidPrefix(String base64) {
+    for (int length = 1; ; length++) {
+      int letterCount = ((length + CHECKSUM_BYTES) * Byte.SIZE + 5) / 6;
+      if (letterCount > base64.length()) {
+        return null;
+      }
+      String prefix = base64.substring(0, letterCount);
+      byte[] bytes = Base64.getUrlDecoder().decode(prefix);
+      if (Pack.bigEndianToInt(bytes, length) == computeChecksum(bytes, length)) {
+        return prefix;
+      }
+    }
   }
 
   public static RefusedException createRefusal(String message) {
