@@ -48,7 +48,7 @@ class NodeCommandsTest {
     node.connectTo(TestNode.create(root, "b"));
     try (Daemon unused = running ? node.startDaemon() : null) {
       node.checkFailure(1, "231 bytes", "send", "b", "x".repeat(231));
-      node.checkFailure(1, "232 bytes", "send", "b", "😀".repeat(58));
+      node.checkFailure(1, "232 bytes", "send", "b", "😀".repeat(228));
       node.checkFailure(1, "blank", "send", "b", " \u00a0");
       node.checkFailure(1, "no contact named 'c'", "send", "c", "x");
       node.checkFailure(1, "72h", "send", "b", "x", "--ttl", "73h");

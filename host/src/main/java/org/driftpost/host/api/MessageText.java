@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ibm.icu.text.UnicodeCompressor;
 import com.ibm.icu.text.UnicodeDecompressor;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.driftpost.core.channel.api.Messenger;
@@ -17,6 +18,10 @@ import org.driftpost.core.model.RefusedException;
 public final class MessageText {
   private static final Pattern BLANK = Pattern.compile("[\\s\\p{Z}\\u200b\\ufeff]*");
   private static final byte SCSU_MARKER = (byte) 0xff;
+
+  // The SCSU tags SDX and SQU.
+  private static final int DEFINE_EXTENDED_WINDOW = 0x0b;
+  private static final int QUOTE_UNICODE = 0x0e;
 
   private MessageText() {}
 
@@ -38,10 +43,42 @@ public final class MessageText {
     if (plain.length == text.length()) {
       return plain;
     }
-    byte[] compact =
-        org.bouncycastle.util.Arrays.prepend(UnicodeCompressor.compress(text), SCSU_MARKER);
-    // The library corrupts some runs of private-use characters.
-    return compact.length < plain.length && decode(compact).equals(text) ? compact : plain;
+    byte[] shortest = plain;
+    for (byte[] scsu : new byte[][] {UnicodeCompressor.compress(text), compressExtended(text)}) {
+      byte[] compact = org.bouncycastle.util.Arrays.prepend(scsu, SCSU_MARKER);
+      // The library corrupts some runs of private-use characters.
+      if (compact.length < shortest.length && decode(compact).equals(text)) {
+        shortest = compact;
+      }
+    }
+    return shortest;
+  }
+
+  /** Uses SCSU's windows above U+FFFF, which the library decodes but never writes. */
+  private static byte[] compressExtended(String text) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    int currentWindow = -1;
+    for (int codePoint : text.codePoints().toArray()) {
+      if (Character.isSupplementaryCodePoint(codePoint)) {
+        int window = (codePoint - Character.MIN_SUPPLEMENTARY_CODE_POINT) >> 7;
+        if (window != currentWindow) {
+          writeCommand(output, DEFINE_EXTENDED_WINDOW, window);
+          currentWindow = window;
+        }
+        output.write(0x80 | (codePoint & 0x7f));
+      } else if (codePoint == '\n' || (codePoint >= ' ' && codePoint < 0x80)) {
+        output.write(codePoint);
+      } else {
+        writeCommand(output, QUOTE_UNICODE, codePoint);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private static void writeCommand(ByteArrayOutputStream output, int tag, int argument) {
+    output.write(tag);
+    output.write(argument >> 8);
+    output.write(argument);
   }
 
   /** Decodes any bytes. What is invalid becomes U+FFFD or a question mark. */

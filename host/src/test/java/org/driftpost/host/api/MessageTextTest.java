@@ -31,6 +31,17 @@ class MessageTextTest {
     assertThat(MessageText.decode(bytes)).isEqualTo(text);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0x1E922, 0x1140E, 0x10D00, 0x11107})
+  void twoHundredLettersOfASupplementaryAlphabetFit(int firstLetter) {
+    StringBuilder text = new StringBuilder("\u061f\t");
+    for (int index = 0; index < 200; index++) {
+      text.appendCodePoint(index % 6 == 5 ? ' ' : firstLetter + index % 25);
+    }
+    assertThat(MessageText.decode(MessageText.encodeForSending(text.toString())))
+        .isEqualTo(text.toString());
+  }
+
   @Example
   void privateUseCharactersThatTheLibraryCorruptsStayIntact() {
     String text = "\ue052\ue015\ufe92";
