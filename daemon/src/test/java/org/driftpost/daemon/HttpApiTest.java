@@ -19,6 +19,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.network.NetworkFile;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
@@ -66,6 +70,39 @@ class HttpApiTest {
       assertThat(sendRaw(request, "", hostHeader).statusCode()).isEqualTo(401);
       assertThat(sendRaw(request, "", hostHeader, tokenHeader + "0").statusCode()).isEqualTo(401);
     }
+  }
+
+  @Test
+  void idempotencyKeyIsTheSameInAHeaderABodyAndABatch() throws IOException {
+    send("POST /v1/invitations", "{\"name\":\"a\"}");
+    String header = "Idempotency-Key: आदेश-17";
+    String fields = "\"to\":\"a\",\"text\":\"20 doses\"";
+    String batch = "{\"path\":\"/v1/messages\",\"requests\":[{" + fields + "}]}";
+
+    JsonNode first = send("POST /v1/messages", "{" + fields + "}", header).parseBody();
+
+    assertThat(first.has("id")).isTrue();
+    assertThat(
+            send("POST /v1/messages", "{" + fields + ",\"idempotency_key\":\"आदेश-17\"}")
+                .parseBody())
+        .isEqualTo(first);
+    assertThat(send("POST /v1/batch", batch, header).parseBody()).containsExactly(first);
+  }
+
+  @Test
+  void openApiEnumsListEveryState() throws IOException {
+    JsonNode schemas = send("GET /openapi.json", "").parseBody().at("/components/schemas");
+    Map.of(
+            "/Contact/properties/state/enum", Contact.State.values(),
+            "/Contact/properties/problem/enum", Contact.Problem.values(),
+            "/MessageState/enum", SentMessage.State.values())
+        .forEach(
+            (pointer, values) ->
+                assertThat(schemas.at(pointer).valueStream().map(JsonNode::asText))
+                    .containsAll(
+                        Stream.of(values)
+                            .map(value -> value.name().toLowerCase(Locale.ROOT))
+                            .toList()));
   }
 
   @Test

@@ -118,40 +118,37 @@ public final class MailboxCommands {
           Duration timeout)
       throws IOException {
     NodeClient client = node.getClient();
-    // Polling, unlike a long request, hands nothing out after this process has been killed.
+    ObjectNode parameters = createObject().put("limit", RECEIVE_BATCH_SIZE);
     RetryTimer timer = new RetryTimer(timeout.toMillis());
-    while (!printNewMessages(node)) {
-      boolean daemonAbsent = client.isLocal();
-      client.releaseNode();
-      if (!timer.awaitRetry()) {
-        return;
-      }
+    JsonNode batch = node.execute(Route.RECEIVE_MESSAGES, parameters);
+    // A reader of the output may block for any time, and must not keep the node locked.
+    client.releaseNode();
+    // Polling, unlike a long request, hands nothing out after this process has been killed.
+    while (batch.isEmpty() && timer.awaitRetry()) {
       // Nothing arrives without a daemon, and an open node would keep one from starting.
-      while (daemonAbsent) {
-        daemonAbsent = client.getDirectory().readApiAddress() == null && timer.awaitRetry();
-      }
+      JsonNode polled = client.tryExecuteRemotely(Route.RECEIVE_MESSAGES, parameters);
+      batch = polled == null ? batch : polled;
+    }
+    printReceived(node, batch);
+    while (batch.size() == RECEIVE_BATCH_SIZE) {
+      batch = node.execute(Route.RECEIVE_MESSAGES, parameters);
+      client.releaseNode();
+      printReceived(node, batch);
     }
   }
 
-  private static boolean printNewMessages(NodeSession node) throws IOException {
-    boolean printed = false;
-    JsonNode batch;
-    do {
-      batch = node.execute(Route.RECEIVE_MESSAGES, createObject().put("limit", RECEIVE_BATCH_SIZE));
-      for (JsonNode message : batch) {
-        String gap = OutputLines.formatGapBefore(message);
-        if (gap != null && !node.json) {
-          node.printDiagnostic(gap);
-        }
-        node.printRecord(
-            message, OutputLines.formatSender(message) + ": " + message.path("text").asText());
-        printed = true;
+  private static void printReceived(NodeSession node, JsonNode batch) throws IOException {
+    for (JsonNode message : batch) {
+      String gap = OutputLines.formatGapBefore(message);
+      if (gap != null && !node.json) {
+        node.printDiagnostic(gap);
       }
-      if (node.getCommandLine().getOut().checkError()) {
-        throw new IOException("cannot write to standard output; 'inbox' shows the messages");
-      }
-    } while (batch.size() == RECEIVE_BATCH_SIZE);
-    return printed;
+      node.printRecord(
+          message, OutputLines.formatSender(message) + ": " + message.path("text").asText());
+    }
+    if (node.getCommandLine().getOut().checkError()) {
+      throw new IOException("cannot write to standard output; 'inbox' shows the messages");
+    }
   }
 
   @Command(

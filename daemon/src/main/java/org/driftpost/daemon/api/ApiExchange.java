@@ -1,8 +1,10 @@
 package org.driftpost.daemon.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.FilterOutputStream;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.driftpost.host.api.ApiError;
@@ -88,11 +91,33 @@ record ApiExchange(HttpExchange http, ExchangeExecutor executor) {
     synchronized (PARSER_LOCK) {
       request = ApiRequest.parse(route, http.getRequestURI().getRawQuery(), body);
     }
-    String idempotencyKey = http.getRequestHeaders().getFirst("Idempotency-Key");
-    if (idempotencyKey != null && route == Route.SEND_MESSAGE) {
-      request.addParameter("idempotency_key", idempotencyKey);
+    String header = http.getRequestHeaders().getFirst("Idempotency-Key");
+    if (header != null) {
+      applyIdempotencyKey(request, decodeHeader(header));
     }
     return request;
+  }
+
+  private static void applyIdempotencyKey(ApiRequest request, String key) {
+    if (request.route() == Route.SEND_MESSAGE) {
+      request.addParameter("idempotency_key", key);
+    } else if (request.route() == Route.EXECUTE_BATCH
+        && request.parameters().path("path").asText().equals(Route.SEND_MESSAGE.getPath())) {
+      for (JsonNode item : request.parameters().path("requests")) {
+        if (item instanceof ObjectNode send && !send.hasNonNull("idempotency_key")) {
+          send.put("idempotency_key", key);
+        }
+      }
+    }
+  }
+
+  /** The server reads ISO 8859-1, which browsers and Python send. Other clients send UTF-8. */
+  private static String decodeHeader(String value) {
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(value)).toString();
+    } catch (CharacterCodingException notUtf8) {
+      return value;
+    }
   }
 
   private Reader readBody(int maxBytes) throws IOException {

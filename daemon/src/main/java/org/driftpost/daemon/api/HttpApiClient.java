@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -18,6 +19,7 @@ import org.driftpost.host.api.ApiError;
 import org.driftpost.host.api.Json;
 import org.driftpost.host.api.Route;
 import org.driftpost.host.storage.Backup;
+import org.jspecify.annotations.Nullable;
 
 /** Calls a daemon's API through HttpURLConnection, which loads few classes and no TLS. */
 final class HttpApiClient {
@@ -32,9 +34,12 @@ final class HttpApiClient {
 
   private HttpApiClient() {}
 
-  /** An error that the daemon reports is an {@link ApiError}. */
-  static JsonNode execute(String baseUrl, String token, Route route, ObjectNode parameters)
-      throws IOException {
+  /**
+   * Returns null if nothing listens at {@code baseUrl}, so that nothing was sent. An error that the
+   * daemon reports is an {@link ApiError}.
+   */
+  static @Nullable JsonNode tryExecute(
+      String baseUrl, String token, Route route, ObjectNode parameters) throws IOException {
     String target = baseUrl + route.getPath() + (route.hasBody() ? "" : formatQuery(parameters));
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(target).toURL().openConnection(Proxy.NO_PROXY);
@@ -44,14 +49,34 @@ final class HttpApiClient {
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
-    if (route.hasBody()) {
-      connection.setRequestProperty("Content-Type", "application/json");
-      connection.setDoOutput(true);
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setDoOutput(!route.getMethod().equals("GET"));
+    byte[] request = route.hasBody() ? Json.getMapper().writeValueAsBytes(parameters) : new byte[0];
+    // Only streaming stops the silent second attempt of the other methods.
+    if (connection.getDoOutput() && !route.getMethod().equals("POST")) {
+      connection.setFixedLengthStreamingMode(request.length);
+    }
+    try {
+      connection.connect();
+    } catch (ConnectException e) {
+      return null;
+    }
+    if (connection.getDoOutput()) {
       try (OutputStream output = connection.getOutputStream()) {
-        output.write(Json.getMapper().writeValueAsBytes(parameters));
+        output.write(request);
       }
     }
+    return readResponse(connection, route);
+  }
+
+  private static JsonNode readResponse(HttpURLConnection connection, Route route)
+      throws IOException {
     int statusCode = connection.getResponseCode();
+    // A streaming connection discards the body of this response.
+    if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      throw new ApiError(
+          statusCode, "unauthorized", "the daemon does not accept the api-token; restart it");
+    }
     boolean succeeded = statusCode == HttpURLConnection.HTTP_OK;
     byte[] body;
     try (InputStream input =

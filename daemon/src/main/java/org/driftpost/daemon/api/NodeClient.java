@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
@@ -93,7 +92,7 @@ public final class NodeClient implements Closeable {
   }
 
   /** Returns null if there is no daemon to answer, and trying again is safe. */
-  private @Nullable JsonNode tryExecuteRemotely(Route route, ObjectNode parameters)
+  public @Nullable JsonNode tryExecuteRemotely(Route route, ObjectNode parameters)
       throws IOException {
     String address = directory.readApiAddress();
     if (address == null) {
@@ -101,9 +100,7 @@ public final class NodeClient implements Closeable {
     }
     String token = directory.loadApiToken();
     try {
-      return HttpApiClient.execute(address, token, route, parameters);
-    } catch (ConnectException e) {
-      return null;
+      return HttpApiClient.tryExecute(address, token, route, parameters);
     } catch (IOException e) {
       boolean repeatable =
           route.getMethod().equals("GET") || RequestBatch.hasIdempotencyKeys(parameters);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.MalformedDataException;
@@ -71,8 +72,32 @@ public final class HostedNode implements ApiHost, Closeable {
     StoredNode.restore(path, createKeyWrapper(secret), new HostClock(path), backup);
   }
 
-  /** Opens the node, or returns null if a daemon or another command has it open. */
+  /**
+   * Opens the node, or returns null if a daemon or another command has it open. {@code
+   * secretSource} may wait at a prompt for any time, so it runs while the directory is unlocked.
+   */
   public static @Nullable HostedNode tryOpen(
+      DataDirectory directory, SecretSource secretSource, NodeListener listener)
+      throws IOException {
+    AtomicBoolean needsSecret = new AtomicBoolean();
+    try {
+      return tryOpenWithSecret(
+          directory,
+          () -> {
+            needsSecret.set(true);
+            return SecretSource.NONE.getSecret();
+          },
+          listener);
+    } catch (IOException | RuntimeException e) {
+      if (!needsSecret.get()) {
+        throw e;
+      }
+    }
+    byte[] secret = secretSource.getSecret();
+    return tryOpenWithSecret(directory, () -> secret, listener);
+  }
+
+  private static @Nullable HostedNode tryOpenWithSecret(
       DataDirectory directory, SecretSource secretSource, NodeListener listener)
       throws IOException {
     HostClock clock = new HostClock(directory.getPath());
