@@ -24,6 +24,7 @@
   <string name="passphrase">Contraseña</string>
   <string name="restore">Restaurar</string>
   <string name="passphrase_wrong">La contraseña es incorrecta o el archivo está dañado.</string>
+  <string name="backup_not_saved">La copia no se guardó. Guárdela de nuevo.</string>
   <string name="backup_invalid">Ese archivo no es una copia de Driftpost.</string>
 
   <string name="scan_title">Escanear un código</string>

@@ -5,20 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import android.app.Activity;
 import android.content.Intent;
-import android.net.Uri;
-import android.provider.DocumentsContract;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.driftpost.android.R;
 import org.driftpost.android.Requirement;
 import org.driftpost.android.background.PositionTracker;
-import org.driftpost.android.node.PhoneNode;
 import org.driftpost.android.ui.PageView.PageRequest;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
@@ -32,9 +30,13 @@ final class AppRoutes {
 
   private static final String BACKUP_FILE_NAME = "driftpost.backup";
 
+  /** Fixed, because a result may reach a new instance of the activity. */
+  private static final int SCAN_REQUEST_CODE = 1;
+
+  private static final int BACKUP_REQUEST_CODE = 2;
+
   private final BaseActivity activity;
   private final Map<Integer, CompletableFuture<@Nullable Intent>> pendingResults = new HashMap<>();
-  private int nextRequestCode;
 
   AppRoutes(BaseActivity activity) {
     this.activity = activity;
@@ -49,13 +51,15 @@ final class AppRoutes {
       case "POST /app/scan" -> {
         return startForResult(
             new Intent(activity, ScanActivity.class),
+            SCAN_REQUEST_CODE,
             data -> completedFuture(Json.createObject().put("text", ScanActivity.getText(data))));
       }
       case "POST /app/backup" -> {
         String passphrase = getText(parameters, "passphrase");
         return startForResult(
             PickedFiles.createSaveIntent(BACKUP_FILE_NAME),
-            data -> activity.app.controller.submit(node -> saveBackup(node, data, passphrase)));
+            BACKUP_REQUEST_CODE,
+            data -> saveBackup(getDocument(data), passphrase));
       }
       case "POST /app/locate" -> {
         return locatePhone();
@@ -72,8 +76,13 @@ final class AppRoutes {
 
   void handleActivityResult(int requestCode, int resultCode, @Nullable Intent data) {
     CompletableFuture<@Nullable Intent> result = pendingResults.remove(requestCode);
+    Intent picked = resultCode == Activity.RESULT_OK ? data : null;
     if (result != null) {
-      result.complete(resultCode == Activity.RESULT_OK ? data : null);
+      result.complete(picked);
+    } else if (requestCode == BACKUP_REQUEST_CODE && picked != null) {
+      // The passphrase ended with the previous instance of the activity.
+      getDocument(picked).deleteIfEmpty();
+      activity.showToast(R.string.backup_not_saved);
     }
   }
 
@@ -86,11 +95,13 @@ final class AppRoutes {
   }
 
   private CompletableFuture<JsonNode> startForResult(
-      Intent intent, Function<Intent, CompletableFuture<JsonNode>> resultHandler) {
+      Intent intent, int requestCode, Function<Intent, CompletableFuture<JsonNode>> resultHandler) {
     CompletableFuture<@Nullable Intent> result = new CompletableFuture<>();
-    pendingResults.put(++nextRequestCode, result);
-    if (!activity.tryStartForResult(intent, nextRequestCode)) {
-      handleActivityResult(nextRequestCode, Activity.RESULT_CANCELED, null);
+    // A second tap finds the first screen still open.
+    if (pendingResults.putIfAbsent(requestCode, result) != null) {
+      result.complete(null);
+    } else if (!activity.tryStartForResult(intent, requestCode)) {
+      handleActivityResult(requestCode, Activity.RESULT_CANCELED, null);
     }
     return result.thenCompose(
         data ->
@@ -99,16 +110,27 @@ final class AppRoutes {
                 : resultHandler.apply(data));
   }
 
-  private JsonNode saveBackup(PhoneNode node, Intent data, String passphrase) throws IOException {
-    Uri file = requireNonNull(data.getData());
-    try (OutputStream output = activity.getContentResolver().openOutputStream(file)) {
-      node.writeBackup(requireNonNull(output), passphrase);
-    } catch (IOException | RuntimeException e) {
-      // The picker has created the file, which would pass for a backup.
-      DocumentsContract.deleteDocument(activity.getContentResolver(), file);
-      throw e;
-    }
-    return Json.createObject();
+  private CompletableFuture<JsonNode> saveBackup(BackupDocument document, String passphrase) {
+    return activity
+        .app
+        .controller
+        .<JsonNode>submit(
+            node -> {
+              ByteArrayOutputStream content = new ByteArrayOutputStream();
+              node.writeBackup(content, passphrase);
+              document.replaceContent(content.toByteArray());
+              return Json.createObject();
+            })
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                document.deleteIfEmpty();
+              }
+            });
+  }
+
+  private BackupDocument getDocument(Intent data) {
+    return new BackupDocument(activity, requireNonNull(data.getData()));
   }
 
   private CompletableFuture<JsonNode> locatePhone() {

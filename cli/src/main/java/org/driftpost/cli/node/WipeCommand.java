@@ -38,6 +38,10 @@ public final class WipeCommand extends CommandSupport implements Callable<Intege
     if (!confirmed && !"yes".equals(readAnswer(prompt))) {
       throw new RefusedException("nothing was erased; confirm the wipe, or give --yes");
     }
+    if (DirectoryWiper.sharesFiles(path)) {
+      printDiagnostic(
+          "warning: another directory has hard links to this node's files, and keeps their content");
+    }
     // A running daemon sees its store disappear, and exits.
     DirectoryWiper.detachStore(path);
     RetryTimer timer = new RetryTimer(DAEMON_EXIT_TIMEOUT_MILLIS);

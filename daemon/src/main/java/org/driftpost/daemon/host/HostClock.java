@@ -32,7 +32,7 @@ public final class HostClock implements Clock {
   HostClock(Path dataDirectory) throws IOException {
     overrideFile = dataDirectory.resolve(OVERRIDE_NAME);
     if (Files.exists(overrideFile) && Files.exists(BOOT_ID_FILE)) {
-      String content = Files.readString(overrideFile, ISO_8859_1);
+      String content = StateFiles.readText(overrideFile);
       String prefix = getOverridePrefix();
       if (content.startsWith(prefix) && content.substring(prefix.length()).matches("-?\\d{1,18}")) {
         bootWallMillis = Long.valueOf(content.substring(prefix.length()));

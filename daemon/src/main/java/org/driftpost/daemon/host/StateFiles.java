@@ -3,7 +3,6 @@ package org.driftpost.daemon.host;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.driftpost.host.loop.DaemonLog;
 import org.driftpost.host.storage.PrivateFiles;
@@ -12,9 +11,9 @@ import org.driftpost.host.storage.PrivateFiles;
 public final class StateFiles {
   private StateFiles() {}
 
-  /** Returns "" if there is no {@code file}. */
+  /** Returns "" if {@code file} is missing, or has a bad sector. */
   public static String readText(Path file) throws IOException {
-    return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    return new String(PrivateFiles.readIfIntact(file), ISO_8859_1);
   }
 
   public static void tryWrite(Path file, String text, DaemonLog log) {

@@ -24,7 +24,7 @@ record ChangeTimeMarker(Path directory) {
 
   /** Returns false if the directory is a copy, or was never marked. */
   boolean isIntact() throws IOException {
-    byte[] marker = PrivateFiles.readIfPresent(directory.resolve(MARKER_NAME));
+    byte[] marker = PrivateFiles.readIfIntact(directory.resolve(MARKER_NAME));
     for (Path anchor : listAnchors()) {
       if (Arrays.equals(marker, describeAnchor(anchor))) {
         return true;

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import org.bouncycastle.util.encoders.Hex;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.Storage;
@@ -95,7 +97,18 @@ public final class DataDirectory {
   }
 
   public boolean isWritable() {
-    return !readOnly && Files.isWritable(getStorePath());
+    if (readOnly || !Files.isWritable(getStorePath())) {
+      return false;
+    }
+    // After an ext4 error, the mount stays writable by access(2) while each open for writing fails.
+    Path probed = path.resolve(ADDRESS_NAME);
+    try {
+      FileChannel.open(probed, StandardOpenOption.WRITE).close();
+      return true;
+    } catch (IOException e) {
+      // A missing file, or one without permission, has a subclass.
+      return e.getClass() != FileSystemException.class;
+    }
   }
 
   /** Refuses a directory on a read-only disk. */
@@ -142,7 +155,8 @@ public final class DataDirectory {
     if (!Files.exists(path.resolve(TOKEN_NAME))) {
       createApiToken();
     }
-    String token = new String(Files.readAllBytes(path.resolve(TOKEN_NAME)), ISO_8859_1).trim();
+    String token =
+        new String(PrivateFiles.readIfIntact(path.resolve(TOKEN_NAME)), ISO_8859_1).trim();
     if (!token.matches("[0-9a-f]{" + 2 * TOKEN_BYTES + "}")) {
       throw new RefusedException(
           path.resolve(TOKEN_NAME) + " is damaged; delete it and restart the daemon");
@@ -152,7 +166,7 @@ public final class DataDirectory {
 
   /** Returns the running daemon's base URL, or null. */
   public @Nullable String readApiAddress() throws IOException {
-    byte[] line = PrivateFiles.readIfPresent(path.resolve(ADDRESS_NAME));
+    byte[] line = PrivateFiles.readIfIntact(path.resolve(ADDRESS_NAME));
     String address = new String(line, ISO_8859_1).trim();
     return address.matches("http://[0-9a-f.:\\[\\]]+:[0-9]+") ? address : null;
   }
@@ -160,7 +174,12 @@ public final class DataDirectory {
   /** Overwrites the file in place at a fixed length, which works on a full disk too. */
   public void writeApiAddress(String address) throws IOException {
     String line = String.format("%-" + (ADDRESS_FILE_BYTES - 1) + "s", address) + "\n";
-    try (FileChannel channel = PrivateFiles.openOrCreate(path.resolve(ADDRESS_NAME))) {
+    Path file = path.resolve(ADDRESS_NAME);
+    // A snapshot must keep its own address, and a bad sector takes no partial write.
+    if (PrivateFiles.hasOtherLink(file) || PrivateFiles.readIfIntact(file).length == 0) {
+      Files.deleteIfExists(file);
+    }
+    try (FileChannel channel = PrivateFiles.openOrCreate(file)) {
       PrivateFiles.writeFully(channel, ByteBuffer.wrap(line.getBytes(ISO_8859_1)), 0);
     }
   }

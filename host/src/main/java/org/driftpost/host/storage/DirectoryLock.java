@@ -3,6 +3,7 @@ package org.driftpost.host.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +40,9 @@ public final class DirectoryLock implements Closeable {
     boolean locked = false;
     try {
       channel = shared ? FileChannel.open(file) : PrivateFiles.openOrCreate(file);
-      locked = channel.tryLock(0, Long.MAX_VALUE, shared) != null;
+      // A snapshot by cp -al shares the file, so each directory locks the byte at its inode number.
+      long inode = (Long) Files.getAttribute(directory, "unix:ino");
+      locked = channel.tryLock(Math.floorMod(inode, Long.MAX_VALUE), 1, shared) != null;
       return locked ? new DirectoryLock(file, channel) : null;
     } finally {
       if (!locked) {

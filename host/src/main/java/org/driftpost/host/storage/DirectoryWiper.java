@@ -28,6 +28,19 @@ public final class DirectoryWiper {
     return listStorePaths(path).stream().anyMatch(Files::exists);
   }
 
+  /** Returns whether another directory has a hard link to a file of the store, and so keeps it. */
+  public static boolean sharesFiles(Path path) throws IOException {
+    Path store = path.resolve(DataDirectory.STORE_NAME);
+    if (Files.isDirectory(store)) {
+      for (Path file : PrivateFiles.listFiles(store, "{*.log,.encryption-key*}")) {
+        if (PrivateFiles.hasOtherLink(file)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /**
    * Takes the store out of use and destroys its keys, which ends an encrypted node at once. It
    * needs neither the lock nor the passphrase.
@@ -83,17 +96,24 @@ public final class DirectoryWiper {
 
   private static void eraseFile(Path file) throws IOException {
     if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-        long sizeBytes = channel.size();
-        for (long position = 0; position < sizeBytes; position += CHUNK_BYTES) {
-          int length = (int) Math.min(CHUNK_BYTES, sizeBytes - position);
-          PrivateFiles.writeFully(channel, ByteBuffer.allocate(length), position);
-        }
-        channel.force(false);
-      } catch (IOException ignored) {
-        // A full copy-on-write file system refuses the overwrite, and the file must still go.
+      // The content of a shared file also belongs to another directory.
+      if (!PrivateFiles.hasOtherLink(file)) {
+        tryOverwrite(file);
       }
       Files.delete(file);
+    }
+  }
+
+  private static void tryOverwrite(Path file) {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      long sizeBytes = channel.size();
+      for (long position = 0; position < sizeBytes; position += CHUNK_BYTES) {
+        int length = (int) Math.min(CHUNK_BYTES, sizeBytes - position);
+        PrivateFiles.writeFully(channel, ByteBuffer.allocate(length), position);
+      }
+      channel.force(false);
+    } catch (IOException ignored) {
+      // A full copy-on-write file system refuses the overwrite, and the file must still go.
     }
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.driftpost.core.platform.ForwardingStorage;
@@ -25,6 +26,7 @@ final class EncryptedStorage extends ForwardingStorage {
 
   private final FileStorage files;
   private final KeyFile keyFile;
+  private final NonceCopies nonceCopies;
   private final FileCipher cacheCipher;
   private final Map<String, Keystream> keystreams = new HashMap<>();
   private final Set<String> appendableNames = new HashSet<>();
@@ -32,11 +34,12 @@ final class EncryptedStorage extends ForwardingStorage {
   private FileCipher logCipher;
   private @Nullable FileCipher previousLogCipher;
 
-  EncryptedStorage(FileStorage files, KeyFile keyFile, StoreKeys keys) {
+  EncryptedStorage(FileStorage files, KeyFile keyFile, StoreKeys keys) throws IOException {
     super(files);
     this.files = files;
     this.keyFile = keyFile;
     this.keys = keys;
+    nonceCopies = files.openNonceCopies();
     cacheCipher = new FileCipher(keys.cacheKey());
     logCipher = new FileCipher(keys.logKey());
     byte[] previousKey = keys.previousLogKey();
@@ -44,7 +47,7 @@ final class EncryptedStorage extends ForwardingStorage {
   }
 
   /** Returns an independent view of {@code otherFiles} under the current keys. */
-  EncryptedStorage createView(FileStorage otherFiles) {
+  EncryptedStorage createView(FileStorage otherFiles) throws IOException {
     return new EncryptedStorage(otherFiles, keyFile, keys);
   }
 
@@ -93,6 +96,7 @@ final class EncryptedStorage extends ForwardingStorage {
     appendableNames.remove(name);
     keystreams.remove(name);
     files.delete(name);
+    nonceCopies.deleteNonce(name);
   }
 
   @Override
@@ -130,7 +134,7 @@ final class EncryptedStorage extends ForwardingStorage {
     int size = files.hasFile(name) ? Math.toIntExact(getSize(name)) : 0;
     byte[] content = new byte[NONCE_BYTES + size];
     read(name, 0, content, NONCE_BYTES, size);
-    FileCipher cipher = FileStorage.isCacheFile(name) ? cacheCipher : logCipher;
+    FileCipher cipher = getNewestCipher(name);
     byte[] nonce = cipher.generateNonce();
     System.arraycopy(nonce, 0, content, 0, NONCE_BYTES);
     cipher.applyKeystream(nonce, 0, content, NONCE_BYTES, size);
@@ -138,6 +142,7 @@ final class EncryptedStorage extends ForwardingStorage {
     keystreams.remove(name);
     files.replaceFile(name, content);
     keystreams.put(name, new Keystream(cipher, nonce));
+    nonceCopies.saveNonce(name, nonce);
   }
 
   private void applyKeystream(String name, long position, byte[] data, int offset, int length)
@@ -151,16 +156,38 @@ final class EncryptedStorage extends ForwardingStorage {
     if (keystream == null) {
       byte[] stored = new byte[NONCE_BYTES];
       files.read(name, 0, stored, 0, NONCE_BYTES);
-      FileCipher cipher = FileStorage.isCacheFile(name) ? cacheCipher : logCipher;
-      byte[] nonce = cipher.findNonce(stored);
-      if (nonce == null && cipher == logCipher && previousLogCipher != null) {
-        cipher = previousLogCipher;
-        nonce = cipher.findNonce(stored);
+      keystream = findKeystream(name, stored);
+      if (keystream == null) {
+        // The header is damaged, or is one of release 0.1.0, which has no check value.
+        byte[] copy = nonceCopies.findNonce(name);
+        byte[] nonce = copy == null ? stored : copy;
+        keystream = findKeystream(name, nonce);
+        keystream = keystream == null ? new Keystream(getOldestCipher(name), nonce) : keystream;
       }
-      // The nonces of release 0.1.0 have no check value.
-      keystream = new Keystream(cipher, nonce == null ? stored : nonce);
       keystreams.put(name, keystream);
+      nonceCopies.saveNonce(name, keystream.nonce());
     }
     return keystream;
+  }
+
+  /** Returns null unless the check value of {@code stored} identifies a key. */
+  private @Nullable Keystream findKeystream(String name, byte[] stored) {
+    for (FileCipher cipher : List.of(getNewestCipher(name), getOldestCipher(name))) {
+      byte[] nonce = cipher.findNonce(stored);
+      if (nonce != null) {
+        return new Keystream(cipher, nonce);
+      }
+    }
+    return null;
+  }
+
+  private FileCipher getNewestCipher(String name) {
+    return FileStorage.isCacheFile(name) ? cacheCipher : logCipher;
+  }
+
+  private FileCipher getOldestCipher(String name) {
+    return FileStorage.isCacheFile(name) || previousLogCipher == null
+        ? getNewestCipher(name)
+        : previousLogCipher;
   }
 }

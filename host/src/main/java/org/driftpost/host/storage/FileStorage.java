@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,15 +25,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's files in one directory. Names that start with a dot belong to the host, and are not
- * listed. Not thread-safe; interrupting the calling thread closes the file in use.
+ * listed. A bad sector of a log file reads as zeros, which the log takes for damage. Not
+ * thread-safe; interrupting the calling thread closes the file in use.
  */
-public final class FileStorage implements Storage, Closeable {
+public class FileStorage implements Storage, Closeable {
   private static final String REPLACEMENT_NAME = ".replacement";
 
   private static final String CACHE_PREFIX = "cache-";
 
   /** A quarter of the usual limit on a process's descriptors. */
   private static final int MAX_OPEN_CACHE_FILES = 256;
+
+  private static final int SECTOR_BYTES = 512;
+  private static final int BLOCK_BYTES = 4096;
+  private static final int SECTOR_READ_ATTEMPTS = 3;
 
   private final Path directory;
   private final boolean writable;
@@ -44,21 +50,25 @@ public final class FileStorage implements Storage, Closeable {
   /** Least recently used first. */
   private final Map<String, FileChannel> cacheChannels = new LinkedHashMap<>(16, 0.75f, true);
 
-  /** The files that are known to have no other hard link. */
+  /** The cache files that had no other hard link at their first change. */
   private final Set<String> unsharedNames = new HashSet<>();
+
+  /** The files with a bad sector, in which a write to part of a block would fail. */
+  private final Set<String> damagedNames = new HashSet<>();
 
   /** While set, every append fails. */
   boolean readOnly;
 
   /** Opens an existing directory, which no other process may be using. */
   public FileStorage(Path directory) throws IOException {
-    this(directory, null);
+    this(directory, null, true);
   }
 
-  FileStorage(Path directory, @Nullable WatermarkFile watermarkFile) throws IOException {
+  FileStorage(Path directory, @Nullable WatermarkFile watermarkFile, boolean writable)
+      throws IOException {
     this.directory = directory;
     this.watermarkFile = watermarkFile;
-    writable = Files.isWritable(directory);
+    this.writable = writable;
     if (writable) {
       Files.deleteIfExists(directory.resolve(REPLACEMENT_NAME));
     }
@@ -95,13 +105,29 @@ public final class FileStorage implements Storage, Closeable {
     if (readOnly) {
       throw new IOException("the store is a copy, and is read-only until the disk has free space");
     }
-    unshareFile(name);
+    prepareChange(name);
     FileChannel channel = getChannel(name, true);
     PrivateFiles.writeFully(channel, ByteBuffer.wrap(source, offset, length), channel.size());
   }
 
   @Override
   public void read(String name, long position, byte[] target, int offset, int length)
+      throws IOException {
+    try {
+      readFully(name, position, target, offset, length);
+    } catch (IOException e) {
+      if (isCacheFile(name) || position + length > getSize(name)) {
+        throw e;
+      }
+      for (int done = 0; done < length; ) {
+        int count = (int) Math.min(length - done, SECTOR_BYTES - (position + done) % SECTOR_BYTES);
+        readSector(name, position + done, target, offset + done, count);
+        done += count;
+      }
+    }
+  }
+
+  void readFully(String name, long position, byte[] target, int offset, int length)
       throws IOException {
     FileChannel channel = getChannel(name, false);
     ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
@@ -112,9 +138,46 @@ public final class FileStorage implements Storage, Closeable {
     }
   }
 
+  /** The log discards what reads as zeros, so an outage of the whole disk must stay an error. */
+  private void readSector(String name, long position, byte[] target, int offset, int length)
+      throws IOException {
+    for (int attempt = 0; attempt < SECTOR_READ_ATTEMPTS; attempt++) {
+      try {
+        readFully(name, position, target, offset, length);
+        return;
+      } catch (IOException e) {
+        if (!canReadOtherBlock(name)) {
+          throw e;
+        }
+      }
+    }
+    Arrays.fill(target, offset, offset + length, (byte) 0);
+    damagedNames.add(name);
+  }
+
+  /** Probes both ends of the file, or of each log file if it has only one block. */
+  private boolean canReadOtherBlock(String name) throws IOException {
+    for (String probed : getSize(name) > BLOCK_BYTES ? List.of(name) : listFiles()) {
+      if (StoreSnapshot.isLogFile(probed)
+          && (canReadByte(probed, 0) || canReadByte(probed, getSize(probed) - 1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean canReadByte(String name, long position) {
+    try {
+      readFully(name, Math.max(0, position), new byte[1], 0, 1);
+      return true;
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
   @Override
   public void truncate(String name, long size) throws IOException {
-    unshareFile(name);
+    prepareChange(name);
     getChannel(name, false).truncate(size);
   }
 
@@ -128,6 +191,7 @@ public final class FileStorage implements Storage, Closeable {
   public void delete(String name) throws IOException {
     closeChannel(name);
     unsharedNames.remove(name);
+    damagedNames.remove(name);
     Files.delete(directory.resolve(name));
   }
 
@@ -161,6 +225,10 @@ public final class FileStorage implements Storage, Closeable {
     return Files.exists(directory.resolve(name));
   }
 
+  NonceCopies openNonceCopies() throws IOException {
+    return new NonceCopies(directory, writable);
+  }
+
   /** Replaces a file's content: atomically and durably, unless it is a cache file. */
   void replaceFile(String name, byte[] content) throws IOException {
     closeChannel(name);
@@ -170,16 +238,20 @@ public final class FileStorage implements Storage, Closeable {
     } else {
       PrivateFiles.replaceFile(directory.resolve(name), REPLACEMENT_NAME, content);
     }
-    unsharedNames.add(name);
+    damagedNames.remove(name);
   }
 
-  /** Copies a file before its first change if a snapshot by {@code cp -al} shares its inode. */
-  private void unshareFile(String name) throws IOException {
-    if (!unsharedNames.contains(name)) {
-      Path file = directory.resolve(name);
-      if (hasFile(name) && (Integer) Files.getAttribute(file, "unix:nlink") > 1) {
-        replaceFile(name, Files.readAllBytes(file));
-      }
+  /** Copies a file that has a bad sector, or whose inode a snapshot by {@code cp -al} shares. */
+  private void prepareChange(String name) throws IOException {
+    if (unsharedNames.contains(name)) {
+      return;
+    }
+    if (damagedNames.contains(name) || PrivateFiles.hasOtherLink(directory.resolve(name))) {
+      byte[] content = new byte[Math.toIntExact(getSize(name))];
+      read(name, 0, content, 0, content.length);
+      replaceFile(name, content);
+    }
+    if (isCacheFile(name)) {
       unsharedNames.add(name);
     }
   }

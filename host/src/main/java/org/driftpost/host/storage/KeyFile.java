@@ -31,8 +31,12 @@ final class KeyFile {
 
   /** Reads the keys, and repairs the copy that differs if the disk has free space. */
   StoreKeys read() throws IOException {
-    byte[] mirrored = PrivateFiles.readIfPresent(mirror);
-    byte[] wrapped = Files.exists(primary) ? Files.readAllBytes(primary) : mirrored;
+    byte[] mirrored = PrivateFiles.readIfIntact(mirror);
+    byte[] wrapped = PrivateFiles.readIfIntact(primary);
+    if (wrapped.length == 0) {
+      // If neither copy is readable, this reports the disk's error.
+      wrapped = mirrored.length > 0 ? mirrored : Files.readAllBytes(primary);
+    }
     StoreKeys keys;
     try {
       keys = StoreKeys.decode(wrapper.unwrap(wrapped));
@@ -59,7 +63,7 @@ final class KeyFile {
 
   private void writeWrapped(byte[] wrapped) throws IOException {
     for (Path file : List.of(mirror, primary)) {
-      if (!Arrays.equals(PrivateFiles.readIfPresent(file), wrapped)) {
+      if (!Arrays.equals(PrivateFiles.readIfIntact(file), wrapped)) {
         PrivateFiles.replaceFile(file, wrapped);
       }
     }

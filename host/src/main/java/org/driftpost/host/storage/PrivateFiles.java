@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -97,12 +98,28 @@ public final class PrivateFiles {
     return files;
   }
 
-  /** Returns the content of {@code file}, or no bytes if it does not exist. */
-  static byte[] readIfPresent(Path file) throws IOException {
+  /**
+   * Returns the content of a small file, or no bytes if it does not exist or has a bad sector. Any
+   * other failure to open it is an error.
+   */
+  public static byte[] readIfIntact(Path file) throws IOException {
     try {
       return Files.readAllBytes(file);
     } catch (NoSuchFileException e) {
       return new byte[0];
+    } catch (FileSystemException e) {
+      throw e;
+    } catch (IOException unreadable) {
+      return new byte[0];
+    }
+  }
+
+  /** Returns whether {@code file} exists, and has another name, as in a {@code cp -al} snapshot. */
+  static boolean hasOtherLink(Path file) throws IOException {
+    try {
+      return (Integer) Files.getAttribute(file, "unix:nlink") > 1;
+    } catch (NoSuchFileException e) {
+      return false;
     }
   }
 

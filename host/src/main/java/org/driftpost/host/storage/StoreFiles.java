@@ -19,7 +19,7 @@ public final class StoreFiles implements Closeable {
     this.directory = directory;
     StoreKeys keys = keyFile == null ? null : keyFile.read();
     watermarkFile = inMemory ? null : new WatermarkFile(directory);
-    files = new FileStorage(directory, watermarkFile);
+    files = new FileStorage(directory, watermarkFile, !inMemory);
     encrypted = keyFile == null || keys == null ? null : new EncryptedStorage(files, keyFile, keys);
     Storage onDisk = encrypted == null ? files : encrypted;
     storage = inMemory ? new MemoryCopy(onDisk) : onDisk;
@@ -54,7 +54,7 @@ public final class StoreFiles implements Closeable {
 
   /** Captures the files. Call it between two calls on the node, and close the result. */
   public StoreSnapshot openSnapshot() throws IOException {
-    FileStorage view = new FileStorage(directory);
+    FileStorage view = new FileStorage(directory, null, false);
     return new StoreSnapshot(view, encrypted == null ? view : encrypted.createView(view));
   }
 

@@ -134,9 +134,17 @@ public final class StoredNode implements Closeable {
     try (lock;
         store) {
       if (!restorePending) {
-        node.close();
+        tryCloseNode();
         tryRenewMarker();
       }
+    }
+  }
+
+  private void tryCloseNode() {
+    try {
+      node.close();
+    } catch (StorageException ignored) {
+      // Each result was on disk when it was returned. The node survives losing the rest in a kill.
     }
   }
 

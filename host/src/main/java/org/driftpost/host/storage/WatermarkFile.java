@@ -67,7 +67,7 @@ final class WatermarkFile implements Closeable {
       boolean comparable = hasBirthTime(recorded) == hasBirthTime(identity);
       restored |= !identity.startsWith(comparable ? recorded : name.group(2));
       mergeWatermark(name.group(3));
-      String content = new String(Files.readAllBytes(candidate), ISO_8859_1);
+      String content = new String(PrivateFiles.readIfIntact(candidate), ISO_8859_1);
       String text = content.split(" ", -1)[0];
       if (content.equals(appendChecksum(text))) {
         mergeWatermark(text);

@@ -23,30 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 class StoreFilesTest {
   private static final int RECORD_COUNT = 40;
 
-  /** Appends a hash in place of authenticated encryption, and fails the chosen call to wrap. */
-  private static final class MockKeyWrapper implements KeyWrapper {
-    int wrapCountUntilFailure = -1;
-
-    @Override
-    public byte[] wrap(byte[] keys) throws IOException {
-      if (wrapCountUntilFailure-- == 0) {
-        throw new IOException("injected failure");
-      }
-      byte[] wrapped = Arrays.copyOf(keys, keys.length + 1);
-      wrapped[keys.length] = (byte) Arrays.hashCode(keys);
-      return wrapped;
-    }
-
-    @Override
-    public byte[] unwrap(byte[] wrapped) throws IOException {
-      byte[] keys = Arrays.copyOf(wrapped, wrapped.length - 1);
-      if (wrapped[keys.length] != (byte) Arrays.hashCode(keys)) {
-        throw new IOException("not authentic");
-      }
-      return keys;
-    }
-  }
-
   private final MockKeyWrapper wrapper = new MockKeyWrapper();
   @TempDir Path directory;
 

@@ -1,0 +1,172 @@
+package org.driftpost.host.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.driftpost.core.platform.NodeListener;
+import org.driftpost.core.platform.Storage;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each sector of an encrypted store in turn reads as zeros, or returns an error. */
+class BadSectorTest {
+  private static final int SECTOR_BYTES = 512;
+  private static final int RECORD_COUNT = 40;
+  private static final int BODY_BYTES = 300;
+
+  /** A sector touches three records at most. */
+  private static final int MIN_SURVIVOR_COUNT = RECORD_COUNT - 3;
+
+  /** Fails each read of the files {@code namePattern} that touches the given range. */
+  private static final class FailingFileStorage extends FileStorage {
+    private final String namePattern;
+    private final long start;
+    private final long end;
+
+    FailingFileStorage(Path directory, String namePattern, long start, long end)
+        throws IOException {
+      super(directory);
+      this.namePattern = namePattern;
+      this.start = start;
+      this.end = end;
+    }
+
+    @Override
+    void readFully(String name, long position, byte[] target, int offset, int length)
+        throws IOException {
+      if (name.matches(namePattern) && position < end && position + length > start) {
+        throw new IOException("Input/output error");
+      }
+      super.readFully(name, position, target, offset, length);
+    }
+  }
+
+  private final KeyWrapper wrapper = new MockKeyWrapper();
+  @TempDir Path root;
+  private Path original;
+  private int copyCount;
+
+  @BeforeEach
+  void createStore() throws IOException {
+    original = root.resolve("original");
+    try (StoreFiles files = StoreFiles.create(original, wrapper)) {
+      RecordStore store = RecordStore.create(files.getStorage(), 100_000, 0, NodeListener.NONE);
+      store.putSingle(RecordType.IDENTITY, new byte[50]);
+      for (int i = 0; i < RECORD_COUNT; i++) {
+        store.insert(RecordType.INBOX, new byte[BODY_BYTES], 0, BODY_BYTES, 0);
+        store.commit();
+      }
+      files.renewMarker();
+    }
+    assertThat(listSegments()).hasSizeGreaterThan(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"created", "rotated", "upgraded"})
+  void zeroedSectorOfAnyFileCostsOnlyItsRecords(String history) throws IOException {
+    if (history.equals("upgraded")) {
+      for (Path copy : PrivateFiles.listFiles(original, ".nonce-*")) {
+        Files.delete(copy);
+      }
+    }
+    try (StoreFiles files = StoreFiles.open(original, wrapper, false)) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      if (history.equals("rotated")) {
+        store.eraseDeadRecords();
+      }
+    }
+    assertThat(PrivateFiles.listFiles(original, ".nonce-*")).hasSameSizeAs(listSegments());
+
+    for (Path file : PrivateFiles.listFiles(original, "*")) {
+      for (int start = 0; start < Files.size(file); start += SECTOR_BYTES) {
+        Path copy = copyStore();
+        byte[] content = Files.readAllBytes(file);
+        Arrays.fill(content, start, Math.min(content.length, start + SECTOR_BYTES), (byte) 0);
+        Files.write(copy.resolve(file.getFileName()), content);
+        try (StoreFiles files = StoreFiles.open(copy, wrapper, false)) {
+          assertUsable(files.getStorage(), file + " at " + start);
+        }
+      }
+    }
+  }
+
+  @Test
+  void unreadableSectorOfAnySegmentCostsOnlyItsRecords() throws IOException {
+    for (Path segment : listSegments()) {
+      String name = String.valueOf(segment.getFileName());
+      for (int start = 0; start < Files.size(segment); start += SECTOR_BYTES) {
+        Path copy = copyStore();
+        KeyFile keyFile = new KeyFile(copy, wrapper);
+        try (FileStorage files = new FailingFileStorage(copy, name, start, start + SECTOR_BYTES)) {
+          Storage storage = new EncryptedStorage(files, keyFile, keyFile.read());
+          RecordStore store = RecordStore.open(storage, NodeListener.NONE);
+          assertSurvivors(store, name + " at " + start);
+        }
+      }
+    }
+  }
+
+  @Test
+  void unreadableKeyFileOrWatermarkCostsNothing() throws IOException {
+    for (Path file : PrivateFiles.listFiles(original, "{.encryption-key*,.watermark-*}")) {
+      Path copy = copyStore();
+      // A link to a directory opens, and then fails each read.
+      Files.delete(copy.resolve(file.getFileName()));
+      Files.createSymbolicLink(copy.resolve(file.getFileName()), root);
+      try (StoreFiles files = StoreFiles.open(copy, wrapper, false)) {
+        assertUsable(files.getStorage(), file.toString());
+      }
+    }
+  }
+
+  @Test
+  void outageOfTheDiskIsNoDamage() throws IOException {
+    KeyFile keyFile = new KeyFile(original, wrapper);
+    try (FileStorage files = new FailingFileStorage(original, ".*", 0, Long.MAX_VALUE)) {
+      Storage storage = new EncryptedStorage(files, keyFile, keyFile.read());
+      assertThatThrownBy(() -> RecordStore.open(storage, NodeListener.NONE))
+          .hasMessageContaining("Input/output error");
+    }
+
+    try (StoreFiles files = StoreFiles.open(original, wrapper, false)) {
+      RecordStore store = RecordStore.open(files.getStorage(), NodeListener.NONE);
+      assertThat(store.listIds(RecordType.INBOX)).hasSize(RECORD_COUNT);
+    }
+  }
+
+  private static void assertUsable(Storage storage, String description) {
+    RecordStore store = RecordStore.open(storage, NodeListener.NONE);
+    store.putSingle(RecordType.DRAFT, new byte[1]);
+    store.eraseDeadRecords();
+    assertSurvivors(RecordStore.open(storage, NodeListener.NONE), description);
+  }
+
+  private static void assertSurvivors(RecordStore store, String description) {
+    assertThat(store.readAll(RecordType.IDENTITY, body -> body)).as(description).hasSize(1);
+    assertThat(store.readAll(RecordType.INBOX, body -> body))
+        .as(description)
+        .hasSizeGreaterThanOrEqualTo(MIN_SURVIVOR_COUNT);
+  }
+
+  private List<Path> listSegments() throws IOException {
+    return PrivateFiles.listFiles(original, "v1-*.log");
+  }
+
+  private Path copyStore() throws IOException {
+    Path copy = Files.createDirectory(root.resolve("copy-" + copyCount++));
+    for (Path file : PrivateFiles.listFiles(original, "*")) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    return copy;
+  }
+}

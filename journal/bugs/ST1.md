@@ -1,0 +1,13 @@
+# ST1: one bad sector destroys an encrypted store
+
+**Found by.** an independent test of the store, by a model
+
+**Symptom.** With the first sector of a segment zeroed, the node did not start: `the store has no NODE record`.
+
+**Cause.** A file's only nonce was in its first 12 bytes, so the whole segment decrypted to garbage, with both copies of each mirrored record.
+
+**Fix.** The name of an empty file, `.nonce-FILE-HEX`, repeats each log file's nonce. It applies only if the header fails its check value, and opening a store creates the missing ones. Copies inside the file were rejected: they shift every offset, and need each existing store rewritten.
+
+**Cost.** One directory entry for each segment, and one more directory fsync when a segment gets a new nonce. Between that rename and the fsync, the header is the only copy.
+
+**Test.** `BadSectorTest.zeroedSectorOfAnyFileCostsOnlyItsRecords`
