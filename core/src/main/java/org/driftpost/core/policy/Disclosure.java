@@ -21,17 +21,23 @@ public record Disclosure(
   /**
    * Returns the row for a peer that has proved at least the worker key.
    *
+   * @param gateway whether the host has authenticated the peer as a gateway. It is the only route
+   *     to other areas, so it sees every copy
    * @param staying whether a fix confirms the zone. Otherwise a local copy may be from elsewhere
    * @param withoutResidents whether the node has long had no resident link to take its envelopes
    */
   static Disclosure select(
-      LinkClass peerClass, boolean staying, boolean withoutResidents, boolean privateTravel) {
+      LinkClass peerClass,
+      boolean gateway,
+      boolean staying,
+      boolean withoutResidents,
+      boolean privateTravel) {
     boolean resident = peerClass == LinkClass.RESIDENT;
     List<Label> labels = new ArrayList<>(2);
     if (staying) {
       labels.add(Label.LOCAL);
     }
-    if (resident) {
+    if (resident || gateway) {
       labels.add(Label.PRIVATE);
     }
     return new Disclosure(

@@ -117,7 +117,11 @@ final class ZonedPolicy implements RoutingPolicy {
     if (linkClasses) {
       disclosure =
           Disclosure.select(
-              peerClass, getZone() != NO_ZONE, history.isWithoutResidents(), privateTravel);
+              peerClass,
+              link.isGateway(),
+              getZone() != NO_ZONE,
+              history.isWithoutResidents(),
+              privateTravel);
       history.recordLink(peerClass);
     }
     int peerZone = peer.heading().zone();

@@ -50,6 +50,30 @@ class GatewayRoutingTest {
         .isEqualTo(SentMessage.State.DELIVERED);
   }
 
+  @Test
+  void messageWrittenOnAGatewayCrossesItsLink() {
+    network.connect(nearGateway, "gateway", recipient, "recipient");
+    network.meet(sender, nearGateway);
+    nearGateway.send("recipient", "hello");
+
+    linkGateways(REMOTE);
+    network.meet(farGateway, recipient);
+
+    assertThat(recipient.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void copiesOfAnEarlierStayCrossAGatewayLink() {
+    List<byte[]> envelopes = network.createEnvelopes(5, 2, network.getZone(FAR_SITE));
+    nearGateway.moveTo(1);
+    network.createPeer(1, 1).sendCopies(envelopes, 1).visit(nearGateway);
+    nearGateway.moveTo(0);
+
+    linkGateways(REMOTE);
+
+    assertThat(farGateway.getCounts()).containsOnlyKeys(TestNetwork.getAddresses(envelopes));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void messageOutlastsAKillOfAGatewayWhoseLinkIsDown(boolean duringTheDeposit) {
