@@ -60,7 +60,7 @@ class DirectExchangeTest extends EndpointPairFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2700, 479", "25000, 1205", "1000000, 14451"})
+  @CsvSource({"2700, 496", "25000, 1239", "1000000, 14451"})
   void recordLengthsDoNotShowWhetherTheTwoAreContacts(long bytesPerSecond, int bytesPerSide) {
     importChannel();
     TestEndpoint other = new TestEndpoint(clock, NETWORK, 3);

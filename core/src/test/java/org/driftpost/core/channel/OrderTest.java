@@ -164,7 +164,7 @@ class OrderTest extends EndpointPairFixture {
     TestEndpoint.exchangeDirectly(alice, bob);
 
     assertThat(describeConversation(bob, "alice")).containsExactly("1", "2");
-    assertThat(describeConversation(alice, "bob")).containsExactly("2", "1");
+    assertThat(describeConversation(alice, "bob")).containsExactly("1", "2");
     assertThat(alice.getMessenger().findSentMessage(newId).state())
         .isEqualTo(SentMessage.State.DELIVERED);
   }
@@ -235,13 +235,13 @@ class OrderTest extends EndpointPairFixture {
   @Test
   void contactThatNamesEverNewStreamsCannotOverflowTheRecord() {
     ReceiveOrder order = new ReceiveOrder();
-    for (int stream = 1; stream < 1000; stream++) {
+    for (int stream = 1; stream < 10_000; stream++) {
       order.markWritten(stream, 1);
     }
-    ByteBuffer record = ByteBuffer.allocate(4096);
+    ByteBuffer record = ByteBuffer.allocate(8192);
     order.encode(record);
     ReceiveOrder decoded = new ReceiveOrder();
-    decoded.decode(ByteBuffer.wrap(record.array()));
+    decoded.decode(ByteBuffer.wrap(record.array()), 4);
     assertThat(decoded.countMissing(0, Long.MAX_VALUE))
         .isEqualTo(order.countMissing(0, Long.MAX_VALUE))
         .isPositive();

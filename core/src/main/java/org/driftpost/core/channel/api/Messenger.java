@@ -17,6 +17,9 @@ public interface Messenger {
   int MAX_DRAFT_BYTES = 4608;
   int MAX_URGENT_PER_DAY = 3;
 
+  /** How long after it was written a message can be sent again. */
+  int MAX_RESEND_DAYS = 30;
+
   /** The default retention: 30 days beyond the longest TTL. */
   int DEFAULT_RETENTION_DAYS = 33;
 
@@ -122,23 +125,24 @@ public interface Messenger {
   }
 
   /**
-   * An {@code urgent} message is flooded as well, also when it is sent again. Refuses one to a
-   * group, and more than {@link #MAX_URGENT_PER_DAY} in 24 hours.
+   * An {@code urgent} message is flooded as well. Refuses one to a group, and more than {@link
+   * #MAX_URGENT_PER_DAY} in 24 hours. A resend counts too, and is ordinary beyond that limit.
    */
   long send(
       String name, byte[] text, int ttlSeconds, @Nullable String idempotencyKey, boolean urgent);
 
   /**
    * Sends an unconfirmed, refused or cancelled message again, and returns the new message's ID; a
-   * repeated call returns the same ID. A recipient that still has the original shows no second one.
-   * A message to a group goes to the members that have not acknowledged it.
+   * repeated call returns the same ID. It keeps its time of writing and its position, and a
+   * recipient that has shown it shows no second one. A message to a group goes to the members that
+   * have not acknowledged it. Refuses a message that is older than {@link #MAX_RESEND_DAYS}.
    */
   long resendMessage(long messageId);
 
   /** Withdraws a queued message. Refuses one of which a copy has left. */
   void cancelMessage(long messageId);
 
-  /** Erases a sent or received message from the disk. A pending one is not sent any further. */
+  /** Erases a message and its other sends from the disk. A pending one is not sent any further. */
   void deleteMessage(long messageId);
 
   /** Erases the messages and the draft of a contact, who may have been removed. */

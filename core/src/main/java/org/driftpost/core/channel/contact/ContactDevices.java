@@ -8,6 +8,8 @@ import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
@@ -90,7 +92,13 @@ public record ContactDevices(ChannelContext context) implements ChannelService {
       }
     }
     channel.pendingMessages.removeIf(entry -> !outbox().isPending(entry));
-    channel.sendOrder.startDevice(channel.pendingMessages);
+    Session session = channel.session;
+    boolean isUnanswered =
+        session.rootKey == null || session.findHandshake(ReceiveChain.Kind.INVITATION) != null;
+    // The next session can show the gaps of a stream only if it gets that stream from its start.
+    if (!isUnanswered || !channel.sendOrder.isAllPending(channel.pendingMessages)) {
+      channel.sendOrder.startSession(clock().getNowSeconds(), random());
+    }
   }
 
   private static void addReplacedKey(Channel channel, byte[] staticKey) {

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * millisecond for 100,000, which saves every node the memory of an index.
  */
 public final class Conversations implements ChannelService {
-  /** Puts the messages of release 0.1.0, which only their times order, before all others. */
-  private static final long UNNUMBERED_POSITION = -(1L << 40);
-
   private static final int CURSOR_RADIX = Character.MAX_RADIX;
 
   /**
@@ -40,12 +37,12 @@ public final class Conversations implements ChannelService {
       boolean isTeam = entry.getConversation().isTeam();
       if (entry instanceof InboxEntry received) {
         return isTeam
-            ? new Row(received.orderKey, entry.messageId, entry, 0)
-            : new Row(getPosition(entry), received.orderKey, entry, 0);
+            ? new Row(received.orderKey, entry.getFirstId(), entry, 0)
+            : new Row(entry.getPosition(), received.orderKey, entry, 0);
       }
       return isTeam
-          ? new Row(((OutboxEntry) entry).getProgress().orderKey, entry.messageId, entry, 0)
-          : new Row(getPosition(entry), -Long.MAX_VALUE + entry.getListNumber(), entry, 0);
+          ? new Row(((OutboxEntry) entry).getProgress().orderKey, entry.getFirstId(), entry, 0)
+          : new Row(entry.getPosition(), -Long.MAX_VALUE + entry.getListNumber(), entry, 0);
     }
 
     boolean isUnread() {
@@ -158,7 +155,7 @@ public final class Conversations implements ChannelService {
         rows.add(new Row(position, nextKey - 1, null, missingCount));
       }
       if (entry != null) {
-        position = Math.min(position, getPosition(entry));
+        position = Math.min(position, entry.getPosition());
         nextKey = entry.orderKey;
         rows.add(channel.isTeam() ? Row.create(entry) : new Row(position, nextKey, entry, 0));
       }
@@ -182,7 +179,7 @@ public final class Conversations implements ChannelService {
       Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
         summary.unreadCount += entry.hasAnyFlag(InboxEntry.UNREAD) ? 1 : 0;
-        summary.activity = Math.max(summary.activity, getPosition(entry));
+        summary.activity = Math.max(summary.activity, entry.getPosition());
         if (summary.lastReceived == null || entry.orderKey >= summary.lastReceived.orderKey) {
           summary.lastReceived = entry;
         }
@@ -192,7 +189,7 @@ public final class Conversations implements ChannelService {
       Summary summary = summaries.get(entry.getConversation());
       if (summary != null) {
         summary.refusedCount += entry.isRefused() ? 1 : 0;
-        summary.activity = Math.max(summary.activity, getPosition(entry));
+        summary.activity = Math.max(summary.activity, entry.getPosition());
         if (summary.lastSent == null
             || Row.ORDER.compare(Row.create(entry), Row.create(summary.lastSent)) > 0) {
           summary.lastSent = entry;
@@ -228,11 +225,5 @@ public final class Conversations implements ChannelService {
 
   private static boolean isShown(OutboxEntry entry) {
     return entry.isListed() && !entry.hasAnyFlag(OutboxEntry.RESENT);
-  }
-
-  private static long getPosition(MessageEntry entry) {
-    return entry.hasAnyFlag(MessageEntry.SHARED_NUMBERING)
-        ? entry.getListNumber()
-        : UNNUMBERED_POSITION + entry.getStoredSeconds();
   }
 }

@@ -164,8 +164,7 @@ public record GroupManager(
     }
     byte[] text = original.readText(store());
     runDueTasks();
-    long messageId =
-        submit(sender.createResend(original), text, MessageComposer.getResendKey(original));
+    long messageId = submit(sender.createResend(original), text, original.getResendKey());
     outbox().finish(original, OutboxEntry.RESENT);
     return messageId;
   }
@@ -173,7 +172,7 @@ public record GroupManager(
   /** Tells a list's members not to miss the number of a message that was withdrawn. */
   public void handleWithdrawal(OutboxEntry entry) {
     Group group = entry.channel.group;
-    if (group != null && group.announceOnly && clock().isTrusted()) {
+    if (group != null && group.announceOnly && !entry.repeat && clock().isTrusted()) {
       try {
         OutboxEntry notice = sender.createMessage(entry.channel, Envelope.MAX_TTL_SECONDS);
         notice.addInitialFlags(OutboxEntry.NOTICE);

@@ -49,8 +49,8 @@ public record GroupSender(
     Channel channel = channels().get(original.channel.id);
     OutboxEntry entry =
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
+    entry.inheritIdentity(original);
     if (original.getState(clock().getWallSeconds()) == State.CANCELLED && !original.repeat) {
-      // A restore can undo the cancellation, and the position then detects the duplicate.
       entry.getProgress().orderKey = original.getProgress().orderKey;
       entry.repeatMessage(original);
       return entry;
@@ -72,8 +72,6 @@ public record GroupSender(
     progress.orderKey = previous.orderKey;
     entry.setProgress(progress);
     entry.repeatMessage(original);
-    // A list's shared envelopes would also go to the members that have the message.
-    entry.getTransmission().setSessionId(progress.getDeliveredCount() > 0 ? ListSender.SEALED : 0);
     return entry;
   }
 
@@ -206,7 +204,6 @@ public record GroupSender(
     return contact != null && contact.removed;
   }
 
-  /** A member takes a writer's second message at one position for a resend, and hides it. */
   private long takeOrderKey(Channel team) {
     Group group = team.getGroup();
     store().requireSpace(group.getMaxEncodedBytes(0));

@@ -76,7 +76,8 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
       hasLaterMember |= list.members.get(index).isActive() && !progress.isRecipient(index);
     }
     byte[] text = entry.readText(store());
-    if (!hasLaterMember) {
+    // The signature, as release 0.3.0 verifies it, cannot cover the origin of a resend.
+    if (!hasLaterMember && entry.origin == null) {
       sendEnvelopes(entry, text, owner.requireKey(channel));
     }
     entry.getTransmission().markSealed(SEALED, clock().getNowSeconds(), 0);

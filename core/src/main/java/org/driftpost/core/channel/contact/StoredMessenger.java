@@ -247,7 +247,10 @@ public record StoredMessenger(
     refresh();
     OutboxEntry sent = outbox().findById(messageId);
     if (sent != null) {
-      deleteSent(sent);
+      outbox()
+          .entries
+          .select(entry -> entry.isListed() && entry.getFirstId() == sent.getFirstId())
+          .forEach(this::deleteSent);
     } else if (!inbox().deleteMessages(entry -> entry.messageId == messageId)) {
       throw createUnknownMessage(messageId);
     }

@@ -1,9 +1,9 @@
 package org.driftpost.core.channel.mailbox;
 
+import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,7 +16,9 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.InboxEntry;
 import org.driftpost.core.channel.state.MessageIndex;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.crypto.Kdf;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 import org.driftpost.core.time.NodeClock;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivered messages. One record is both the message and its deduplication entry, so the two are
- * always committed together. A message that is deleted before its expiry loses only its text.
+ * always committed together. A deleted message loses only its text while its author can still send
+ * it again.
  */
 public final class Inbox {
   /** The inbox's share of the store, and one contact's share of the inbox. */
@@ -34,6 +37,9 @@ public final class Inbox {
 
   /** A full inbox frees one part in this many at once, so that scans are rare. */
   private static final int FREED_QUOTA_DIVISOR = 16;
+
+  /** In a full inbox, expired messages without a text take at most one part in this many. */
+  private static final int TOMBSTONE_QUOTA_DIVISOR = 8;
 
   private final ChannelStore store;
   private final NodeClock clock;
@@ -53,11 +59,17 @@ public final class Inbox {
   /** Keyed by message ID xor channel ID, which the contact does not know. Never iterated. */
   private final LongObjectHashMap<InboxEntry> delivered = new LongObjectHashMap<>();
 
+  /** The entries that showed a message, by {@link #computeIdentityKey}. Never iterated. */
+  private final LongObjectHashMap<InboxEntry> shown = new LongObjectHashMap<>();
+
+  private final long identitySalt;
+
   public Inbox(ChannelStore store, NodeClock clock, Identity identity, Channels channels) {
     this.store = store;
     this.clock = clock;
     this.identity = identity;
     this.channels = channels;
+    identitySalt = Fields.hash64(Kdf.derive(identity.privateKey, "driftpost inbox index"));
     entries = new MessageIndex<>(store, identity, RecordType.INBOX);
     for (InboxEntry entry : entries.loadEntries(input -> InboxEntry.decode(input, channels))) {
       index(entry);
@@ -74,18 +86,13 @@ public final class Inbox {
     return delivered.get(messageId ^ channel.id);
   }
 
-  /**
-   * Returns whether {@code author}'s message at this position of a team has {@code text}, or was
-   * deleted. A restored author can give the position of a lost message to another text.
-   */
-  public boolean hasTeamMessage(Channel author, Channel group, long orderKey, byte[] text) {
-    Predicate<InboxEntry> filter =
-        entry ->
-            entry.orderKey == orderKey
-                && group.equals(entry.group)
-                && author.equals(entry.channel)
-                && (entry.hasAnyFlag(InboxEntry.HIDDEN)
-                    || Arrays.equals(entry.readText(store), text));
+  /** Returns whether any channel has shown the message of this device with {@code firstId}. */
+  public boolean hasShown(long deviceHash, long firstId) {
+    return shown.containsKey(computeIdentityKey(deviceHash, firstId));
+  }
+
+  /** Returns whether an entry matches, also a hidden or a held one. */
+  public boolean hasEntry(Predicate<InboxEntry> filter) {
     return !entries.select(filter).isEmpty() || held.stream().anyMatch(filter);
   }
 
@@ -95,7 +102,8 @@ public final class Inbox {
    */
   public @Nullable InboxEntry add(
       Channel channel, @Nullable Channel group, Packet packet, long orderKey, boolean visible) {
-    InboxEntry entry = new InboxEntry(channel, group, packet, orderKey, clock.getNowSeconds());
+    InboxEntry entry =
+        new InboxEntry(channel, group, packet, orderKey, visible, clock.getNowSeconds());
     byte[] body = Fields.encode(output -> entry.encode(output, visible ? packet.body : null));
     if (!reserveSpace(channel, body.length)) {
       return null;
@@ -171,21 +179,22 @@ public final class Inbox {
     List<InboxEntry> selected = selectMessages(filter);
     for (InboxEntry entry : selected) {
       store.commitIfStagingIsFull();
-      delete(entry, entry.getConversation().isTeam());
+      delete(entry);
     }
     return !selected.isEmpty();
   }
 
   /** Stages the removal of expired deduplication entries, and of messages past the retention. */
   public void removeOld(long storedBeforeSeconds) {
-    removeExpiredHidden(storedBeforeSeconds);
+    entries
+        .select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN) && isObsolete(entry))
+        .forEach(this::remove);
     for (InboxEntry entry :
         entries.select(
             candidate ->
                 candidate.isListed() && candidate.getStoredSeconds() < storedBeforeSeconds)) {
       store.commitIfStagingIsFull();
-      delete(entry, false);
-      entry.getConversation().receiveOrder.hideMissingBefore(entry.orderKey);
+      evict(entry);
       identity.requestErasure();
     }
   }
@@ -196,26 +205,63 @@ public final class Inbox {
     long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
         || entries.usedBytes + recordBytes > quotaBytes) {
-      removeExpiredHidden(Long.MAX_VALUE);
+      freeSpace(channel, recordBytes, quotaBytes);
     }
-    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE) {
-      return false;
+    return channel.pinnedInboxBytes + recordBytes <= quotaBytes * CHANNEL_SHARE
+        && entries.usedBytes + recordBytes <= quotaBytes
+        && store.reserveSpace(bodyLength);
+  }
+
+  /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
+  private void freeSpace(Channel channel, int recordBytes, long quotaBytes) {
+    Tombstones tombstones = new Tombstones(quotaBytes / TOMBSTONE_QUOTA_DIVISOR);
+    entries.select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN)).forEach(tombstones::add);
+    if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
+        || entries.usedBytes + recordBytes <= quotaBytes) {
+      return;
     }
-    // Only the quota drops history: a full disk or a full commit is no reason to lose it.
-    if (entries.usedBytes + recordBytes > quotaBytes) {
-      long targetBytes = quotaBytes - recordBytes - quotaBytes / FREED_QUOTA_DIVISOR;
-      for (InboxEntry entry : entries.select(candidate -> !isPinned(candidate))) {
-        if (entries.usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
-          break;
-        }
-        delete(entry, false);
+    long targetBytes = quotaBytes - recordBytes - quotaBytes / FREED_QUOTA_DIVISOR;
+    for (InboxEntry entry : entries.select(candidate -> !isPinned(candidate))) {
+      if (entries.usedBytes <= targetBytes || !store.records.canStage(recordBytes)) {
+        break;
+      }
+      evict(entry);
+      tombstones.add(entry);
+    }
+  }
+
+  /** Removes the oldest expired entries without a text, while they exceed {@code maxBytes}. */
+  private final class Tombstones {
+    private final ArrayDeque<InboxEntry> queue = new ArrayDeque<>();
+    private final long maxBytes;
+    private long usedBytes;
+
+    Tombstones(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    void add(InboxEntry entry) {
+      if (entry.recordId < 0 || !isExpired(entry)) {
+        return;
+      }
+      if (isObsolete(entry)) {
+        remove(entry);
+        return;
+      }
+      queue.add(entry);
+      usedBytes += store.getRecordBytes(entry.recordId);
+      while (usedBytes > maxBytes) {
+        usedBytes -= store.getRecordBytes(queue.getFirst().recordId);
+        remove(queue.remove());
       }
     }
-    return entries.usedBytes + recordBytes <= quotaBytes && store.reserveSpace(bodyLength);
   }
 
   private void index(InboxEntry entry) {
     delivered.put(entry.messageId ^ entry.channel.id, entry);
+    if (entry.deviceHash != 0) {
+      shown.put(computeIdentityKey(entry.deviceHash, entry.getFirstId()), entry);
+    }
     countPinnedBytes(entry, 1);
     if (entry.hasAnyFlag(InboxEntry.HELD)) {
       held.add(entry);
@@ -261,18 +307,6 @@ public final class Inbox {
     }
   }
 
-  /** A team's entry stays longer, because it also hides a resend of a deleted message. */
-  private void removeExpiredHidden(long storedBeforeSeconds) {
-    entries
-        .select(
-            entry ->
-                entry.hasAnyFlag(InboxEntry.HIDDEN)
-                    && isExpired(entry)
-                    && (!entry.getConversation().isTeam()
-                        || entry.getStoredSeconds() < storedBeforeSeconds))
-        .forEach(this::remove);
-  }
-
   private void markHandedOut(InboxEntry entry) {
     if (!entry.hasAnyFlag(InboxEntry.HANDED_OUT)) {
       countPinnedBytes(entry, -1);
@@ -281,9 +315,15 @@ public final class Inbox {
     }
   }
 
-  private void delete(InboxEntry entry, boolean keepsPosition) {
+  /** Deletes one of the oldest messages, and hides the gaps before it. */
+  private void evict(InboxEntry entry) {
+    delete(entry);
+    entry.getConversation().receiveOrder.hideMissingBefore(entry.orderKey);
+  }
+
+  private void delete(InboxEntry entry) {
     markHandedOut(entry);
-    if (isExpired(entry) && !keepsPosition) {
+    if (isObsolete(entry)) {
       remove(entry);
     } else {
       entries.saveRecord(entry, Fields.encode(output -> entry.encode(output, null)));
@@ -301,6 +341,22 @@ public final class Inbox {
       entry.channel.pendingReceipts.remove(entry);
     }
     identity.raiseDeduplicationFloor(entry.expirySeconds);
+    if (entry.deviceHash != 0) {
+      shown.remove(computeIdentityKey(entry.deviceHash, entry.getFirstId()));
+      identity.raiseResendFloor(entry.getWrittenSeconds());
+    }
+  }
+
+  /** The salt keeps one author from choosing an ID that hides the message of another. */
+  private long computeIdentityKey(long deviceHash, long firstId) {
+    return firstId ^ BitMixer.mix64(deviceHash + identitySalt);
+  }
+
+  /** Returns whether neither the entry's packet nor a resend of its message can still arrive. */
+  private boolean isObsolete(InboxEntry entry) {
+    return isExpired(entry)
+        && (entry.deviceHash == 0
+            || entry.getWrittenSeconds() + Origin.MAX_AGE_SECONDS <= clock.getConfirmedSeconds());
   }
 
   private void countPinnedBytes(InboxEntry entry, int sign) {

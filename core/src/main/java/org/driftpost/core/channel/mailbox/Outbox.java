@@ -79,6 +79,13 @@ public final class Outbox {
       index(entry);
       entry.getAddresses().forEach(address -> pendingByAddress.put(address.computeValue(), entry));
     }
+    // In releases up to 0.3.0, only its idempotency key links a resend to the previous send.
+    for (OutboxEntry previous : entries.select(entry -> entry.hasAnyFlag(OutboxEntry.RESENT))) {
+      OutboxEntry resend = findByKey(previous.getResendKey());
+      if (resend != null && resend.origin == null) {
+        resend.inheritIdentity(previous);
+      }
+    }
   }
 
   public @Nullable OutboxEntry findById(long messageId) {
@@ -117,21 +124,21 @@ public final class Outbox {
     int bytes = messageCount * RecordStore.getRecordBytes(overheadBytes) + bodyLength;
     long quotaBytes = getQuotaBytes();
     if (entries.usedBytes + bytes > quotaBytes) {
+      if (enforceQuota && getRetainedBytes() + bytes > quotaBytes) {
+        throw new RefusedException(
+            "store_full",
+            "the store is full: "
+                + entries.select(this::isRetained).size()
+                + " messages await a receipt or a resend, and fill the outbox's "
+                + quotaBytes
+                + " bytes");
+      }
       long targetBytes = quotaBytes - bytes - quotaBytes / FREED_QUOTA_DIVISOR;
       for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
         if (entries.usedBytes > targetBytes) {
           remove(entry);
         }
       }
-    }
-    if (enforceQuota && entries.usedBytes + bytes > quotaBytes) {
-      throw new RefusedException(
-          "store_full",
-          "the store is full: "
-              + entries.select(this::isRetained).size()
-              + " messages await a receipt or a resend, and fill the outbox's "
-              + quotaBytes
-              + " bytes");
     }
     store.requireSpace(bytes + messageCount * 2 * RecordStore.getRecordBytes(Envelope.MAX_BYTES));
   }
@@ -369,11 +376,15 @@ public final class Outbox {
 
   /** Returns the share of the quota that cannot be freed for a new message. */
   public double getPendingShare() {
+    return (double) getRetainedBytes() / getQuotaBytes();
+  }
+
+  private long getRetainedBytes() {
     long pendingBytes = 0;
     for (OutboxEntry entry : entries.select(this::isRetained)) {
       pendingBytes += store.getRecordBytes(entry.recordId);
     }
-    return (double) pendingBytes / getQuotaBytes();
+    return pendingBytes;
   }
 
   /** A wall clock that is ahead must not end a message permanently. */
@@ -396,7 +407,7 @@ public final class Outbox {
         entry.messageId,
         entry.channel.name,
         entry.readText(store),
-        entry.createdSeconds,
+        entry.getWrittenSeconds(),
         entry.expirySeconds,
         state,
         entry.getListNumber(),

@@ -5,8 +5,11 @@ import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.SendOrder;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.envelope.Envelope;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.model.RefusedException;
@@ -43,8 +46,27 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
     OutboxEntry entry = new OutboxEntry(channel);
     entry.setUrgent(urgent);
     entry.setIdempotencyKey(idempotencyKey);
-    channel.sendOrder.assignNext(entry);
+    assignNumber(entry);
     return transmitter.submit(entry, text, ttlSeconds);
+  }
+
+  /** Gives a direct message its position. The caller saves the channel, or its send count. */
+  public void assignNumber(OutboxEntry entry) {
+    SendOrder order = entry.channel.sendOrder;
+    if (order.stream == 0 && order.lastSequence == 0 && mayHaveHadChannel(entry.channel)) {
+      order.startStream(Generations.drawNext(0, clock().getNowSeconds(), random()));
+      channels().save(entry.channel);
+    }
+    order.assignNext(entry);
+  }
+
+  /** Returns whether the contact's device may know stream 0 from another channel of this node. */
+  private boolean mayHaveHadChannel(Channel channel) {
+    boolean hasKey = channel.session.peerStaticKey != null;
+    return identity().restoreSeconds != 0
+        || channels().getRemoved().stream()
+            .filter(other -> other.restriction != null)
+            .anyMatch(other -> !hasKey || other.getDeviceHash() == channel.getDeviceHash());
   }
 
   /** Sends each of {@code notices} to the recipient at its index: all of them, or none. */
@@ -73,10 +95,11 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
     // The new message takes over a retained original's share, so a full outbox accepts it.
     outbox().requireSpace(1, text.length, !outbox().isRetained(original));
     OutboxEntry entry = new OutboxEntry(channel);
-    entry.setIdempotencyKey(getResendKey(original));
-    entry.setUrgent(original.urgent);
+    entry.setIdempotencyKey(original.getResendKey());
+    entry.inheritIdentity(original);
+    entry.setUrgent(original.urgent && identity().tryTakeUrgentAllowance(clock().getNowSeconds()));
     if (channel.sendOrder.getWireSequence(original.stream, original.sequence) == 0) {
-      channel.sendOrder.assignNext(entry);
+      assignNumber(entry);
     } else {
       entry.repeatMessage(original);
     }
@@ -88,7 +111,7 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
 
   /** Returns the message that repeats {@code original}, or null; refuses if it cannot be resent. */
   public @Nullable OutboxEntry findResend(OutboxEntry original) {
-    OutboxEntry repeated = outbox().findByKey(getResendKey(original));
+    OutboxEntry repeated = outbox().findByKey(original.getResendKey());
     SentMessage.State state = original.getState(clock().getWallSeconds());
     boolean pending =
         (state == SentMessage.State.QUEUED || state == SentMessage.State.SENT)
@@ -100,18 +123,23 @@ public record MessageComposer(ChannelContext context, Transmitter transmitter)
       throw new RefusedException(
           "already_sent", "the message is pending, delivered or already sent again");
     }
+    if (repeated == null
+        && original.getWrittenSeconds() + Origin.MAX_RESEND_AGE_SECONDS
+            < clock().getWallSeconds()) {
+      throw new RefusedException(
+          "resend_too_late",
+          "the message is over "
+              + Messenger.MAX_RESEND_DAYS
+              + " days old, so its recipient could not recognize a repeat; write a new message");
+    }
     return repeated;
-  }
-
-  public static String getResendKey(OutboxEntry original) {
-    return "driftpost resend " + original.messageId;
   }
 
   public void cancel(OutboxEntry entry) {
     SentMessage.State state = entry.getState(clock().getWallSeconds());
     if (state == SentMessage.State.QUEUED) {
       withdraw(entry);
-    } else if (state != SentMessage.State.CANCELLED) {
+    } else if (!entry.hasAnyFlag(OutboxEntry.CANCELLED)) {
       throw new RefusedException(
           "already_sent",
           "the message cannot be cancelled: it has left this device, or has expired");

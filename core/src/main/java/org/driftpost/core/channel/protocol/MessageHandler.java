@@ -1,9 +1,6 @@
 package org.driftpost.core.channel.protocol;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.protocol.PacketHandler.Outcome;
 import org.driftpost.core.channel.state.Channel;
@@ -22,85 +19,54 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
   public Outcome deliver(Channel channel, @Nullable Channel group, Packet packet) {
     Channel conversation = group == null ? channel : group;
 
+    ReceiveOrder order = conversation.receiveOrder;
+    long stream = order.selectStream(packet, channel.getDeviceHash());
     InboxEntry entry = inbox().find(channel, packet.messageId);
     if (entry == null) {
       if (!isInTime(packet)) {
-        markWritten(conversation, packet);
+        markWritten(conversation, packet, stream);
         return Outcome.REFUSED;
       }
-      if (mayBeDuplicate(channel, packet)) {
-        return refuseMessage(channel, conversation, packet);
+      long orderKey = computeOrderKey(channel, conversation, packet, stream);
+      RepeatDetector repeats =
+          new RepeatDetector(context, channel, conversation, packet, stream, orderKey);
+      boolean isMessage = packet.kind == Packet.Kind.MESSAGE;
+      boolean visible = isMessage && !repeats.wasShown();
+      // Only a resend can follow a cancellation, unless a restore has revived the message.
+      boolean isRevived = !packet.isRepeat && order.isCancelled(orderKey);
+      if (((visible || !isMessage) && mayBeDuplicate(channel, packet))
+          || (visible && (isRevived || repeats.mayBeForgotten()))) {
+        return refuseMessage(channel, conversation, packet, stream);
       }
-      entry = storeMessage(channel, group, packet);
+      entry = inbox().add(channel, group, packet, orderKey, visible);
       if (entry == null) {
         return Outcome.DEFERRED;
       }
+      if (visible) {
+        context.listener().onMessageDelivered(packet.messageId);
+      }
+      channels().markChanged(conversation);
     }
     if (packet.kind == Packet.Kind.MESSAGE) {
-      conversation.receiveOrder.markDelivered(packet.stream, packet.sequence);
+      order.markDelivered(stream, packet.sequence);
     } else {
-      conversation.receiveOrder.markCancelled(packet.stream, packet.sequence);
+      order.markCancelled(stream, packet.sequence);
     }
     receipts().requestAcknowledgment(entry);
     return Outcome.APPLIED;
   }
 
-  private @Nullable InboxEntry storeMessage(
-      Channel channel, @Nullable Channel group, Packet packet) {
-    Channel conversation = group == null ? channel : group;
-    ReceiveOrder order = conversation.receiveOrder;
-    long orderKey =
-        packet.sequence == 0
-            ? packet.createdSeconds
-            : order.getOrderKey(packet.stream, packet.sequence);
+  private static long computeOrderKey(
+      Channel channel, Channel conversation, Packet packet, long stream) {
     if (conversation.isTeam()) {
-      orderKey =
-          TeamOrder.computeKey(
-              packet.createdSeconds,
-              Objects.requireNonNull(packet.group).positionOffset(),
-              Objects.requireNonNull(channel.session.peerStaticKey));
+      return TeamOrder.computeKey(
+          packet.createdSeconds,
+          Objects.requireNonNull(packet.group).positionOffset(),
+          Objects.requireNonNull(channel.session.peerStaticKey));
     }
-    boolean isRepeat =
-        conversation.isTeam()
-            ? inbox().hasTeamMessage(channel, conversation, orderKey, packet.body)
-            : repeatsShownMessage(conversation, packet, orderKey);
-    boolean visible = packet.kind == Packet.Kind.MESSAGE && !isRepeat;
-    InboxEntry entry = inbox().add(channel, group, packet, orderKey, visible);
-    if (entry != null) {
-      if (visible) {
-        context.listener().onMessageDelivered(packet.messageId);
-      }
-      channels().markChanged(entry.getConversation());
-    }
-    return entry;
-  }
-
-  /** The position decides if the original was deleted, and otherwise the text. */
-  private boolean repeatsShownMessage(Channel channel, Packet packet, long orderKey) {
-    ReceiveOrder order = channel.receiveOrder;
-    if (!order.hasArrived(packet.stream, packet.sequence)) {
-      return wasResentInEarlierSession(channel, packet);
-    }
-    List<InboxEntry> originals =
-        inbox()
-            .selectMessages(
-                entry -> entry.orderKey == orderKey && entry.getConversation().equals(channel));
-    return originals.isEmpty()
-        ? packet.isRepeat && orderKey >= order.firstCompleteKey
-        : originals.stream().anyMatch(entry -> Arrays.equals(entry.readText(store()), packet.body));
-  }
-
-  /** A restore can revive a cancelled message, and lose the session in which it was resent. */
-  private boolean wasResentInEarlierSession(Channel channel, Packet packet) {
-    long startKey = channel.receiveOrder.getSessionStartKey();
-    Predicate<InboxEntry> isResend =
-        entry ->
-            entry.orderKey < startKey
-                && (int) entry.orderKey == packet.sequence
-                && entry.createdSeconds > packet.createdSeconds
-                && entry.getConversation().equals(channel)
-                && Arrays.equals(entry.readText(store()), packet.body);
-    return startKey != 0 && !inbox().selectMessages(isResend).isEmpty();
+    return packet.sequence == 0
+        ? packet.createdSeconds
+        : conversation.receiveOrder.getOrderKey(stream, packet.sequence);
   }
 
   private boolean isInTime(Packet packet) {
@@ -117,7 +83,7 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
             && packet.createdSeconds - packet.maxSenderLeadSeconds <= identity().restoreSeconds);
   }
 
-  private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet) {
+  private Outcome refuseMessage(Channel channel, Channel conversation, Packet packet, long stream) {
     // The sender seals the message again when it learns of the restore, and may then prove it new.
     boolean isFinal =
         packet.sealedSeconds != packet.createdSeconds || !channel.session.recovery.isUnconfirmed();
@@ -127,16 +93,16 @@ public record MessageHandler(ChannelContext context, Transmitter transmitter)
     if (isFinal && !receipts().requestRefusal(channel, packet.messageId)) {
       return Outcome.DEFERRED;
     }
-    markWritten(conversation, packet);
+    markWritten(conversation, packet, stream);
     return Outcome.REFUSED;
   }
 
-  private void markWritten(Channel channel, Packet packet) {
+  private void markWritten(Channel channel, Packet packet, long stream) {
     if (packet.kind == Packet.Kind.NOTICE) {
       // A cancellation only takes a number, also if it is late or may be a duplicate.
-      channel.receiveOrder.markCancelled(packet.stream, packet.sequence);
+      channel.receiveOrder.markCancelled(stream, packet.sequence);
     } else {
-      channel.receiveOrder.markWritten(packet.stream, packet.sequence);
+      channel.receiveOrder.markWritten(stream, packet.sequence);
     }
     channels().markChanged(channel);
   }

@@ -46,10 +46,13 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
     packet.messageId = entry.messageId;
     packet.createdSeconds = entry.createdSeconds;
     packet.expirySeconds = entry.expirySeconds;
+    packet.origin = message.origin;
     if (!message.channel.isTeam()) {
       packet.stream = message.stream;
       packet.isRepeat = message.repeat;
       packet.sequence = message.channel.sendOrder.getWireSequence(message.stream, message.sequence);
+      packet.hasFormerStream =
+          packet.sequence > 0 && message.channel.sendOrder.isFormerStream(message.stream);
     }
     // Before a handshake completes, the two sides may have different root keys.
     packet.hasExplicitId =
@@ -62,11 +65,15 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
     }
     Group group = message.channel.group;
     if (group != null) {
+      long orderKey = message.getProgress().orderKey;
+      if (message.channel.isTeam() && TeamOrder.isLamportKey(orderKey)) {
+        orderKey = TeamOrder.computeKey(message.getWrittenSeconds(), 0, identity().getPublicKey());
+      }
       packet.group =
           new GroupOption(
               group.id,
               group.computeDigest(),
-              TeamOrder.computeOffset(message.getProgress().orderKey, packet.createdSeconds));
+              TeamOrder.computeOffset(orderKey, packet.createdSeconds));
     }
     return packet;
   }

@@ -125,6 +125,17 @@ public final class Channel {
     return Arrays.equals(session.peerStaticKey, staticKey);
   }
 
+  /** Identifies the contact's latest device, or the channel if it has had no static key. */
+  public long getDeviceHash() {
+    if (session.peerStaticKey != null) {
+      return Fields.hash64(session.peerStaticKey);
+    }
+    if (removed && restriction != null && restriction.staticKey().length > 0) {
+      return Fields.hash64(restriction.staticKey());
+    }
+    return replacedKeyHashes.length > 0 ? replacedKeyHashes[0] : id;
+  }
+
   public boolean isTeam() {
     return group != null && !group.announceOnly;
   }
@@ -135,11 +146,11 @@ public final class Channel {
 
   /** Forgets the contact's device: its keys, its zones and every handshake with it. */
   public void forgetDevice() {
+    receiveOrder.startSession(getDeviceHash());
     session = new Session(this);
     referral = null;
     restriction = null;
     zones.forgetPeer();
-    receiveOrder.startDevice();
     replyPending = false;
     pendingRefusals = Packet.NO_IDS;
     unansweredSinceSeconds = 0;

@@ -5,7 +5,7 @@ import org.driftpost.core.channel.wire.Fields;
 
 /** The body of a {@code CHANNEL} record. Later versions extend version 1 at its end. */
 final class ChannelCodec {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** Version 1 has any value there. */
   private static final int VERSION_1_RESERVED_BYTES = 4;
@@ -82,7 +82,7 @@ final class ChannelCodec {
     } else {
       decodeExtension(channel, input, flags, version);
     }
-    if (version < VERSION) {
+    if (version < 3) {
       ChannelMigration.migrateRecovery(session);
     }
     return channel;
@@ -125,6 +125,7 @@ final class ChannelCodec {
     output.putInt((int) channel.unansweredSinceSeconds);
     DeviceRestriction.encode(channel.restriction, output);
     Fields.putLongList(output, channel.receiveOrder.cancelledKeys);
+    Fields.putVarints(output, channel.sendOrder.sessionStream);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -133,7 +134,7 @@ final class ChannelCodec {
     if (version == 2) {
       ChannelMigration.decodeOrder(channel.receiveOrder, input);
     } else {
-      channel.receiveOrder.decode(input);
+      channel.receiveOrder.decode(input, version);
       channel.zones.formerSpaces = Fields.getIntList(input);
     }
     if (!channel.introducerName.isEmpty()) {
@@ -149,5 +150,7 @@ final class ChannelCodec {
       channel.restriction = DeviceRestriction.decode(input);
       channel.receiveOrder.cancelledKeys = Fields.getLongList(input);
     }
+    channel.sendOrder.sessionStream =
+        version > 3 ? Fields.getLongVarint(input) : channel.sendOrder.baseStream;
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's static key and the channel layer's node-wide values, in one record. */
 public final class Identity {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int RESTORE_PENDING = 1;
   private static final int ERASURE_PENDING = 2;
 
@@ -28,6 +28,12 @@ public final class Identity {
 
   /** A message that expires at or before this time may have left the deduplication record. */
   public long deduplicationFloorSeconds;
+
+  /** A message that was written at or before this time may have been shown and forgotten. */
+  public long resendFloorSeconds;
+
+  /** The same for releases up to 0.3.0, which forgot only messages that have a sequence number. */
+  public long legacyResendFloorSeconds;
 
   /** When the latest restore took effect, or 0. */
   public long restoreSeconds;
@@ -98,6 +104,13 @@ public final class Identity {
     }
   }
 
+  public void raiseResendFloor(long writtenSeconds) {
+    if (writtenSeconds > resendFloorSeconds) {
+      resendFloorSeconds = writtenSeconds;
+      saveBodyIfPossible();
+    }
+  }
+
   /** Stages the state word: the deduplication floor, the erased epoch and the flags. */
   private void saveState() {
     store.records.setState(recordId, encodeState());
@@ -147,17 +160,28 @@ public final class Identity {
     saveBody();
   }
 
-  /** Stages that an urgent message is written, or refuses it. */
-  public void takeUrgentAllowance(long nowSeconds) {
-    long waitSeconds = Long.MAX_VALUE;
+  /** Stages that an urgent message is written, or returns false at the limit. */
+  public boolean tryTakeUrgentAllowance(long nowSeconds) {
     for (int index = 0; index < urgentSeconds.length; index++) {
       long ageSeconds = nowSeconds - Integer.toUnsignedLong(urgentSeconds[index]);
       // A time from a clock that was far ahead must not block urgent messages until that date.
       if (Math.abs(ageSeconds) >= Epochs.EPOCH_SECONDS) {
         urgentSeconds[index] = (int) nowSeconds;
         saveBody();
-        return;
+        return true;
       }
+    }
+    return false;
+  }
+
+  /** As {@link #tryTakeUrgentAllowance}, but refuses at the limit. */
+  public void takeUrgentAllowance(long nowSeconds) {
+    if (tryTakeUrgentAllowance(nowSeconds)) {
+      return;
+    }
+    long waitSeconds = Long.MAX_VALUE;
+    for (int seconds : urgentSeconds) {
+      long ageSeconds = nowSeconds - Integer.toUnsignedLong(seconds);
       waitSeconds = Math.min(waitSeconds, Epochs.EPOCH_SECONDS - ageSeconds);
     }
     throw new RefusedException(
@@ -180,6 +204,7 @@ public final class Identity {
   private void encode(ByteBuffer output) {
     output.put((byte) VERSION).put(privateKey).putInt((int) restoreSeconds).putLong(lastListNumber);
     output.putShort((short) retentionDays).put(Pack.intToBigEndian(urgentSeconds));
+    output.putInt((int) resendFloorSeconds).putInt((int) legacyResendFloorSeconds);
   }
 
   private long encodeState() {
@@ -203,6 +228,8 @@ public final class Identity {
     }
     long state = store.records.getState(id);
     deduplicationFloorSeconds = state >>> 32;
+    resendFloorSeconds = version > 3 ? Fields.getSeconds(input) : 0;
+    legacyResendFloorSeconds = version > 3 ? Fields.getSeconds(input) : deduplicationFloorSeconds;
     erasedEpoch = (int) (state >>> 16) & 0xffff;
     restorePending = (state & RESTORE_PENDING) != 0;
     erasurePending = (state & ERASURE_PENDING) != 0;

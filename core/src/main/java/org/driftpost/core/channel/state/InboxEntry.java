@@ -3,6 +3,7 @@ package org.driftpost.core.channel.state;
 import java.nio.ByteBuffer;
 import org.driftpost.core.channel.api.ReceivedMessage;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Origin;
 import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public final class InboxEntry extends MessageEntry {
   /** It is dated too far in the future to be shown yet. */
   public static final int HELD = 32;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int FIXED_BYTES = 1 + 8 + 8 + 3 * 4;
 
   /** The most by which delivery ends before the expiry, to allow for a slow clock. */
@@ -35,6 +36,9 @@ public final class InboxEntry extends MessageEntry {
   /** The group that the contact wrote to, or null. */
   public @Nullable Channel group;
 
+  /** The hash of the author's device; 0 unless this entry is the one that showed a message. */
+  public long deviceHash;
+
   private int deliveredSeconds;
 
   private InboxEntry(Channel channel) {
@@ -42,11 +46,18 @@ public final class InboxEntry extends MessageEntry {
   }
 
   public InboxEntry(
-      Channel channel, @Nullable Channel group, Packet packet, long orderKey, long nowSeconds) {
+      Channel channel,
+      @Nullable Channel group,
+      Packet packet,
+      long orderKey,
+      boolean visible,
+      long nowSeconds) {
     super(channel);
     this.group = group;
     this.orderKey = orderKey;
     messageId = packet.messageId;
+    origin = packet.origin;
+    deviceHash = visible ? channel.getDeviceHash() : 0;
     setLifetime(packet.createdSeconds, packet.expirySeconds);
     deliveredSeconds = (int) nowSeconds;
   }
@@ -80,6 +91,8 @@ public final class InboxEntry extends MessageEntry {
     Fields.putOptional(output, text);
     Fields.putVarints(output, orderKey >>> Integer.SIZE, orderKey & 0xffffffffL);
     Fields.putLongList(output, group == null ? Fields.NO_LONGS : new long[] {group.id});
+    Fields.putVarints(output, deviceHash);
+    Origin.encodeOptional(origin, output);
   }
 
   public static InboxEntry decode(ByteBuffer input, Channels channels) {
@@ -103,6 +116,8 @@ public final class InboxEntry extends MessageEntry {
     for (long groupId : version == 1 ? Fields.NO_LONGS : Fields.getLongList(input)) {
       entry.group = channels.resolve(groupId, "");
     }
+    entry.deviceHash = version > 2 ? Fields.getLongVarint(input) : entry.channel.getDeviceHash();
+    entry.origin = version > 2 ? Origin.decodeOptional(input) : null;
     return entry;
   }
 
@@ -120,7 +135,7 @@ public final class InboxEntry extends MessageEntry {
         messageId,
         conversation.name,
         readText(store),
-        createdSeconds,
+        getWrittenSeconds(),
         getStoredSeconds(),
         expirySeconds,
         getListNumber(),

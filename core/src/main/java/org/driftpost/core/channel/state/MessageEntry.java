@@ -1,11 +1,17 @@
 package org.driftpost.core.channel.state;
 
+import org.driftpost.core.channel.wire.Origin;
+import org.jspecify.annotations.Nullable;
+
 /** The in-memory part of an inbox or outbox record. Texts stay on disk. */
 public abstract class MessageEntry {
   /** Set unless release 0.1.0 stored the message, which numbered each list by itself. */
   public static final int SHARED_NUMBERING = 128;
 
   private static final int FLAG_BITS = 8;
+
+  /** Puts the messages of release 0.1.0, which only their times order, before all others. */
+  private static final long UNNUMBERED_POSITION = -(1L << 40);
 
   public final Channel channel;
   public long messageId;
@@ -21,6 +27,9 @@ public abstract class MessageEntry {
 
   public long expirySeconds;
 
+  /** Set on a resend. */
+  public @Nullable Origin origin;
+
   MessageEntry(Channel channel) {
     this.channel = channel;
   }
@@ -35,6 +44,23 @@ public abstract class MessageEntry {
 
   /** Returns when this node sent or received the message. */
   public abstract long getStoredSeconds();
+
+  /** Returns the ID of the message's first send. */
+  public final long getFirstId() {
+    return origin == null ? messageId : origin.messageId();
+  }
+
+  /** Returns the time of the first send, unless a clock that was ahead has dated it later. */
+  public final long getWrittenSeconds() {
+    return origin == null ? createdSeconds : Math.min(createdSeconds, origin.createdSeconds());
+  }
+
+  /** Returns what orders the sent and the received messages of a conversation. */
+  public long getPosition() {
+    return hasAnyFlag(SHARED_NUMBERING)
+        ? getListNumber()
+        : UNNUMBERED_POSITION + getStoredSeconds();
+  }
 
   /** Returns the public sequence number, which orders the entries of the inbox and the outbox. */
   public final long getListNumber() {

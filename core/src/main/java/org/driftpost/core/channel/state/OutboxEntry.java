@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Origin;
 import org.jspecify.annotations.Nullable;
 
 /** A sent message or notice, and the codec of its {@code OUTBOX} record. */
@@ -34,9 +35,10 @@ public final class OutboxEntry extends MessageEntry {
   /** The bytes of a record with one envelope, apart from the name and the text. */
   public static final int TYPICAL_OVERHEAD_BYTES = 80;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int OPTION_URGENT = 1;
   private static final int OPTION_REPEAT = 2;
+  private static final int OPTION_LEFT_EARLIER = 4;
   private static final int FIXED_BYTES = 1 + 3 * 8 + 2 * 4;
 
   /** Version 1 has its latest envelope here, between the expiry and the creation time. */
@@ -63,6 +65,12 @@ public final class OutboxEntry extends MessageEntry {
   /** Whether the message has the position of an earlier one that it repeats. */
   public boolean repeat;
 
+  /** In a resend, the {@link #getPosition} of the first send. */
+  private long firstPosition;
+
+  /** Whether a copy of an earlier send of the message may have left. */
+  private boolean leftEarlier;
+
   public OutboxEntry(Channel channel) {
     super(channel);
   }
@@ -77,7 +85,25 @@ public final class OutboxEntry extends MessageEntry {
     this.urgent = urgent;
   }
 
-  /** Takes the position of {@code original}, by which the recipient detects a duplicate. */
+  /** Makes this a further send of the message of {@code previous}. */
+  public void inheritIdentity(OutboxEntry previous) {
+    origin = new Origin(previous.getFirstId(), previous.getWrittenSeconds());
+    firstPosition = previous.getPosition();
+    leftEarlier =
+        previous.leftEarlier || !previous.hasAnyFlag(CANCELLED) || previous.hasAnyFlag(LEFT);
+  }
+
+  @Override
+  public long getPosition() {
+    return origin == null ? super.getPosition() : firstPosition;
+  }
+
+  /** Returns the idempotency key of the entry that sends this one again. */
+  public String getResendKey() {
+    return "driftpost resend " + messageId;
+  }
+
+  /** Takes the number of {@code original}, and so fills its gap at the recipient. */
   public void repeatMessage(OutboxEntry original) {
     copyPosition(original);
     repeat = true;
@@ -161,10 +187,11 @@ public final class OutboxEntry extends MessageEntry {
   }
 
   public SentMessage.State getState(long wallSeconds) {
-    if (hasAnyFlag(FINISHED)) {
-      return hasAnyFlag(DELIVERED)
-          ? SentMessage.State.DELIVERED
-          : hasAnyFlag(REFUSED) ? SentMessage.State.REFUSED : SentMessage.State.CANCELLED;
+    if (hasAnyFlag(DELIVERED | REFUSED)) {
+      return hasAnyFlag(DELIVERED) ? SentMessage.State.DELIVERED : SentMessage.State.REFUSED;
+    }
+    if (hasAnyFlag(CANCELLED)) {
+      return leftEarlier ? SentMessage.State.UNCONFIRMED : SentMessage.State.CANCELLED;
     }
     if (expirySeconds <= wallSeconds) {
       return SentMessage.State.UNCONFIRMED;
@@ -183,7 +210,15 @@ public final class OutboxEntry extends MessageEntry {
       progress.encode(output);
     }
     (transmission == null ? new Transmission() : transmission).encode(output);
-    Fields.putVarints(output, (urgent ? OPTION_URGENT : 0) | (repeat ? OPTION_REPEAT : 0));
+    Fields.putVarints(
+        output,
+        (urgent ? OPTION_URGENT : 0)
+            | (repeat ? OPTION_REPEAT : 0)
+            | (leftEarlier ? OPTION_LEFT_EARLIER : 0));
+    Origin.encodeOptional(origin, output);
+    if (origin != null) {
+      output.putLong(firstPosition);
+    }
   }
 
   /** Adds to {@code obsoleteAddresses} a version 1 envelope, which no contact opens any more. */
@@ -220,6 +255,11 @@ public final class OutboxEntry extends MessageEntry {
     int options = version > 2 ? Fields.getVarint(input) : 0;
     entry.urgent = (options & OPTION_URGENT) != 0;
     entry.repeat = (options & OPTION_REPEAT) != 0;
+    entry.leftEarlier = (options & OPTION_LEFT_EARLIER) != 0;
+    if (version > 3) {
+      entry.origin = Origin.decodeOptional(input);
+      entry.firstPosition = entry.origin == null ? 0 : input.getLong();
+    }
     entry.getTransmission().loaded = true;
     return entry;
   }

@@ -11,22 +11,33 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
+import org.driftpost.core.channel.wire.Packet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders one contact's messages, and tracks those that are missing. An order key is the rank of the
  * sender's stream above the sequence number. Messages of release 0.1.0 have rank 0, above their
  * creation time.
+ *
+ * <p>Each session ranks its streams anew, because release 0.3.0 renumbers them. A message that an
+ * earlier session numbered says so, and keeps its rank from that session.
  */
 public final class ReceiveOrder {
   /** Beyond these limits, the oldest stream or range is forgotten. */
   private static final int MAX_STREAM_COUNT = 8;
 
-  private static final int MAX_RANGE_COUNT = 48;
+  private static final int MAX_RANGE_COUNT = 1000;
+  private static final int MAX_HIDDEN_RANGE_COUNT = 48;
   private static final int MAX_CANCELLED_COUNT = 16;
 
   /** Stored order keys never change, so unused ranks are left for streams that are learned late. */
   private static final int RANK_STEP = 1 << MAX_STREAM_COUNT;
+
+  /** Marks the ID of a stream that an earlier session numbered. */
+  private static final long FORMER = Generations.MAX + 1;
+
+  /** The last sequence number of a stream of which this node may have missed nothing. */
+  private static final int UNTRACKED = Packet.MAX_SEQUENCE + 1;
 
   record Stream(long id, long rank, int lastSequence) {
     long getKey(int sequence) {
@@ -39,8 +50,13 @@ public final class ReceiveOrder {
     }
   }
 
-  /** The streams of the current device, by rank. */
+  /** The streams of the current session, by rank. */
   final List<Stream> streams = new ArrayList<>(Collections.singleton(new Stream(0, 1, 0)));
+
+  /** The streams of earlier sessions with the device of {@link #deviceHash}, by rank. */
+  private final List<Stream> formerStreams = new ArrayList<>(0);
+
+  private long deviceHash;
 
   /** Maps the first order key of each run of missing messages to the last. */
   final NavigableMap<Long, Long> missing = new TreeMap<>();
@@ -51,32 +67,57 @@ public final class ReceiveOrder {
   /** The gaps before this key are not shown, because the messages around them are gone. */
   private long firstShownKey;
 
-  /** Gaps before this key may have been forgotten, so {@link #hasArrived} is exact only from it. */
-  public long firstCompleteKey;
+  /** Gaps before this key may have been forgotten. */
+  long firstCompleteKey;
 
-  /** Ranks the streams of a new device after all earlier ones. */
-  void startDevice() {
+  /** Ranks the streams of a new session after those of the one with {@code endedDeviceHash}. */
+  void startSession(long endedDeviceHash) {
+    if (streams.stream().anyMatch(stream -> stream.lastSequence() > 0)) {
+      selectDevice(endedDeviceHash);
+    }
     long rank = streams.get(streams.size() - 1).rank() + 1;
+    for (Stream stream : streams) {
+      if (stream.lastSequence() > 0) {
+        formerStreams.removeIf(former -> former.id() == stream.id());
+        formerStreams.add(stream);
+      }
+    }
+    formerStreams.subList(0, Math.max(0, formerStreams.size() - MAX_STREAM_COUNT)).clear();
     streams.clear();
     streams.add(new Stream(0, rank, 0));
   }
 
-  /** Returns a key above those of all earlier sessions, or 0 in the first session. */
-  public long getSessionStartKey() {
-    return streams.get(0).rank() == 1 ? 0 : streams.get(0).getKey(0);
+  /**
+   * Returns the {@code stream} argument of the other methods for a packet from the device with
+   * {@code senderHash}. The caller saves the channel.
+   */
+  public long selectStream(Packet packet, long senderHash) {
+    selectDevice(senderHash);
+    if (!packet.hasFormerStream || packet.sequence == 0) {
+      return packet.stream;
+    }
+    if (indexOf(formerStreams, packet.stream) >= 0) {
+      return packet.stream | FORMER;
+    }
+    int index = findOrAddStream(packet.stream);
+    if (streams.get(index).lastSequence() == 0) {
+      // Its other messages were for another device, or this node has lost its record of them.
+      streams.set(index, new Stream(packet.stream, streams.get(index).rank(), UNTRACKED));
+    }
+    return packet.stream;
   }
 
   /** Returns the key of a message. The caller saves the channel. */
   public long getOrderKey(long stream, int sequence) {
-    return streams.get(findOrAddStream(stream)).getKey(sequence);
+    return getStream(stream).getKey(sequence);
   }
 
   /** Records that the contact has written the messages up to {@code sequence}. */
   public void markWritten(long stream, int sequence) {
-    int index = findOrAddStream(stream);
-    Stream known = streams.get(index);
+    Stream known = getStream(stream);
     if (sequence > known.lastSequence()) {
-      streams.set(index, new Stream(stream, known.rank(), sequence));
+      List<Stream> list = stream >= FORMER ? formerStreams : streams;
+      list.set(list.indexOf(known), new Stream(known.id(), known.rank(), sequence));
       long previousKey = known.getKey(known.lastSequence());
       Map.Entry<Long, Long> adjacent = findRange(previousKey);
       putRange(adjacent == null ? previousKey + 1 : adjacent.getKey(), known.getKey(sequence));
@@ -117,18 +158,32 @@ public final class ReceiveOrder {
 
   /** Returns false if the message is known not to have arrived. */
   public boolean hasArrived(long stream, int sequence) {
-    Stream known = streams.get(findOrAddStream(stream));
+    Stream known = getStream(stream);
     long key = known.getKey(sequence);
-    return sequence <= known.lastSequence()
-        && findRange(key) == null
-        && !org.bouncycastle.util.Arrays.contains(cancelledKeys, key);
+    return sequence <= known.lastSequence() && findRange(key) == null && !isCancelled(key);
+  }
+
+  /** Returns true only if the message is known to have arrived. */
+  public boolean hasCertainlyArrived(long stream, int sequence) {
+    return hasArrived(stream, sequence)
+        && getStream(stream).lastSequence() != UNTRACKED
+        && getOrderKey(stream, sequence) >= firstCompleteKey;
+  }
+
+  public boolean isCancelled(long orderKey) {
+    return org.bouncycastle.util.Arrays.contains(cancelledKeys, orderKey);
   }
 
   /** Returns how many messages between two order keys, both exclusive, are shown as missing. */
   public long countMissing(long afterKey, long beforeKey) {
     long firstKey = Math.max(afterKey + 1, firstShownKey);
     long count = 0;
-    for (Map.Entry<Long, Long> range : missing.entrySet()) {
+    Long startKey = missing.floorKey(firstKey);
+    for (Map.Entry<Long, Long> range :
+        missing.tailMap(startKey == null ? 0 : startKey).entrySet()) {
+      if (range.getKey() >= beforeKey) {
+        break;
+      }
       long endKey = Math.min(range.getValue() + 1, beforeKey);
       count += Math.max(0, endKey - Math.max(range.getKey(), firstKey));
     }
@@ -152,26 +207,53 @@ public final class ReceiveOrder {
     for (long lastKey : missing.values()) {
       firstShownKey = Math.max(firstShownKey, lastKey < key ? lastKey + 1 : 0);
     }
+    while (missing.headMap(firstShownKey).size() > MAX_HIDDEN_RANGE_COUNT) {
+      forgetOldestRange();
+    }
   }
 
   public void encode(ByteBuffer output) {
-    Fields.putVarints(output, firstShownKey, firstCompleteKey, streams.size());
-    for (Stream stream : streams) {
-      Fields.putVarints(output, stream.id(), stream.rank(), stream.lastSequence());
+    Fields.putVarints(output, firstShownKey, firstCompleteKey);
+    encodeStreams(streams, output);
+    Fields.putVarint(output, missing.size());
+    long previousKey = 0;
+    for (Map.Entry<Long, Long> range : missing.entrySet()) {
+      Fields.putVarints(output, range.getKey() - previousKey, range.getValue() - range.getKey());
+      previousKey = range.getValue();
     }
-    output.put((byte) missing.size());
-    missing.forEach((firstKey, lastKey) -> Fields.putVarints(output, firstKey, lastKey));
+    encodeStreams(formerStreams, output);
+    Fields.putVarints(output, formerStreams.isEmpty() ? 0 : deviceHash);
   }
 
-  public void decode(ByteBuffer input) {
+  /** {@code version} is that of the channel record, from 3. */
+  public void decode(ByteBuffer input, int version) {
     firstShownKey = Fields.getLongVarint(input);
     firstCompleteKey = Fields.getLongVarint(input);
-    streams.clear();
+    decodeStreams(streams, input);
+    // Version 3 stores each key whole, and not as its distance from the previous one.
+    long lastKey = 0;
     for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
-      streams.add(Stream.decode(input));
+      long firstKey = (version > 3 ? lastKey : 0) + Fields.getLongVarint(input);
+      lastKey = (version > 3 ? firstKey : 0) + Fields.getLongVarint(input);
+      missing.put(firstKey, lastKey);
     }
-    for (int remaining = input.get(); remaining > 0; remaining--) {
-      missing.put(Fields.getLongVarint(input), Fields.getLongVarint(input));
+    if (version > 3) {
+      decodeStreams(formerStreams, input);
+      deviceHash = Fields.getLongVarint(input);
+    }
+  }
+
+  private static void encodeStreams(List<Stream> list, ByteBuffer output) {
+    Fields.putVarint(output, list.size());
+    for (Stream stream : list) {
+      Fields.putVarints(output, stream.id(), stream.rank(), stream.lastSequence());
+    }
+  }
+
+  private static void decodeStreams(List<Stream> list, ByteBuffer input) {
+    list.clear();
+    for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
+      list.add(Stream.decode(input));
     }
   }
 
@@ -185,12 +267,32 @@ public final class ReceiveOrder {
     return range != null && key <= range.getValue() ? range : null;
   }
 
+  private void selectDevice(long hash) {
+    if (hash != deviceHash) {
+      formerStreams.clear();
+      deviceHash = hash;
+    }
+  }
+
+  private Stream getStream(long stream) {
+    return stream >= FORMER
+        ? formerStreams.get(indexOf(formerStreams, stream - FORMER))
+        : streams.get(findOrAddStream(stream));
+  }
+
+  private static int indexOf(List<Stream> list, long id) {
+    int index = list.size() - 1;
+    while (index >= 0 && list.get(index).id() != id) {
+      index--;
+    }
+    return index;
+  }
+
   /** Inserts an unknown stream by its generation, but never first. */
   private int findOrAddStream(long stream) {
-    for (int index = 0; index < streams.size(); index++) {
-      if (streams.get(index).id() == stream) {
-        return index;
-      }
+    int knownIndex = indexOf(streams, stream);
+    if (knownIndex >= 0) {
+      return knownIndex;
     }
     // The streams of release 0.2.0 have no time, and keep the order in which they were learned.
     long seconds = Generations.getSeconds(stream);
@@ -217,7 +319,11 @@ public final class ReceiveOrder {
       missing.put(firstKey, lastKey);
     }
     if (missing.size() > MAX_RANGE_COUNT) {
-      firstCompleteKey = Math.max(firstCompleteKey, missing.pollFirstEntry().getValue() + 1);
+      forgetOldestRange();
     }
+  }
+
+  private void forgetOldestRange() {
+    firstCompleteKey = Math.max(firstCompleteKey, missing.pollFirstEntry().getValue() + 1);
   }
 }

@@ -5,10 +5,12 @@ import java.util.List;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.Packet;
+import org.driftpost.core.platform.RandomSource;
 
 /**
- * Numbers the messages to one contact. A restore may have rolled the counter back, so it starts a
- * new stream of numbers.
+ * Numbers the messages to one contact. A number never changes. A restore may have rolled the
+ * counter back, and a new session may be with a device that had none of the earlier messages, so
+ * each starts a new stream of numbers.
  */
 public final class SendOrder {
 
@@ -18,7 +20,10 @@ public final class SendOrder {
   /** The {@link #lastSequence} in the channel record; the state word holds the difference. */
   int savedSequence;
 
-  /** The contact's current device counts the messages of this stream from after the base. */
+  /** The first stream of the current session. */
+  long sessionStream;
+
+  /** Releases up to 0.3.0 renumbered this stream for a new session, from after the base. */
   long baseStream;
 
   private int baseSequence;
@@ -38,18 +43,30 @@ public final class SendOrder {
     entry.sequence = ++lastSequence;
   }
 
-  /** Renumbers for a new device, which must not take earlier messages for missing ones. */
-  public void startDevice(List<OutboxEntry> pending) {
-    baseStream = stream;
-    baseSequence = lastSequence;
-    for (OutboxEntry entry : pending) {
-      if (entry.stream == stream && entry.sequence > 0) {
-        baseSequence = Math.min(baseSequence, entry.sequence - 1);
-      }
-    }
+  /** Returns whether {@code pending} holds every number that the current session has assigned. */
+  public boolean isAllPending(List<OutboxEntry> pending) {
+    long pendingCount =
+        pending.stream()
+            .filter(entry -> entry.stream == stream && entry.sequence > 0)
+            .mapToInt(entry -> entry.sequence)
+            .distinct()
+            .count();
+    return stream == sessionStream && pendingCount == lastSequence;
   }
 
-  /** Returns the number that the contact's current device is told; 0 for none. */
+  /** Numbers the following messages in a stream of their own. The caller saves the channel. */
+  public void startSession(long nowSeconds, RandomSource random) {
+    if (lastSequence > 0) {
+      startStream(Generations.drawNext(stream, nowSeconds, random));
+    }
+    sessionStream = stream;
+  }
+
+  public boolean isFormerStream(long messageStream) {
+    return messageStream < sessionStream;
+  }
+
+  /** Returns the number that the contact is told; 0 for none. */
   public int getWireSequence(long messageStream, int sequence) {
     return messageStream == baseStream ? Math.max(0, sequence - baseSequence) : sequence;
   }

@@ -32,6 +32,11 @@ public final class TeamOrder {
     return position << WRITER_BITS | Fields.hash64(writerKey) >>> (Long.SIZE - WRITER_BITS);
   }
 
+  /** Returns whether release 0.2.0 stored the key, which then holds a counter and no time. */
+  public static boolean isLamportKey(long orderKey) {
+    return orderKey < 1L << (Integer.SIZE + Short.SIZE);
+  }
+
   /** Returns the position of {@code orderKey} relative to a time; 0 if it is out of range. */
   public static int computeOffset(long orderKey, long createdSeconds) {
     long offset = (orderKey >>> WRITER_BITS) - (createdSeconds << SUBSECOND_BITS);

@@ -41,7 +41,12 @@ public final class Packet {
 
   /** The longest text with every option that it cannot do without, unless it is signed. */
   static final int MAX_BYTES =
-      2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES + 4 + 5 + 9 + 5 + GroupOption.OPTION_BYTES + 5 + 1;
+      (2 + 3 + 1 + Messenger.MAX_MESSAGE_BYTES)
+          + (4 + 5 + 9) // TTL, sealing time, ID
+          + (3 + 5 + 1 + 1) // stream, its time, former stream, repeat
+          + 5 // recipient's instance
+          + GroupOption.OPTION_BYTES
+          + Origin.OPTION_BYTES;
 
   public static final int[] NO_IDS = new int[0];
 
@@ -61,6 +66,8 @@ public final class Packet {
   private static final int TAG_SIGNATURE = 11;
   private static final int TAG_STREAM_TIME = 20;
   private static final int TAG_REPEAT = 21;
+  private static final int TAG_ORIGIN = 28;
+  private static final int TAG_FORMER_STREAM = 29;
 
   // The low 6 bits of these tags count the IDs that follow.
   private static final int TAG_ACKNOWLEDGMENTS = 0x80;
@@ -87,6 +94,12 @@ public final class Packet {
 
   /** The sender's generation when it wrote the message; see {@link Generations}. */
   public long stream;
+
+  /** Whether an earlier session of the channel numbered the message. */
+  public boolean hasFormerStream;
+
+  /** Set if the owner has sent the message before. */
+  public @Nullable Origin origin;
 
   /** Whether the owner has sent the message at this position before. */
   public boolean isRepeat;
@@ -128,6 +141,15 @@ public final class Packet {
   /** Returns the exact time at which the packet becomes useless. */
   public long getEndSeconds() {
     return kind.hasMessageId() ? expirySeconds : sealedSeconds + Envelope.MAX_TTL_SECONDS;
+  }
+
+  /** Returns the ID of the message's first send. */
+  public long getFirstId() {
+    return origin == null ? messageId : origin.messageId();
+  }
+
+  public long getWrittenSeconds() {
+    return origin == null ? createdSeconds : origin.createdSeconds();
   }
 
   /** Returns how many IDs one list can hold in {@code spareBytes}. */
@@ -176,6 +198,13 @@ public final class Packet {
     }
     putIds(output, TAG_ACKNOWLEDGMENTS, acknowledgments);
     putIds(output, TAG_REFUSALS, refusals);
+    // Release 0.3.0 stops reading at the first of the following tags.
+    if (origin != null) {
+      origin.encode(output.put((byte) TAG_ORIGIN));
+    }
+    if (hasFormerStream) {
+      output.put((byte) TAG_FORMER_STREAM);
+    }
   }
 
   /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
@@ -262,6 +291,8 @@ public final class Packet {
       case TAG_STREAM -> stream |= Fields.getUnsignedShort(input);
       case TAG_STREAM_TIME -> stream |= Fields.getSeconds(input) << Generations.RANDOM_BITS;
       case TAG_REPEAT -> isRepeat = true;
+      case TAG_ORIGIN -> origin = Origin.decode(input);
+      case TAG_FORMER_STREAM -> hasFormerStream = true;
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
       case TAG_GROUP -> group = GroupOption.decode(input);
       case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);

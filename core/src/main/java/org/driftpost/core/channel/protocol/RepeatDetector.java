@@ -1,0 +1,80 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.Arrays;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.InboxEntry;
+import org.driftpost.core.channel.state.ReceiveOrder;
+import org.driftpost.core.channel.state.TeamOrder;
+import org.driftpost.core.channel.wire.Packet;
+
+/**
+ * Decides whether this node has shown the message of one packet, in another send or on another
+ * channel. The author's device and the first ID decide. Releases up to 0.3.0 neither state nor
+ * store the first ID of a resend, so the position stands in for it.
+ *
+ * @param stream the result of {@link ReceiveOrder#selectStream}
+ */
+record RepeatDetector(
+    ChannelContext context,
+    Channel author,
+    Channel conversation,
+    Packet packet,
+    long stream,
+    long orderKey)
+    implements ChannelService {
+
+  boolean wasShown() {
+    if (inbox().hasShown(author.getDeviceHash(), packet.getFirstId())) {
+      return true;
+    }
+    ReceiveOrder order = conversation.receiveOrder;
+    if (conversation.isTeam()) {
+      return inbox().hasEntry(this::isOtherSend);
+    }
+    long floorSeconds =
+        Math.max(identity().resendFloorSeconds, identity().legacyResendFloorSeconds);
+    return order.hasArrived(stream, packet.sequence)
+        && (inbox().hasEntry(this::isOtherSend)
+            || (packet.isRepeat
+                && (packet.origin == null || packet.getWrittenSeconds() <= floorSeconds)
+                && order.hasCertainlyArrived(stream, packet.sequence)));
+  }
+
+  /** Returns whether the packet is a resend whose first send may have been shown and forgotten. */
+  boolean mayBeForgotten() {
+    return packet.origin != null
+        && packet.getWrittenSeconds() <= identity().resendFloorSeconds
+        && !(packet.isRepeat && !conversation.receiveOrder.hasArrived(stream, packet.sequence));
+  }
+
+  /** A restored author can give the position of a lost message to a later one. */
+  private boolean isOtherSend(InboxEntry entry) {
+    if (!entry.getConversation().equals(conversation) || !entry.channel.equals(author)) {
+      return false;
+    }
+    long laterSeconds = entry.getWrittenSeconds() - packet.getWrittenSeconds();
+    boolean isDeleted = entry.hasAnyFlag(InboxEntry.HIDDEN);
+    if (conversation.isTeam() && TeamOrder.isLamportKey(entry.orderKey)) {
+      // Release 0.2.0 gave each member's copy an ID of its own.
+      return laterSeconds == 0 && (isDeleted || hasSameText(entry));
+    }
+    if (entry.orderKey != orderKey) {
+      return false;
+    }
+    if (isDeleted) {
+      return entry.deviceHash != 0
+          && (isLegacyResend()
+              || (packet.origin != null && entry.origin == null && laterSeconds > 0));
+    }
+    return (isLegacyResend() || laterSeconds >= 0) && hasSameText(entry);
+  }
+
+  private boolean isLegacyResend() {
+    return packet.origin == null
+        && (packet.isRepeat || (packet.group != null && packet.group.positionOffset() < 0));
+  }
+
+  private boolean hasSameText(InboxEntry entry) {
+    return Arrays.equals(entry.readText(store()), packet.body);
+  }
+}

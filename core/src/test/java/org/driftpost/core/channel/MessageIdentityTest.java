@@ -1,0 +1,326 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.api.SentMessage.State;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A message is its author's device and its first ID, in every send and on every channel. */
+class MessageIdentityTest extends GroupFixture {
+  @BeforeEach
+  void addBob() {
+    bob = addContact("bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendAfterAnUnblockIsShownOnce(boolean deleted) {
+    long id = deliverWithoutReceipt("bob", "once");
+    if (deleted) {
+      bob.getMessenger().deleteConversation(bob.getContact("alice").id());
+    }
+    reconnect(bob, "alice");
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void pendingMessageIsShownOnceAfterANewInvitationToTheSameDevice() {
+    long id = alice.send("bob", "once");
+    bob.fetch(alice.takeEnvelopes());
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    bob.getMessenger().removeContact("alice");
+    bob.getMessenger().acceptInvitation("alice", alice.getMessenger().replaceContact("bob"));
+    bob.restart();
+
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupResendIsShownOnceAfterTheRetention(boolean announceOnly) {
+    createGroup(announceOnly, "bob");
+    bob.getMessenger().setRetentionDays(1);
+    long id = deliverWithoutReceipt("group", "once");
+    advanceDaysWithoutContact(4);
+    assertThat(bob.containsText("once")).isFalse();
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void resendIsRefusedIfAFullInboxHasForgottenItsFirstSend() {
+    bob = new TestEndpoint(clock, NETWORK, 5, 64_000);
+    endpoints.add(bob);
+    connect(alice, "alice", bob, "small");
+    createGroup(false, "small");
+    long id = deliverWithoutReceipt("group", "once");
+    TestEndpoint.importChannel(alice, "flood", bob, "flooded");
+    for (int index = 0; index < 600; index++) {
+      alice.getMessenger().send("flooded", new byte[100], 60, null);
+      bob.fetch(alice.takeEnvelopes());
+      assertThat(bob.receiveTexts()).hasSize(1);
+      bob.takeEnvelopes();
+      clock.advanceSeconds(120);
+    }
+    bob.restart();
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, resendId)).isEqualTo(State.REFUSED);
+  }
+
+  @Test
+  void resendIsRefusedOnceItsRecipientMayForgetTheMessage() {
+    long id = deliverWithoutReceipt("bob", "once");
+    clock.advanceSeconds((long) Messenger.MAX_RESEND_DAYS * DAY_SECONDS);
+
+    assertRefused("resend_too_late", () -> alice.getMessenger().resendMessage(id));
+  }
+
+  @Test
+  void cancelledMessageThatARestoreRevivesIsRefused() {
+    long id = alice.send("bob", "cancelled");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().cancelMessage(id);
+    meet();
+
+    restore(alice, backup);
+    meet();
+
+    assertThat(describeConversation(bob, "alice")).isEmpty();
+    assertThat(getState(alice, id)).isEqualTo(State.REFUSED);
+  }
+
+  @Test
+  void revivedMessageIsNotShownAfterItsDeletedResend() {
+    long id = alice.send("bob", "once");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().cancelMessage(id);
+    alice.getMessenger().resendMessage(id);
+    meet();
+    assertThat(bob.receiveTexts()).containsExactly("once");
+    bob.getMessenger().deleteConversation(bob.getContact("alice").id());
+
+    restore(alice, backup);
+    meet();
+
+    assertThat(bob.receiveTexts()).isEmpty();
+    assertThat(getState(alice, id)).isEqualTo(State.DELIVERED);
+  }
+
+  @Test
+  void teamMessageAtThePositionOfADeletedOneFromALostDiskIsShown() {
+    createGroup(false, "bob");
+    // Bob's clock is ahead, so each of alice's next messages takes the position after this one.
+    long correctMillis = clock.getWallMillis();
+    clock.setWallMillis(correctMillis + 600_000);
+    bob.send("group", "ahead");
+    List<byte[]> ahead = bob.takeEnvelopes();
+    clock.setWallMillis(correctMillis);
+    alice.fetch(ahead);
+    MemoryStorage backup = alice.storage.copy();
+    alice.send("group", "lost");
+    meet();
+    bob.getMessenger().deleteMessage(bob.getMessenger().receive(1).get(0).id());
+    clock.advanceSeconds(5);
+    alice.restore(backup);
+    clock.advanceSeconds(5);
+
+    alice.send("group", "new");
+    meet();
+
+    assertThat(bob.receiveTexts()).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "team", "list"})
+  void resendKeepsItsTimeAndPositionOnBothSides(String kind) {
+    String name = kind.equals("bob") ? "bob" : "group";
+    if (name.equals("group")) {
+      createGroup(kind.equals("list"), "bob");
+    }
+    long id = sendShortLived(name, "first");
+    long writtenSeconds = alice.getMessenger().findSentMessage(id).createdSeconds();
+    alice.takeEnvelopes();
+    clock.advanceSeconds(DAY_SECONDS);
+    alice.send(name, "second");
+
+    long resendId = alice.getMessenger().resendMessage(id);
+    alice.restart();
+    bob.fetch(alice.takeEnvelopes());
+    meet();
+    bob.restart();
+
+    assertThat(describeConversation(alice, name)).containsExactly("first", "second");
+    assertThat(describeConversation(bob, kind.equals("bob") ? "alice" : name))
+        .containsExactly("first", "second");
+    assertThat(alice.getMessenger().findSentMessage(resendId).createdSeconds())
+        .isEqualTo(writtenSeconds);
+    assertThat(bob.getMessenger().listInbox(null, 9))
+        .map(ReceivedMessage::createdSeconds)
+        .containsExactly(writtenSeconds, writtenSeconds + DAY_SECONDS);
+  }
+
+  @Test
+  void cancelledResendOfAMessageThatHasLeftIsUnconfirmed() {
+    long resendId = alice.getMessenger().resendMessage(deliverWithoutReceipt("bob", "once"));
+
+    alice.getMessenger().cancelMessage(resendId);
+    alice.getMessenger().cancelMessage(resendId);
+    alice.restart();
+
+    assertThat(getState(alice, resendId)).isEqualTo(State.UNCONFIRMED);
+    assertThat(alice.takeEnvelopes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deletingAnySendErasesTheText(int deletedIndex) {
+    long[] ids = {sendShortLived("bob", "secret text"), 0, 0};
+    for (int index = 1; index < ids.length; index++) {
+      clock.advanceSeconds(2 * HOUR_SECONDS);
+      ids[index] = alice.getMessenger().resendMessage(ids[index - 1]);
+    }
+
+    alice.getMessenger().deleteMessage(ids[deletedIndex]);
+
+    assertThat(alice.containsText("secret text")).isFalse();
+  }
+
+  @Test
+  void resendsCountTowardTheUrgentLimit() {
+    long id = alice.getMessenger().send("bob", new byte[1], 1, null, true);
+    for (int count = 0; count < 4; count++) {
+      clock.advanceSeconds(2);
+      id = alice.getMessenger().resendMessage(id);
+    }
+
+    assertThat(alice.getMessenger().listOutbox(null, 9))
+        .map(SentMessage::urgent)
+        .containsExactly(true, true, true, false, false);
+  }
+
+  @Test
+  void unblockKeepsThePositionsOfPendingMessagesAndAddsNoGap() {
+    long id = alice.send("bob", "1");
+    alice.getMessenger().cancelMessage(id);
+    alice.send("bob", "2");
+    meet();
+    bob.receiveTexts();
+    alice.getMessenger().resendMessage(id);
+    alice.send("bob", "3");
+    alice.takeEnvelopes();
+    deliverWithoutReceipt("bob", "4");
+
+    reconnect(bob, "alice");
+    alice.send("bob", "5");
+    meet();
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void resendAfterAnUnblockFillsItsGap() {
+    long id = sendShortLived("bob", "1");
+    alice.takeEnvelopes();
+    deliverWithoutReceipt("bob", "2");
+    reconnect(alice, "bob");
+    assertThat(describeConversation(bob, "alice")).containsExactly("gap of 1", "2");
+
+    alice.getMessenger().resendMessage(id);
+    alice.restart();
+    bob.restart();
+    meet();
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "2");
+  }
+
+  @Test
+  void newDeviceShowsNoGapForWhatItsPredecessorReceived() {
+    alice.send("bob", "1");
+    alice.takeEnvelopes();
+    alice.send("bob", "2");
+    bob.fetch(alice.takeEnvelopes());
+    bob.send("alice", "receipt");
+    alice.fetch(bob.takeEnvelopes());
+
+    bob = replaceDevice("bob");
+    alice.send("bob", "3");
+    meet();
+
+    assertThat(describeConversation(bob, "alice")).containsExactly("1", "3");
+  }
+
+  @Test
+  void everyMissingRunIsAGap() {
+    for (int index = 0; index < 200; index++) {
+      alice.send("bob", "lost");
+      alice.takeEnvelopes();
+      alice.send("bob", "shown");
+      bob.fetch(alice.takeEnvelopes());
+    }
+    bob.restart();
+
+    assertThat(bob.getContact("alice").missingCount()).isEqualTo(200);
+    assertThat(describeConversation(bob, "alice")).hasSize(400).startsWith("gap of 1", "shown");
+  }
+
+  private long sendShortLived(String name, String text) {
+    return alice.getMessenger().send(name, text.getBytes(UTF_8), HOUR_SECONDS, null);
+  }
+
+  /** Returns the ID of a message that bob has received, and that has expired unconfirmed. */
+  private long deliverWithoutReceipt(String name, String text) {
+    long id = sendShortLived(name, text);
+    bob.fetch(alice.takeEnvelopes());
+    assertThat(bob.receiveTexts()).containsExactly(text);
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    return id;
+  }
+
+  private void advanceDaysWithoutContact(int dayCount) {
+    for (int day = 0; day < dayCount; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      bob.takeEnvelopes();
+      bob.restart();
+      bob.runDueTasks();
+    }
+  }
+
+  private void reconnect(TestEndpoint endpoint, String name) {
+    long contactId = endpoint.getContact(name).id();
+    endpoint.getMessenger().removeContact(name);
+    endpoint.getMessenger().unblockContact(contactId);
+    meet();
+  }
+
+  private void meet() {
+    for (int count = 0; count < 3; count++) {
+      clock.advanceSeconds(1);
+      TestEndpoint.exchangeDirectly(alice, bob);
+    }
+  }
+}
