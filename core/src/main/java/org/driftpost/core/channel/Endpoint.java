@@ -34,6 +34,7 @@ import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.KeyUpdater;
 import org.driftpost.core.channel.protocol.Maintenance;
+import org.driftpost.core.channel.protocol.MarkerSender;
 import org.driftpost.core.channel.protocol.MessageComposer;
 import org.driftpost.core.channel.protocol.MessageHandler;
 import org.driftpost.core.channel.protocol.PacketBuilder;
@@ -52,6 +53,7 @@ import org.driftpost.core.channel.state.Identity;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.DirectSlots;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.network.NetworkFile;
@@ -78,6 +80,7 @@ public final class Endpoint {
   private final MessageComposer composer;
 
   private final GroupManager groups;
+  private final MarkerSender markers;
   private final Messenger messenger;
 
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
@@ -127,6 +130,7 @@ public final class Endpoint {
     packets = new PacketBuilder(context, keyUpdater);
     unsentResets = new UnsentResets(context);
     Transmitter transmitter = new Transmitter(context, packets, unsentResets);
+    transmitter.reloadEnvelopes();
     ZoneUpdater zoneUpdater = new ZoneUpdater(context, transmitter);
 
     addresses = new AddressTable(clock, random, policy, zones, channels);
@@ -150,6 +154,7 @@ public final class Endpoint {
     ListOwner listOwner = new ListOwner(context, notices);
     ListSubscriber subscriber = new ListSubscriber(context, referrals, notices, messages);
     ListSender lists = new ListSender(context, transmitter, listOwner);
+    markers = new MarkerSender(context, transmitter);
     HeldPackets held = new HeldPackets(context);
     MessageRouter router =
         new MessageRouter(
@@ -207,6 +212,16 @@ public final class Endpoint {
     addresses.collectListed(expected);
   }
 
+  /**
+   * Appends the addresses that are tested only against this node's copies: those that are new since
+   * the last call, or all of them.
+   */
+  public void collectLocalAddresses(boolean includesCollected, LongArrayList expected) {
+    if (maintenance.isReady()) {
+      addresses.collectLocal(includesCollected, expected);
+    }
+  }
+
   /** Appends the further addresses that are worth a test because {@code address} matched. */
   public void collectFollowingAddresses(long address, LongArrayList following) {
     addresses.collectFollowing(address, following);
@@ -233,7 +248,15 @@ public final class Endpoint {
   public void resealPending() {
     for (Channel channel : channels.getAll()) {
       outbox.withdrawEnvelopes(channel);
-      channel.session.scheduleHandshakes(0);
+      markers.forgetMarkers(channel);
+      if (!channel.session.handshakes.isEmpty() || channel.zones.isUpdatePending()) {
+        channel.session.scheduleHandshakes(0);
+        channel.zones.scheduleUpdate(channel.zones.isUpdatePending() ? 0 : Epochs.NEVER);
+        context.store().commitIfStagingIsFull();
+        if (context.store().reserveSpace(0)) {
+          channels.save(channel);
+        }
+      }
     }
     channels.setNextDueSeconds(0);
     context.groups().requestScan();
@@ -270,6 +293,13 @@ public final class Endpoint {
       unsentResets.runDueTasks();
       scheduler.runDueTasks();
       addresses.checkRanking();
+    }
+  }
+
+  /** Stages the count markers that are due. Call it when a peer is about to take envelopes. */
+  public void sendDueMarkers() {
+    if (maintenance.isReady()) {
+      markers.sendDueMarkers();
     }
   }
 

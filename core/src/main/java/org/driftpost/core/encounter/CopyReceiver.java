@@ -37,6 +37,7 @@ public final class CopyReceiver {
   private int changeCount;
   private int scannedKeyVersion;
   private long scannedPeriod = -1;
+  private boolean hasDelivered;
 
   /** {@code ownChangeCount} changes with each envelope that the node writes. */
   public CopyReceiver(
@@ -62,7 +63,7 @@ public final class CopyReceiver {
     if (endpoint.acceptEnvelope(buffer, offset)) {
       committer.requestCommit();
       // The delivery may bring the addresses of carried envelopes into the window.
-      scannedPeriod = -1;
+      hasDelivered = true;
       // With privacy on, a new round would tell the holder that a request was no decoy.
       changeCount += privacyEnabled ? 0 : 1;
     }
@@ -74,20 +75,24 @@ public final class CopyReceiver {
    */
   public void deliverCarriedIfDue() {
     long period = clock.getNowSeconds() / SCAN_PERIOD_SECONDS;
-    if (scannedPeriod != period || scannedKeyVersion != endpoint.getKeyVersion()) {
+    if (hasDelivered || scannedPeriod != period || scannedKeyVersion != endpoint.getKeyVersion()) {
       LongHashSet triedAddresses = new LongHashSet();
-      while (deliverCarried(triedAddresses)) {
+      for (boolean isFullScan = scannedPeriod != period;
+          deliverCarried(isFullScan, triedAddresses);
+          isFullScan = false) {
         committer.requestCommit();
       }
+      hasDelivered = false;
       scannedPeriod = period;
       scannedKeyVersion = endpoint.getKeyVersion();
     }
   }
 
-  private boolean deliverCarried(LongHashSet triedAddresses) {
+  private boolean deliverCarried(boolean isFullScan, LongHashSet triedAddresses) {
     LongArrayList addresses = new LongArrayList();
     endpoint.collectExpectedAddresses(Role.RELAY, addresses);
     endpoint.collectListAddresses(addresses);
+    endpoint.collectLocalAddresses(isFullScan, addresses);
     byte[] envelope = new byte[CacheItem.MAX_BYTES];
     boolean delivered = false;
     for (int i = 0; i < addresses.size(); i++) {

@@ -68,7 +68,7 @@ final class Exchange implements Link.Handler {
   void startRound() {
     timer.handleRoundStarted(linkClock.getMonotonicMillis(), hasChanged());
     lapsed |= host.hasStayLapsed();
-    host.runDueTasks();
+    host.prepareRound();
     seenChangeCount = node.receiver().getChangeCount();
     roundNumber++;
     pendingProof = getSession().createProof();

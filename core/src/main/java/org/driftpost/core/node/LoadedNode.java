@@ -335,6 +335,13 @@ public final class LoadedNode implements EncounterHost {
   }
 
   @Override
+  public void prepareRound() {
+    runDueTasks();
+    endpoint.sendDueMarkers();
+    committer.commitIfDue();
+  }
+
+  /** Applies what time has made due. New own envelopes are durable before they can leave. */
   public void runDueTasks() {
     copies.removeExpired();
     relayLinks.runDueTasks();

@@ -81,6 +81,21 @@ final class OwnCopies implements Carrier {
   }
 
   @Override
+  public boolean reloadOwnEnvelope(long address, Priority priority) {
+    CopyIndex index = copies.getCopies(Label.PRIVATE);
+    int slot = index.find(address);
+    if (slot == CopyIndex.ABSENT || !index.hasFlag(slot, CopyIndex.AUTHORED)) {
+      return false;
+    }
+    index.setFlag(slot, CopyIndex.URGENT, priority == Priority.URGENT);
+    if (copies.isUnsent(index, slot)) {
+      index.setWeight(
+          slot, Math.max(index.getWeight(slot), policy.getCopyRules().message().weight()));
+    }
+    return true;
+  }
+
+  @Override
   public void removeOwnEnvelope(long address) {
     CopyIndex index = copies.getCopies(Label.PRIVATE);
     int slot = index.find(address);

@@ -78,6 +78,11 @@ final class FuzzedEndpoint implements Carrier {
   }
 
   @Override
+  public boolean reloadOwnEnvelope(long address, Priority priority) {
+    return true;
+  }
+
+  @Override
   public void removeOwnEnvelope(long address) {}
 
   @Override

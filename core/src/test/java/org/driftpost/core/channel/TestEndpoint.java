@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.SentMessage;
@@ -55,6 +57,9 @@ final class TestEndpoint implements Carrier, NodeListener {
   RecordStore store;
   NodeClock nodeClock;
   Endpoint endpoint;
+
+  /** The addresses of the envelopes of which this endpoint no longer holds a copy. */
+  private final Set<Long> removedAddresses = new HashSet<>();
 
   private final NetworkFile network;
   private final SeededRandom random;
@@ -223,6 +228,34 @@ final class TestEndpoint implements Carrier, NodeListener {
     return acceptedCount;
   }
 
+  /** Delivers the endpoint's envelopes among {@code carried}, as a node that stores them does. */
+  void carry(List<byte[]> carried) {
+    runDueTasks();
+    boolean isAccepted = true;
+    while (isAccepted) {
+      isAccepted = false;
+      for (byte[] envelope : carried) {
+        isAccepted |= endpoint.acceptEnvelope(envelope, 0);
+      }
+    }
+    store.commit();
+  }
+
+  /** Returns the unexpired envelopes that a carrier takes in a round, count markers included. */
+  List<byte[]> meetCarrier() {
+    runDueTasks();
+    endpoint.sendDueMarkers();
+    return takeEnvelopes().stream()
+        .filter(envelope -> Envelope.getExpirySeconds(envelope, 0) * 1000 > clock.getWallMillis())
+        .toList();
+  }
+
+  /** Removes all copies of this endpoint's envelopes, as private travel does at a border. */
+  void eraseEnvelopes() {
+    removedAddresses.addAll(usedAddresses);
+    envelopes.clear();
+  }
+
   /** Loses power, then opens the store again. */
   void restart() {
     storage.losePower();
@@ -233,7 +266,7 @@ final class TestEndpoint implements Carrier, NodeListener {
 
   void restore(MemoryStorage backup) {
     storage = backup.copy();
-    envelopes.clear();
+    eraseEnvelopes();
     restart();
     endpoint.handleRestore();
     store.commit();
@@ -266,12 +299,19 @@ final class TestEndpoint implements Carrier, NodeListener {
   @Override
   public void addOwnEnvelope(byte[] envelope, Priority priority) {
     envelopes.add(envelope);
+    removedAddresses.remove(Envelope.getAddress(envelope, 0));
     priorities.add(priority);
     usedAddresses.add(Envelope.getAddress(envelope, 0));
   }
 
   @Override
+  public boolean reloadOwnEnvelope(long address, Priority priority) {
+    return !removedAddresses.contains(address);
+  }
+
+  @Override
   public void removeOwnEnvelope(long address) {
+    removedAddresses.add(address);
     envelopes.removeIf(envelope -> Envelope.getAddress(envelope, 0) == address);
   }
 

@@ -10,6 +10,7 @@ import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.model.Durations;
 import org.driftpost.core.policy.AddressingPolicy;
@@ -47,8 +48,20 @@ final class AddressRanking {
 
   private static final double UNEXPECTED_PROBABILITY = 1e-5;
 
+  /** For each address of a pair chain, which an unblock or a lost channel needs. */
+  private static final double PAIR_PROBABILITY = 1e-4;
+
+  /** The factor for an index beyond the lookahead, to which a marker usually leads as well. */
+  private static final float MARKED_FACTOR = 0.5f;
+
+  /** A later marker is needed only if the earlier ones are lost. */
+  private static final double MARKER_DECAY = 2;
+
   /** For each address of a recovery chain: about one restore a year, on which all traffic waits. */
   private static final double RESET_PROBABILITY = 2e-3;
+
+  /** A burst arrives in order, so a run of this many gaps is also tested from its start. */
+  private static final int MIN_RUN_COUNT = 32;
 
   private static final int BUCKET_SHIFT = 20;
 
@@ -62,6 +75,10 @@ final class AddressRanking {
     final float firstValue;
     final float decay;
     int endIndex = SendChain.MAX_INDEX_COUNT;
+
+    /** Whether its indexes lie apart from the window's tested range. */
+    boolean isSupplement;
+
     int count;
 
     /** The rank of the latest address, whose value in the list is the rank of the previous one. */
@@ -87,6 +104,7 @@ final class AddressRanking {
       index = gaps ? window.findGapBelow(index) : index + 1;
       float distance = 1 + decay * count;
       value = firstValue / (distance * distance * distance);
+      value *= !gaps && decay > 0 && count >= CountMarker.MIN_LOOKAHEAD_COUNT ? MARKED_FACTOR : 1;
       return index >= 0 && index < endIndex;
     }
 
@@ -115,14 +133,23 @@ final class AddressRanking {
   static AddressList rank(
       long nowSeconds,
       AddressingPolicy policy,
-      ZoneResolver zones,
-      List<ReceiveChain> chains,
+      List<ReceiveWindow> windows,
       long untilSeconds,
       int testedCount,
       int rankedCount) {
 
     AddressRanking ranking =
         new AddressRanking((nowSeconds + untilSeconds) / 2, policy.ranksByTraffic());
+    windows.forEach(ranking::addCursors);
+    return ranking.merge(testedCount, rankedCount);
+  }
+
+  /**
+   * Returns the windows in which {@code chains} can have an envelope until {@code untilSeconds}.
+   */
+  static List<ReceiveWindow> listWindows(
+      ZoneResolver zones, List<ReceiveChain> chains, long nowSeconds, long untilSeconds) {
+    List<ReceiveWindow> windows = new ArrayList<>();
     int firstEpoch = Epochs.getOldestLiveEpoch(nowSeconds);
     int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
     for (ReceiveChain chain : chains) {
@@ -131,23 +158,30 @@ final class AddressRanking {
       for (int epoch = firstEpoch; epoch <= endEpoch; epoch++) {
         IntArrayList receivingZones = zones.getReceivingZones(chain.channel, epoch);
         for (int index = 0; index < receivingZones.size(); index++) {
-          ranking.addCursors(chain.getWindow(epoch, receivingZones.get(index)));
+          ReceiveWindow window = chain.getWindow(epoch, receivingZones.get(index));
+          if (window != null) {
+            windows.add(window);
+          }
         }
       }
     }
-    return ranking.merge(testedCount, rankedCount);
+    return windows;
   }
 
-  private void addCursors(@Nullable ReceiveWindow window) {
-    if (window == null) {
-      return;
-    }
+  private void addCursors(ReceiveWindow window) {
     int knownCount = window.knownCount;
     window.setTestedRange(knownCount, knownCount);
     double weight = byTraffic ? getArrivalWeight(window) : 1;
     int gap = window.findGapBelow(knownCount);
     if (gap >= 0) {
       cursors.add(new Cursor(window, true, gap, weight, byTraffic ? GAP_DECAY : 1));
+    }
+    int runStart = window.findGapRun(MIN_RUN_COUNT);
+    if (runStart >= 0) {
+      Cursor cursor = new Cursor(window, false, runStart, weight, 1);
+      cursor.endIndex = runStart + MIN_RUN_COUNT / 2;
+      cursor.isSupplement = true;
+      cursors.add(cursor);
     }
     if (knownCount == SendChain.MAX_INDEX_COUNT) {
       return;
@@ -166,7 +200,7 @@ final class AddressRanking {
       probability =
           awaitsAnswer
               ? 1.0 / SendChain.RECOVERY_INDEX_COUNT
-              : isPair ? UNEXPECTED_PROBABILITY : RESET_PROBABILITY;
+              : isPair ? PAIR_PROBABILITY : RESET_PROBABILITY;
       addReusableCursor(window, 0, SendChain.RECOVERY_INDEX_COUNT, weight * probability);
       Recovery recovery = session.recovery;
       // A serial is a time. Resets that used up the contact's addresses caused one of this node's.
@@ -191,6 +225,15 @@ final class AddressRanking {
       probability *= ENDED_FACTOR;
     }
     cursors.add(new Cursor(window, false, knownCount, weight * probability, decay));
+    if (byTraffic && !isUnexpected(window) && chain.kind != ReceiveChain.Kind.LIST) {
+      // A marker exists once the first index beyond the lookahead is used.
+      double distance = 1 + decay * Math.max(0, CountMarker.MIN_LOOKAHEAD_COUNT - knownCount);
+      double value = weight * probability / (distance * distance * distance);
+      Cursor cursor = new Cursor(window, false, CountMarker.FIRST_INDEX, value, MARKER_DECAY);
+      cursor.endIndex = CountMarker.FIRST_INDEX + CountMarker.MAX_COUNT;
+      cursor.isSupplement = true;
+      cursors.add(cursor);
+    }
   }
 
   private void addReusableCursor(ReceiveWindow window, int firstIndex, int count, double value) {
@@ -242,7 +285,7 @@ final class AddressRanking {
         appendMinimum(cursor, list);
         continue;
       }
-      if (list.size < testedCount) {
+      if (list.size < testedCount && !cursor.isSupplement) {
         cursor.window.widenTestedRange(cursor.index, cursor.index + 1);
       }
       if (append(cursor, list)) {
@@ -259,7 +302,7 @@ final class AddressRanking {
     int minCount =
         cursor.window.isReusable()
             ? cursor.endIndex
-            : cursor.count > 0 || isUnexpected(cursor.window) ? 1 : 2;
+            : cursor.count > 0 || cursor.isSupplement || isUnexpected(cursor.window) ? 1 : 2;
     for (boolean hasNext = true; hasNext && cursor.count < minCount; ) {
       hasNext = append(cursor, list);
     }
@@ -280,6 +323,7 @@ final class AddressRanking {
   /** Replaces the links of one cursor by addresses, in one batch with one key schedule. */
   private static void computeAddresses(Cursor cursor, AddressList list, long[] buffer) {
     ReceiveWindow window = cursor.window;
+
     if (cursor.count == 1) {
       list.addresses[cursor.lastRank] = window.computeAddress(list.indexes[cursor.lastRank]);
       return;

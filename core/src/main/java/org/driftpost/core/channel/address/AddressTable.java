@@ -14,6 +14,7 @@ import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.ZoneResolver;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.model.Durations;
@@ -57,6 +58,8 @@ public final class AddressTable {
 
   /** Kept apart, because a request for one would show that its holder is on the list. */
   private AddressList listed = new AddressList(0);
+
+  private LocalAddresses local = new LocalAddresses();
 
   private AddressList direct = new AddressList(0);
   private final IntArrayList rankedZones = new IntArrayList(0);
@@ -120,6 +123,15 @@ public final class AddressTable {
     addresses.add(listed.addresses, 0, listed.size);
   }
 
+  /**
+   * Appends the addresses to look up only among this node's copies: those that are new since the
+   * last call, or all of them.
+   */
+  public void collectLocal(boolean includesCollected, LongArrayList addresses) {
+    rankIfOutdated();
+    local.collectAddresses(includesCollected, addresses);
+  }
+
   /** Makes the checks that cost too much for each lookup. Call it before each encounter. */
   public void checkRanking() {
     outdated |= rankingZones != zones.getOwnZones() || following.size > getBudget(Role.PHONE) / 3;
@@ -180,10 +192,17 @@ public final class AddressTable {
 
   private AddressList rankChains(List<ReceiveChain> chains, int testedCount, int rankedCount) {
     long untilSeconds = (rankingPeriod + 1) * RANKING_PERIOD_SECONDS - 1;
-    return chains.isEmpty()
+    long nowSeconds = clock.getNowSeconds();
+    List<ReceiveWindow> windows =
+        AddressRanking.listWindows(zones, chains, nowSeconds, untilSeconds);
+    for (ReceiveWindow window : windows) {
+      if (!window.isReusable()) {
+        local.addWindow(window);
+      }
+    }
+    return windows.isEmpty()
         ? new AddressList(0)
-        : AddressRanking.rank(
-            clock.getNowSeconds(), policy, zones, chains, untilSeconds, testedCount, rankedCount);
+        : AddressRanking.rank(nowSeconds, policy, windows, untilSeconds, testedCount, rankedCount);
   }
 
   /** Appends a cyclic run of the ranks in [{@code start}, {@code end}); returns the next offset. */
@@ -202,7 +221,9 @@ public final class AddressTable {
 
   public void collectFollowing(long address, LongArrayList addresses) {
     Match match = find(address);
-    if (match != null && match.window().chain.kind != ReceiveChain.Kind.LIST) {
+    if (match != null
+        && match.window().chain.kind != ReceiveChain.Kind.LIST
+        && !CountMarker.isMarkerIndex(match.index())) {
       int start = following.size;
       extendTestedRange(match.window(), match.index());
       addresses.add(following.addresses, start, following.size - start);
@@ -219,6 +240,9 @@ public final class AddressTable {
     if (match == null && listed.size > 0) {
       match = find(listed, address);
     }
+    if (match == null) {
+      match = find(local.list, address);
+    }
     return match != null ? match : find(previousFollowing, address);
   }
 
@@ -232,11 +256,21 @@ public final class AddressTable {
     extendTestedRange(window, index);
   }
 
+  /**
+   * Retires a marker, and tests the indexes around its {@code usedCount}. The caller saves the
+   * channel.
+   */
+  public void retireMarker(ReceiveWindow window, int index, int usedCount) {
+    window.retireMarker(index, usedCount);
+    extendTestedRange(window, usedCount);
+  }
+
   /** Adds the outstanding indexes around {@code index} to every test until the next ranking. */
   public void extendTestedRange(ReceiveWindow window, int index) {
     if (rankingPeriod < 0 || window.isReusable() || following.size > SendChain.MAX_INDEX_COUNT) {
       return;
     }
+    local.extendWindow(window);
     int count = Math.min(MAX_FOLLOWING_COUNT, getBudget(Role.PHONE) / channels.getAll().size() + 1);
     int start = Math.max(0, index - count);
     int limit = window.complete ? window.knownCount : SendChain.MAX_INDEX_COUNT;
@@ -300,6 +334,7 @@ public final class AddressTable {
     unranked.clear();
     rankingZones = zones.getOwnZones();
     previousFollowing = following;
+    local = new LocalAddresses();
     following = new AddressList(0);
     ranked =
         rankChains(

@@ -10,6 +10,7 @@ import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.ReceiveWindow;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
@@ -55,6 +56,9 @@ public record Receiver(
     if (packet == null) {
       return false;
     }
+    if (CountMarker.isMarkerIndex(match.index())) {
+      return acceptMarker(match, packet, expirySeconds);
+    }
     packet.envelopeEpoch = window.getEpoch();
     packet.envelopeIndex = match.index();
     PacketHandler.Outcome outcome = applyPacket(window.chain, packet);
@@ -77,6 +81,25 @@ public record Receiver(
     }
     long delaySeconds = Math.max(1, clock().getNowSeconds() - packet.sealedSeconds);
     channel.addDelaySample((int) Math.min(Envelope.MAX_REMAINING_SECONDS, delaySeconds));
+    channels().save(channel);
+    return true;
+  }
+
+  private boolean acceptMarker(AddressTable.Match match, Packet packet, long expirySeconds) {
+    ReceiveWindow window = match.window();
+    Channel channel = window.chain.channel;
+    int usedCount =
+        CountMarker.decode(
+            packet.body,
+            window.deriveEpochKey(),
+            channel.group == null ? null : channel.group.signatureKey);
+    if (usedCount < 0 || !channel.isOpen() || !store().reserveSpace(0)) {
+      return false;
+    }
+    addresses.retireMarker(window, match.index(), usedCount);
+    if (window.chain.kind.hasVaccines()) {
+      carrier().addOwnVaccine(window.createVaccine(match.index()), expirySeconds);
+    }
     channels().save(channel);
     return true;
   }

@@ -2,14 +2,17 @@ package org.driftpost.core.channel.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Group;
 import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.PendingHandshake;
 import org.driftpost.core.channel.state.SendChain;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Reset;
@@ -90,8 +93,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
               .listener()
               .onEnvelopeCreated(entry.messageId, Envelope.getAddress(sealed.envelope(), 0), zone);
         }
-        carrier()
-            .addOwnEnvelope(sealed.envelope(), entry.urgent ? Priority.URGENT : Priority.ORDINARY);
+        carrier().addOwnEnvelope(sealed.envelope(), getPriority(entry));
         if (packet.keyShare != null) {
           channels().save(channel);
         } else {
@@ -101,6 +103,33 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     }
     outbox().save(entry, text);
     return true;
+  }
+
+  /**
+   * Compares the loaded outbox with the envelopes that the node holds. A withdrawal, an erasure or
+   * damage removes an envelope without changing its message's record, and the message is then
+   * sealed again.
+   */
+  public void reloadEnvelopes() {
+    for (OutboxEntry entry : outbox().entries.select(outbox()::isPending)) {
+      Transmission transmission = entry.getTransmission();
+      List<Transmission.Address> addresses = transmission.addresses;
+      int latestCount =
+          entry.channel.group != null
+              ? addresses.size()
+              : Zones.getTrip(transmission.zones) == Zones.NONE ? 1 : 2;
+      for (int i = 0; i < addresses.size(); i++) {
+        boolean isHeld =
+            carrier().reloadOwnEnvelope(addresses.get(i).computeValue(), getPriority(entry));
+        if (!isHeld && i >= addresses.size() - latestCount) {
+          transmission.setSessionId(0);
+        }
+      }
+    }
+  }
+
+  private static Priority getPriority(OutboxEntry entry) {
+    return entry.urgent ? Priority.URGENT : Priority.ORDINARY;
   }
 
   /** Sends a packet without a message; returns whether it could. The caller saves the channel. */
@@ -125,6 +154,31 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     carrier()
         .addOwnEnvelope(encrypt(packet, sizeClass, epochKey, address, zone), Priority.ORDINARY);
     outbox().addEnvelope(entry, new Transmission.Address(Transmission.LIST_SPACE, address));
+    channels().markerCandidates.add(entry.channel);
+  }
+
+  /**
+   * Sends a count marker to one zone; {@code list} is null on a contact's chain. The caller saves
+   * the chain.
+   */
+  void sendMarker(
+      SendChain chain,
+      int epoch,
+      int zone,
+      int index,
+      int usedCount,
+      long sealedSeconds,
+      @Nullable Group list) {
+    byte[] epochKey = chain.keys.deriveEpochKey(epoch);
+    Packet packet = new Packet(Packet.Kind.HANDSHAKE);
+    packet.sealedSeconds = sealedSeconds;
+    packet.body = CountMarker.encode(usedCount, epochKey, list == null ? null : list.signatureKey);
+    int space = AddressSpace.pack(epoch, zones().getSpaceZone(zone));
+    long secret = computeSecret(epochKey, space, index);
+    long address = list == null ? AddressSpace.computeAddress(space, secret) : secret;
+    carrier()
+        .addOwnEnvelope(
+            encrypt(packet, selectSizeClass(packet), epochKey, address, zone), Priority.ORDINARY);
   }
 
   /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
@@ -151,7 +205,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       Packet packet = packets.createHandshake(channel, body);
       int space = getSpace(chain, zone);
       if (!drawsIndex) {
-        sendHandshakeAt(chain, packet, zone, space, chain.takeIndex(space, packet));
+        sendHandshakeAt(chain, packet, zone, space, takeIndex(channel, chain, space, packet));
         continue;
       }
       space = isAnswer ? space : chain.selectRecoverySpace(space);
@@ -206,9 +260,14 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
   private Sealed seal(
       Channel channel, SendChain chain, Packet packet, int zone, boolean withOptions) {
     int space = getSpace(chain, zone);
-    int index = chain.takeIndex(space, packet);
+    int index = takeIndex(channel, chain, space, packet);
     int sizeClass = withOptions ? addOptions(channel, packet) : selectSizeClass(packet);
     return sealAt(chain, packet, zone, sizeClass, space, index);
+  }
+
+  private int takeIndex(Channel channel, SendChain chain, int space, Packet packet) {
+    channels().markerCandidates.add(channel);
+    return chain.takeIndex(space, packet);
   }
 
   /** Sends a handshake to one address, in place of an earlier reset there, and returns it. */

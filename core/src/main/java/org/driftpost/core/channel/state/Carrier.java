@@ -17,6 +17,12 @@ public interface Carrier {
   /** Starts to carry an envelope of this node. */
   void addOwnEnvelope(byte[] envelope, Priority priority);
 
+  /**
+   * Returns whether a node that has just loaded still holds an envelope of its own, and if so
+   * applies {@code priority} again, which was not part of the commit.
+   */
+  boolean reloadOwnEnvelope(long address, Priority priority);
+
   /** Withdraws an envelope of this node. Does nothing if the node no longer holds it. */
   void removeOwnEnvelope(long address);
 

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,9 @@ public final class Channels {
   /** The channels that may have something to deliver directly, the latest addition last. */
   public final List<Channel> active = new ArrayList<>();
 
+  /** The channels that may have used addresses which their latest count markers do not state. */
+  public final Set<Channel> markerCandidates = new LinkedHashSet<>();
+
   private final ArrayDeque<Channel> rekeyed = new ArrayDeque<>(0);
   public int keyVersion;
 
@@ -67,6 +71,7 @@ public final class Channels {
     revision = (random.nextLong() >>> 12) + 1;
     oldestRevision = revision;
     store.forEach(RecordType.CHANNEL, this::load);
+    markerCandidates.addAll(all);
     for (Channel channel : all) {
       Channel introducer = channel.needsMigration ? find(channel.introducerName) : null;
       if (introducer != null) {

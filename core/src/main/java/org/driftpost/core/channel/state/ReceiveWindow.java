@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
 import org.driftpost.core.crypto.AddressPrf;
@@ -11,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The retired and outstanding addresses of one {@link AddressSpace} of a {@link ReceiveChain}. */
 public final class ReceiveWindow {
-  /** A gap further than this below the highest known index is given up; a re-send fills it. */
+  /** The stored bitmap covers this many indexes. Of the earlier gaps, only the first is stored. */
   private static final int MAX_GAP_DISTANCE = 2000;
+
+  /** In the stored count: the first gap precedes the bitmap, and its index follows it. */
+  private static final int HAS_DISTANT_GAP = 1 << 30;
 
   private static final int MAX_HANDLED_COUNT = 64;
 
@@ -23,6 +27,12 @@ public final class ReceiveWindow {
   public int testedStart;
 
   public int testedEnd;
+
+  /** The outstanding indexes below this one are tested against arriving envelopes. */
+  public int localEnd;
+
+  /** One bit for each handled marker. Not stored. */
+  private int retiredMarkers;
 
   private @Nullable BitSet retired;
   private @Nullable AddressPrf addressPrf;
@@ -74,13 +84,30 @@ public final class ReceiveWindow {
   }
 
   public boolean isRetired(int index) {
-    return index < knownCount - MAX_GAP_DISTANCE || (retired != null && retired.get(index));
+    return CountMarker.isMarkerIndex(index)
+        ? (retiredMarkers & getMarkerBit(index)) != 0
+        : retired != null && retired.get(index);
   }
 
   /** Returns the highest outstanding index below {@code index}, or -1. */
   public int findGapBelow(int index) {
-    int gap = retired == null ? index - 1 : retired.previousClearBit(index - 1);
-    return gap < knownCount - MAX_GAP_DISTANCE ? -1 : gap;
+    return retired == null ? index - 1 : retired.previousClearBit(index - 1);
+  }
+
+  /** Returns the first index of the earliest run of at least {@code minCount} gaps, or -1. */
+  public int findGapRun(int minCount) {
+    for (int start = findGapFrom(0); start + minCount <= knownCount; ) {
+      int end = retired == null ? -1 : retired.nextSetBit(start);
+      if (end < 0 || end - start >= minCount) {
+        return start;
+      }
+      start = findGapFrom(end);
+    }
+    return -1;
+  }
+
+  private int findGapFrom(int index) {
+    return retired == null ? index : retired.nextClearBit(index);
   }
 
   public void retire(int index) {
@@ -88,8 +115,26 @@ public final class ReceiveWindow {
       retired = new BitSet();
     }
     retired.set(index);
-    complete &= index < knownCount;
-    knownCount = Math.max(knownCount, index + 1);
+    raiseKnownCount(index + 1);
+  }
+
+  /** Retires the marker at {@code index}, which states {@code usedCount}. */
+  public void retireMarker(int index, int usedCount) {
+    retiredMarkers |= getMarkerBit(index);
+    raiseKnownCount(usedCount);
+  }
+
+  private static int getMarkerBit(int index) {
+    return 1 << (index - CountMarker.FIRST_INDEX);
+  }
+
+  private void raiseKnownCount(int count) {
+    complete &= count <= knownCount;
+    knownCount = Math.max(knownCount, count);
+  }
+
+  public void setLocalEnd(int end) {
+    localEnd = end;
   }
 
   /** Returns whether the window's addresses stay outstanding after their use. */
@@ -150,21 +195,31 @@ public final class ReceiveWindow {
       return;
     }
     BitSet gaps = new BitSet();
-    for (int gap = findGapBelow(knownCount); gap >= 0; gap = findGapBelow(gap)) {
+    int bitmapStart = Math.max(0, knownCount - MAX_GAP_DISTANCE);
+    for (int gap = findGapBelow(knownCount); gap >= bitmapStart; gap = findGapBelow(gap)) {
       gaps.set(knownCount - 1 - gap);
     }
-    output.putInt(space).putInt(knownCount << 1 | (complete ? 1 : 0));
+    int firstGap = findGapFrom(0);
+    int flags = (firstGap < bitmapStart ? HAS_DISTANT_GAP : 0) | (complete ? 1 : 0);
+    output.putInt(space).putInt(knownCount << 1 | flags);
     Fields.putVariable(output, gaps.toByteArray());
+    if (firstGap < bitmapStart) {
+      output.putInt(firstGap);
+    }
   }
 
   void decode(ByteBuffer input) {
     int word = input.getInt();
-    knownCount = word >>> 1;
+    knownCount = (word & ~HAS_DISTANT_GAP) >>> 1;
     complete = (word & 1) != 0;
     BitSet gaps = BitSet.valueOf(Fields.getVariable(input));
     if (knownCount > 0) {
       retired = new BitSet();
       retired.set(0, knownCount);
+      if ((word & HAS_DISTANT_GAP) != 0) {
+        // Some of these were retired. The inbox detects a message that arrives again.
+        retired.clear(input.getInt(), knownCount - MAX_GAP_DISTANCE);
+      }
       for (int bit = gaps.nextSetBit(0); bit >= 0; bit = gaps.nextSetBit(bit + 1)) {
         retired.clear(knownCount - 1 - bit);
       }

@@ -1,9 +1,11 @@
 package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.KeyChain;
@@ -14,7 +16,7 @@ import org.driftpost.core.platform.RandomSource;
 /** The sending end of a {@link KeyChain}: it counts the used addresses of each address space. */
 public final class SendChain {
   /** The addresses of one space. It bounds the recipient's bitmap. */
-  public static final int MAX_INDEX_COUNT = 1 << 20;
+  public static final int MAX_INDEX_COUNT = CountMarker.FIRST_INDEX;
 
   /** The addresses of one space of a recovery chain, which are all tested and never retired. */
   public static final int RECOVERY_INDEX_COUNT = 4;
@@ -25,10 +27,15 @@ public final class SendChain {
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
   private static final int MAX_COUNTED_SPACES = 128;
 
+  /** A stored count has the number of markers above this many bits. */
+  private static final int COUNT_BITS = 24;
+
   public final KeyChain keys;
 
   /** By address space, the most recently added last. */
   final Map<Integer, Integer> counts = new LinkedHashMap<>(0);
+
+  private final Map<Integer, MarkerSchedule> markers = new HashMap<>(0);
 
   private int directEpoch = -1;
   private long directAddress;
@@ -57,7 +64,29 @@ public final class SendChain {
     counts.put(space, count);
     if (counts.size() > MAX_COUNTED_SPACES) {
       counts.remove(counts.keySet().iterator().next());
+      markers.keySet().retainAll(counts.keySet());
     }
+  }
+
+  /** Returns the used spaces in which an envelope can be unexpired at {@code nowSeconds}. */
+  public int[] listLiveSpaces(long nowSeconds) {
+    int firstEpoch = Math.max(Epochs.getOldestLiveEpoch(nowSeconds), keys.getFirstEpoch());
+    return counts.keySet().stream()
+        .mapToInt(Integer::intValue)
+        .filter(
+            space ->
+                AddressSpace.getEpoch(space) >= firstEpoch
+                    && AddressSpace.getEpoch(space) <= getEpoch(nowSeconds))
+        .toArray();
+  }
+
+  public MarkerSchedule getMarkerSchedule(int space) {
+    return markers.computeIfAbsent(space, unused -> new MarkerSchedule());
+  }
+
+  /** Makes new markers due, because this node has erased its copies of the earlier ones. */
+  public void forgetMarkers() {
+    markers.values().forEach(MarkerSchedule::forgetLatest);
   }
 
   /**
@@ -123,6 +152,7 @@ public final class SendChain {
   /** Erases the keys and counts before {@code epoch}, and returns whether there were any keys. */
   public boolean eraseBefore(int epoch) {
     counts.keySet().removeIf(space -> AddressSpace.getEpoch(space) < epoch);
+    markers.keySet().retainAll(counts.keySet());
     return keys.eraseBefore(epoch);
   }
 
@@ -133,13 +163,24 @@ public final class SendChain {
   void encode(ByteBuffer output) {
     keys.encode(output);
     output.put((byte) counts.size());
-    counts.forEach((space, count) -> output.putInt(space).putInt(count));
+    counts.forEach(
+        (space, count) -> {
+          MarkerSchedule schedule = markers.get(space);
+          output
+              .putInt(space)
+              .putInt((schedule == null ? 0 : schedule.sealedCount) << COUNT_BITS | count);
+        });
   }
 
   static SendChain decode(ByteBuffer input) {
     SendChain chain = new SendChain(KeyChain.decode(input));
     for (int remaining = Fields.getUnsignedByte(input); remaining > 0; remaining--) {
-      chain.setCount(input.getInt(), input.getInt());
+      int space = input.getInt();
+      int word = input.getInt();
+      chain.setCount(space, word & ((1 << COUNT_BITS) - 1));
+      if (word >>> COUNT_BITS != 0) {
+        chain.getMarkerSchedule(space).sealedCount = word >>> COUNT_BITS;
+      }
     }
     return chain;
   }

@@ -156,6 +156,20 @@ public final class Session {
     usedInvitation = null;
   }
 
+  /** Returns the send chains whose indexes are taken in order. */
+  public List<SendChain> listCountedChains() {
+    List<SendChain> chains = new ArrayList<>(1);
+    if (sendChain != null) {
+      chains.add(sendChain);
+    }
+    for (PendingHandshake handshake : handshakes) {
+      if (handshake.chain.keys.isRatcheted()) {
+        chains.add(handshake.chain);
+      }
+    }
+    return chains;
+  }
+
   public void scheduleHandshakes(long dueSeconds) {
     handshakes.forEach(handshake -> handshake.schedule(dueSeconds));
   }

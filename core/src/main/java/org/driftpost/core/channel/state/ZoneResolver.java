@@ -2,6 +2,8 @@ package org.driftpost.core.channel.state;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.driftpost.core.channel.wire.AddressSpace;
 import org.driftpost.core.channel.wire.Zones;
 import org.driftpost.core.network.ZoneMap;
@@ -58,6 +60,21 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
     return trip == Zones.NONE || getSpaceZone(trip) == getSpaceZone(home)
         ? new int[] {home}
         : new int[] {trip, home};
+  }
+
+  /** Returns one zone for each address space in which one of {@code contacts} receives. */
+  public int[] getDestinations(List<Channel> contacts) {
+    IntArrayList destinations = new IntArrayList();
+    BitSet spaceZones = new BitSet();
+    for (Channel contact : contacts) {
+      for (int zone : getDestinations(contact)) {
+        if (zone != Zones.NONE && !spaceZones.get(getSpaceZone(zone))) {
+          spaceZones.set(getSpaceZone(zone));
+          destinations.add(zone);
+        }
+      }
+    }
+    return destinations.toArray();
   }
 
   /** Returns up to {@code maxCount} zones around {@code origin}, the fewest steps away first. */

@@ -1,0 +1,78 @@
+package org.driftpost.core.channel.address;
+
+import com.carrotsearch.hppc.LongArrayList;
+import org.driftpost.core.channel.state.ReceiveChain;
+import org.driftpost.core.channel.state.ReceiveWindow;
+import org.driftpost.core.channel.wire.AddressSpace;
+import org.driftpost.core.channel.wire.CountMarker;
+
+/**
+ * Every address that a sender may rely on: a window's gaps, its lookahead and its markers. They are
+ * tested only against the envelopes that reach this node, so they need no share of the test budget.
+ */
+final class LocalAddresses {
+  /** More envelopes than a default outbox holds. Earlier gaps are left to the ranking. */
+  private static final int MAX_WINDOW_COUNT = 1 << 15;
+
+  /** Bounds the memory that contacts can occupy by stating high counts. */
+  private static final int MAX_EXTRA_COUNT = 1 << 19;
+
+  /** The owner of a list may have release 0.3.0, which sends no markers. */
+  private static final int MIN_LIST_COUNT = 128;
+
+  private static final int BATCH_COUNT = 64;
+
+  final AddressList list = new AddressList(0);
+  private final long[] buffer = new long[BATCH_COUNT];
+  private int extraCount;
+  private int collectedCount;
+
+  void addWindow(ReceiveWindow window) {
+    window.setLocalEnd(0);
+    extendWindow(window);
+    if (!window.complete) {
+      addRange(window, CountMarker.FIRST_INDEX, CountMarker.FIRST_INDEX + CountMarker.MAX_COUNT);
+    }
+  }
+
+  /** Adds the indexes that the window's known count has brought within the lookahead. */
+  void extendWindow(ReceiveWindow window) {
+    int knownCount = window.knownCount;
+    int end = window.complete ? knownCount : CountMarker.getLookaheadEnd(knownCount);
+    if (window.chain.kind == ReceiveChain.Kind.LIST) {
+      end = Math.max(end, MIN_LIST_COUNT);
+    }
+    int start = Math.max(window.localEnd, end - MAX_WINDOW_COUNT);
+    if (extraCount >= MAX_EXTRA_COUNT) {
+      start = Math.max(start, knownCount - CountMarker.MIN_LOOKAHEAD_COUNT);
+      end = Math.min(end, knownCount + CountMarker.MIN_LOOKAHEAD_COUNT);
+    }
+    int previousSize = list.size;
+    addRange(window, start, end);
+    extraCount += Math.max(0, list.size - previousSize - CountMarker.MIN_LOOKAHEAD_COUNT);
+    window.setLocalEnd(Math.max(window.localEnd, end));
+  }
+
+  /** Adds the outstanding indexes in [{@code start}, {@code end}). */
+  void addRange(ReceiveWindow window, int start, int end) {
+    for (int first = start; first < end; first += BATCH_COUNT) {
+      int count = Math.min(BATCH_COUNT, end - first);
+      for (int i = 0; i < count; i++) {
+        buffer[i] = AddressSpace.getPrfInput(window.space, first + i);
+      }
+      window.getAddressPrf().apply(buffer, 0, count, buffer, 0);
+      for (int i = 0; i < count; i++) {
+        if (!window.isRetired(first + i)) {
+          list.add(window.toAddress(buffer[i]), window, first + i);
+        }
+      }
+    }
+  }
+
+  /** Appends the addresses that were added since the last call, or all of them. */
+  void collectAddresses(boolean includesCollected, LongArrayList addresses) {
+    int start = includesCollected ? 0 : collectedCount;
+    addresses.add(list.addresses, start, list.size - start);
+    collectedCount = list.size;
+  }
+}

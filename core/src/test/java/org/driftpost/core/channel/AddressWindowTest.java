@@ -1,0 +1,173 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.wire.CountMarker;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.crypto.Ed25519;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A recipient with 400 channels recognizes the envelopes that follow a long run of missing ones.
+ */
+class AddressWindowTest extends GroupFixture {
+  private static final int RUN_COUNT = 1000;
+
+  @BeforeEach
+  void connect() {
+    bob = addContact("bob");
+    createGroup(true, "bob");
+    for (int index = 0; index < 398; index++) {
+      bob.getMessenger().createInvitation("worker " + index);
+    }
+    long secondOfEpoch = clock.getWallMillis() / 1000 % Epochs.EPOCH_SECONDS;
+    clock.advanceSeconds(Epochs.EPOCH_SECONDS - secondOfEpoch + 60);
+    exchangeAll(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "group"})
+  void messageArrivesAfterWithdrawnOnes(String recipient) {
+    sendBurst(recipient, RUN_COUNT, TTL_SECONDS);
+    alice.getMessenger().deleteConversation(alice.getContact(recipient).id());
+    alice.send(recipient, "hello");
+
+    bob.carry(alice.meetCarrier());
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "group"})
+  void messagesArriveBetweenExpiredOnesAlsoAfterRestarts(String recipient) {
+    sendBurst(recipient, RUN_COUNT, 60);
+    alice.send(recipient, "first");
+    sendBurst(recipient, 3 * RUN_COUNT, 60);
+    alice.send(recipient, "second");
+    alice.restart();
+    clock.advanceSeconds(DAY_SECONDS);
+    List<byte[]> envelopes = alice.meetCarrier();
+
+    bob.carry(envelopes.subList(1, envelopes.size()));
+    assertThat(bob.receiveTexts()).containsExactly("second");
+    bob.restart();
+    bob.carry(envelopes);
+
+    assertThat(bob.receiveTexts()).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "group"})
+  void messageArrivesAfterEnvelopesAndMarkersThatCarriersLost(String recipient) {
+    for (int encounter = 0; encounter < 20; encounter++) {
+      sendBurst(recipient, RUN_COUNT / 20, TTL_SECONDS);
+      alice.meetCarrier();
+    }
+    clock.advanceSeconds(3 * HOUR_SECONDS);
+    alice.send(recipient, "hello");
+
+    bob.carry(alice.meetCarrier());
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bob", "group"})
+  void messagesArriveAfterManyErasures(String recipient) {
+    sendBurst(recipient, 10, TTL_SECONDS);
+    for (int border = 0; border < RUN_COUNT / 10; border++) {
+      if (border % 20 == 0) {
+        alice.meetCarrier();
+      }
+      alice.eraseEnvelopes();
+      alice.endpoint.resealPending();
+    }
+
+    bob.carry(alice.meetCarrier());
+
+    assertThat(bob.receiveTexts()).hasSize(10);
+  }
+
+  @Test
+  void recipientRequestsTheMarkerAndThenTheMessage() {
+    sendBurst("bob", RUN_COUNT, 60);
+    clock.advanceSeconds(6 * HOUR_SECONDS);
+    alice.send("bob", "hello");
+    List<byte[]> envelopes = alice.meetCarrier();
+
+    bob.fetch(envelopes);
+    bob.fetch(envelopes);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void handshakeArrivesAfterManyErasures() {
+    TestEndpoint carol = createEndpoint();
+    carol.getMessenger().acceptInvitation("bob", bob.getMessenger().createInvitation("carol"));
+    carol.send("bob", "hello");
+    for (int border = 0; border < 100; border++) {
+      carol.eraseEnvelopes();
+      carol.endpoint.resealPending();
+    }
+
+    bob.carry(carol.meetCarrier());
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void markerAddressesAreUsedOnceAndTheLastMarkerStatesTheFinalCount() {
+    int initialCount = alice.usedAddresses.size();
+    for (int restart = 0; restart < 40; restart++) {
+      sendBurst("bob", 25, TTL_SECONDS);
+      alice.meetCarrier();
+      alice.restart();
+      clock.advanceSeconds(HOUR_SECONDS / 2);
+    }
+    alice.meetCarrier();
+    alice.send("bob", "hello");
+    List<byte[]> envelopes = new ArrayList<>(alice.meetCarrier());
+    clock.advanceSeconds(3 * HOUR_SECONDS);
+    envelopes.addAll(alice.meetCarrier());
+
+    bob.carry(envelopes);
+
+    assertThat(bob.receiveTexts()).contains("hello");
+    assertThat(alice.usedAddresses).doesNotHaveDuplicates();
+    assertThat(alice.usedAddresses.size() - initialCount)
+        .isGreaterThanOrEqualTo(RUN_COUNT + 1 + CountMarker.MAX_COUNT);
+  }
+
+  @Test
+  void markerOfAListNeedsTheOwnersSignature() {
+    byte[] epochKey = new byte[32];
+    byte[] ownerKey = new byte[32];
+    byte[] memberKey = new byte[32];
+    memberKey[0] = 1;
+    byte[] publicKey = Ed25519.generatePublicKey(ownerKey);
+
+    assertThat(CountMarker.decode(CountMarker.encode(9, epochKey, ownerKey), epochKey, publicKey))
+        .isEqualTo(9);
+    assertThat(CountMarker.decode(CountMarker.encode(9, epochKey, memberKey), epochKey, publicKey))
+        .isNegative();
+    assertThat(CountMarker.decode(CountMarker.encode(9, epochKey, null), epochKey, publicKey))
+        .isNegative();
+  }
+
+  private void sendBurst(String recipient, int count, int ttlSeconds) {
+    alice
+        .getMessenger()
+        .runBatch(
+            () -> {
+              for (int index = 0; index < count; index++) {
+                alice.getMessenger().send(recipient, new byte[1], ttlSeconds, null);
+              }
+            });
+  }
+}
