@@ -107,10 +107,10 @@ class MessageTest extends PageFixture {
     page.waitForText(".composer .error", "Only the start");
     assertThat(page.listTexts("[name=text]").get(0)).hasSize(100_000);
 
-    // Each takes 4 bytes, so 57 fit.
-    page.type("text", "😀".repeat(50));
+    // Each takes 2 bytes, so 114 fit.
+    page.type("text", "藥".repeat(106));
     page.waitForTexts(".remaining", "About 7 letters left");
-    page.type("text", "😀".repeat(58));
+    page.type("text", "藥".repeat(115));
     page.waitForTexts(".remaining", "Too long by about 1 letter");
   }
 
