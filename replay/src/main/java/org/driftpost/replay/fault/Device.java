@@ -319,6 +319,8 @@ final class Device {
     observers.forEach(Observer::handleCallEnded);
     boolean reloadsItself = node != null && !restorePending;
     boolean errorScheduled = storage.errorInjected;
+    // A node that keeps running finds a damaged record only when it first reads it.
+    boolean mayFindDamage = damaged && reloadsItself;
     while (true) {
       storage.cancelFault();
       if (context.drawChance(RECOVERY_CRASH_PROBABILITY)) {
@@ -345,7 +347,12 @@ final class Device {
         context.count(Statistic.CRASHES_DURING_RECOVERY);
         stopProcess();
         reloadsItself = false;
+        mayFindDamage = false;
       } catch (StorageException e) {
+        if (mayFindDamage && started && !storage.errorInjected) {
+          mayFindDamage = false;
+          continue;
+        }
         // Unlike a fix, a start needs disk space only after damage, a restore or a failed sync.
         if (!storage.errorInjected || !(damaged || restorePending || errorScheduled || started)) {
           throw new Violation("store", "%s cannot start: %s", name, e.getMessage());
