@@ -67,7 +67,7 @@ final class DiskCountChecker implements Device.Observer {
       unexplainedAddress = null;
     } else if (counted) {
       acceptUnexplainedChange();
-      handoffs.exemptAddress(address);
+      handoffs.recordRemoval(address);
     }
   }
 
@@ -136,6 +136,9 @@ final class DiskCountChecker implements Device.Observer {
   }
 
   private void acceptCounts(Map<Long, Integer> counts, boolean stagedStepsDurable) {
+    counts.keySet().stream()
+        .filter(address -> !durableCounts.containsKey(address))
+        .forEach(handoffs::recordNewCopy);
     durableCounts = counts;
     if (device.damaged) {
       counts.keySet().forEach(handoffs::exemptAddress);

@@ -4,8 +4,6 @@ import org.driftpost.core.platform.Clock;
 
 /** A device's clocks. The wall clock can jump and drift; a reboot resets the monotonic one. */
 final class FaultyClock implements Clock {
-  private static final long SMALL_ERROR_MILLIS = 600_000;
-
   /** How long a lead must last before a node may believe it. */
   private static final long CONFIRMATION_MILLIS = 72 * SimulationContext.HOUR_MILLIS;
 
@@ -48,10 +46,6 @@ final class FaultyClock implements Clock {
 
   boolean wasSetBackSince(long trueMillis) {
     return setBackMillis >= trueMillis;
-  }
-
-  boolean isNearlyCorrect() {
-    return Math.abs(getWallMillis() - context.nowMillis) <= SMALL_ERROR_MILLIS;
   }
 
   @Override

@@ -24,6 +24,9 @@ final class HandoffChecker {
   /** Envelopes that may lose copies for a reason other than a handoff between honest nodes. */
   private final Set<Long> exemptAddresses = new HashSet<>();
 
+  /** Envelopes that lost a copy to an eviction or withdrawal, and have gained none since. */
+  private final Set<Long> removedAddresses = new HashSet<>();
+
   /** Set while the other side of the handoffs is not a checked device. */
   boolean peerUnchecked;
 
@@ -35,6 +38,14 @@ final class HandoffChecker {
 
   void exemptAddress(long address) {
     exemptAddresses.add(address);
+  }
+
+  void recordRemoval(long address) {
+    removedAddresses.add(address);
+  }
+
+  void recordNewCopy(long address) {
+    removedAddresses.remove(address);
   }
 
   void checkDurableStep(Step step) {
@@ -55,6 +66,7 @@ final class HandoffChecker {
 
   void checkCopyRemains(long address) {
     if (!exemptAddresses.contains(address)
+        && !removedAddresses.contains(address)
         && disks.stream().allMatch(disk -> disk.getDurableCount(address) == 0)) {
       throw new Violation("P2", "a handoff removed the last copy of envelope %s", address);
     }

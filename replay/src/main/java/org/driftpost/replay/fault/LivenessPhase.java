@@ -18,7 +18,7 @@ import org.driftpost.core.time.NodeClock;
 /** The last part of a run: no faults, and everyone meets until all that can arrive has arrived. */
 record LivenessPhase(SimulationContext context, Population population) {
   /** A message must arrive if it has this long left when the faults end. */
-  private static final long MIN_REMAINING_SECONDS = 24 * 3600;
+  private static final long MIN_REMAINING_SECONDS = 9 * 3600;
 
   /** A direct encounter is a round trip. A recovery, its confirmation and a delivery take three. */
   private static final int DEADLINE_ROUND_TRIPS = 4;
@@ -131,7 +131,8 @@ record LivenessPhase(SimulationContext context, Population population) {
         && !message.delivered
         && message.getExpirySeconds() > endSeconds
         && !context.countIf(
-            !message.senderClockNearlyCorrect, Statistic.EXEMPT_SENT_UNDER_A_WRONG_CLOCK)
+            message.createdSeconds > context.nowMillis / 1000 + Message.MAX_LEAD_SECONDS,
+            Statistic.EXEMPT_SENT_UNDER_A_WRONG_CLOCK)
         && !context.countIf(message.senderLostData, Statistic.EXEMPT_LOST_WITH_THE_SENDERS_DISK);
   }
 

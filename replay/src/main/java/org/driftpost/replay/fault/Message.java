@@ -18,8 +18,6 @@ final class Message {
   /** By the sender's wall clock. */
   final long createdSeconds;
 
-  final boolean senderClockNearlyCorrect;
-
   /** Whether the recipient's latest restore may make it refuse the message. */
   final boolean predatesRestore;
 
@@ -52,8 +50,6 @@ final class Message {
     this.text = text;
     this.ttlSeconds = ttlSeconds;
     createdSeconds = sender.clock.getWallMillis() / 1000;
-    senderClockNearlyCorrect = sender.clock.isNearlyCorrect();
-    senderLostData = sender.damaged;
     recipientLostData = recipient.damaged;
     sentMillis = sender.context.nowMillis;
     predatesRestore = createdSeconds - MAX_LEAD_SECONDS <= recipient.restoreSeconds;
