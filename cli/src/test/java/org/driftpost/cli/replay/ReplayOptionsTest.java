@@ -183,6 +183,32 @@ class ReplayOptionsTest {
   }
 
   @Test
+  void skewedClocksMoveNoDeliveryOutOfItsEncounter() throws IOException {
+    runReplay("--clock-skew=450");
+    List<String[]> messages = readRows(scenario.resolve("messages.csv"));
+    List<String[]> encounters = readRows(scenario.resolve("encounters.csv"));
+
+    assertThat(readRows(output.resolve("deliveries.csv")))
+        .filteredOn(delivery -> delivery[1].equals("delivered"))
+        .isNotEmpty()
+        .allMatch(
+            delivery -> {
+              String recipient = messages.get(Integer.parseInt(delivery[0]))[2];
+              int seconds = Integer.parseInt(delivery[2]);
+              return encounters.stream()
+                  .filter(row -> row[2].equals(recipient) || row[3].equals(recipient))
+                  .anyMatch(
+                      row ->
+                          Integer.parseInt(row[0]) <= seconds
+                              && seconds <= Integer.parseInt(row[1]));
+            });
+  }
+
+  private static List<String[]> readRows(Path file) throws IOException {
+    return Files.readAllLines(file).stream().skip(1).map(line -> line.split(",", -1)).toList();
+  }
+
+  @Test
   void everyOptionHasACase() {
     List<String> coveredOptions =
         listCases()

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.api.ReceivedMessage;
+import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.model.Counter;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -194,9 +195,9 @@ public final class ReplayDevice {
   }
 
   private void readInbox(Messenger messenger, int deliveryCount) {
-    // The app waits for a message from a sender whose clock is a little ahead.
+    // The app waits for a message from a sender whose clock is so far ahead that it is held.
     for (ReceivedMessage message : messenger.listInbox(null, deliveryCount)) {
-      clock.advanceToWall(message.createdSeconds() * 1000);
+      clock.advanceToWall((message.createdSeconds() - Packet.MAX_LEAD_SECONDS) * 1000);
     }
     for (ReceivedMessage message : messenger.receive(Integer.MAX_VALUE)) {
       int sender = ChannelSetup.parseSender(message.from());

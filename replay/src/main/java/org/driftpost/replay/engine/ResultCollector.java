@@ -17,7 +17,7 @@ public final class ResultCollector {
 
   private final int ttlSeconds;
 
-  /** Two skewed clocks disagree on the expiry by up to this much. */
+  /** How far two skewed clocks can disagree beyond the margin that P3 allows for them. */
   private final int toleranceSeconds;
 
   private final ReplayResult result;
@@ -30,7 +30,8 @@ public final class ResultCollector {
 
   private ResultCollector(RunSettings settings, List<NodeLog> logs) {
     ttlSeconds = settings.scenario().messageTtlSeconds();
-    toleranceSeconds = 2 * settings.devices().clockSkewSeconds();
+    int marginSeconds = Math.min(15 * 60, ttlSeconds / 10);
+    toleranceSeconds = Math.max(0, 2 * settings.devices().clockSkewSeconds() - marginSeconds);
     result = new ReplayResult(logs);
     sendOffsets =
         new LongIntHashMap(

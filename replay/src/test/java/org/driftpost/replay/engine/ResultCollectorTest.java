@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.driftpost.replay.engine.NodeLog.Table;
+import org.driftpost.replay.scenario.Hardware;
 import org.driftpost.replay.scenario.ScenarioSettings;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,7 @@ class ResultCollectorTest {
   private static final int TEXT_HASH = -9;
 
   private final List<NodeLog> logs = List.of(new NodeLog(0), new NodeLog(1), new NodeLog(2));
+  private DeviceOptions devices = DeviceOptions.DEFAULT;
 
   @Test
   void correctDeliveryIsNoViolation() {
@@ -48,6 +50,14 @@ class ResultCollectorTest {
   void lateDeliveryIsAViolation() {
     logReceived(1, TEXT_HASH, 1_101);
     assertThat(collectViolations()).containsExactly("message 7 arrived 1 s after its expiry");
+  }
+
+  @Test
+  void clockSkewExcusesOnlyWhatExceedsTheExpiryMargin() {
+    // Two clocks differ by up to 240 s, and the margin is 100 s.
+    devices = DeviceOptions.create(Hardware.ANDROID, 0, 1);
+    logReceived(1, TEXT_HASH, 1_241);
+    assertThat(collectViolations()).containsExactly("message 7 arrived 141 s after its expiry");
   }
 
   @Test
@@ -95,7 +105,7 @@ class ResultCollectorTest {
     logs.get(0).get(Table.SENT).add(MESSAGE_ID, NodeLog.pack(7, 1), NodeLog.pack(TEXT_HASH, 100));
     ScenarioSettings scenario = new ScenarioSettings("test", 2_000, 1_000, 0, 2_000, Map.of());
     return ResultCollector.collect(
-        new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, DeviceOptions.DEFAULT),
+        new RunSettings(scenario, logs.size(), new byte[0], 1, 3_600, devices),
         logs.stream().map(ResultCollectorTest::copyLog).toList());
   }
 
