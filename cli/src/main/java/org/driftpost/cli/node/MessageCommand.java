@@ -75,10 +75,16 @@ public final class MessageCommand {
       @Option(names = "--all", description = "Each refused message.") boolean all) {
     long givenCount = Stream.of(id, name).filter(Objects::nonNull).count() + (all ? 1 : 0);
     node.checkUsage(givenCount == 1, "give exactly one of ID, --contact and --all");
-    JsonNode messages =
-        node.execute(Route.RESEND_MESSAGES, createObject().put("id", id).put("contact", name));
-    messages.forEach(message -> node.printFields(message, "%s  %s", "id", "to"));
-    if (messages.isEmpty()) {
+    int resentCount = 0;
+    JsonNode messages;
+    // A call that has sent some messages leaves the refusal of the others to the next one.
+    do {
+      messages =
+          node.execute(Route.RESEND_MESSAGES, createObject().put("id", id).put("contact", name));
+      messages.forEach(message -> node.printFields(message, "%s  %s", "id", "to"));
+      resentCount += messages.size();
+    } while (id == null && !messages.isEmpty());
+    if (resentCount == 0) {
       node.printDiagnostic(
           "no refused message can be sent again; see 'driftpost outbox' and 'driftpost contact list'");
     }

@@ -136,6 +136,29 @@ class MessageCommandsTest {
   }
 
   @Test
+  void resendOfAllReportsEachResendAndSkipsAMessageWithoutRecipients() throws Exception {
+    String key = "--passphrase-file=" + Files.writeString(root.resolve("passphrase"), "secret");
+    String backup = root.resolve("backup").toString();
+    a.establishWith(TestNode.create(root, "c"));
+    a.run("group", "create", "team", "b");
+    a.meetUntil(b, () -> b.listField("name", "contact", "list").contains("team"));
+    b.run("contact", "accept", "team");
+    b.run("backup", "export", backup, key);
+    a.run("send", "b", "before");
+    a.run("send", "team", "to the team");
+    a.run("send", "b", "after");
+    a.meetUntil(
+        TestNode.create(root, "carrier"), () -> !a.listField("state", "outbox").contains("queued"));
+    b = new TestNode(root.resolve("restored"));
+    b.run("backup", "restore", backup, key);
+    a.meetUntil(b, () -> a.run("status").contains("3 of your messages were not delivered"));
+    a.run("group", "set-members", "team", "c");
+
+    assertThat(a.run("message", "resend", "--all").lines()).hasSize(2);
+    assertThat(a.run("message", "resend", "--all")).isEmpty();
+  }
+
+  @Test
   void zeroedEndOfTheLogIsReportedByTheNextCommandAndByLaterStatus() throws IOException {
     a.run("send", "b", "acknowledged");
     try (var logs = Files.newDirectoryStream(a.directory().resolve("store"), "*.log");

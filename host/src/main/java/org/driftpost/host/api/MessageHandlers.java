@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.driftpost.core.channel.api.Contact;
 import org.driftpost.core.channel.api.Conversation;
 import org.driftpost.core.channel.api.MessageQuery;
@@ -30,6 +30,10 @@ import org.driftpost.core.model.RefusedException;
 /** The operations on single messages, the inbox and the outbox, for one request. */
 record MessageHandlers(Messenger messenger, Parameters parameters) {
   private static final int DEFAULT_RECEIVE_LIMIT = 1000;
+
+  /** The refusals of a resend that concern only its message or its recipient. */
+  private static final List<String> UNSENDABLE_CODES =
+      Arrays.asList("unknown_contact", "contact_blocked", "resend_too_late");
 
   /** A key that is reused for another contact or text must not make that message vanish. */
   static String scopeKey(Contact contact, String key, String text) {
@@ -75,22 +79,31 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
   JsonNode resendMessages() {
     parameters.checkExclusive("id", "contact");
     parameters.checkExclusive("id", "contact_id");
-    List<SentMessage> originals = new ArrayList<>();
-    if (parameters.has("id")) {
-      originals.add(findSentMessage());
-    } else {
-      boolean all = !parameters.has("contact") && !parameters.has("contact_id");
-      String name = all ? null : parameters.getContact(messenger, "contact", "contact_id").name();
-      MessageQuery query = MessageQuery.selectNewest(name, Integer.MAX_VALUE);
-      Set<State> states = EnumSet.of(State.REFUSED, State.SENT, State.UNCONFIRMED);
-      originals.addAll(messenger.listOutbox(query, states));
-      originals.removeIf(message -> message.refusedCount() == 0 || message.resent());
-      originals.removeIf(message -> all && !canSendTo(message.contactId()));
-    }
     ArrayNode results = Json.createArray();
-    Consumer<SentMessage> resend =
-        message -> results.add(describeSend(messenger.resendMessage(message.id()), message.to()));
-    messenger.runBatch(() -> originals.forEach(resend));
+    if (parameters.has("id")) {
+      return results.add(resendMessage(findSentMessage()));
+    }
+    boolean all = !parameters.has("contact") && !parameters.has("contact_id");
+    String name = all ? null : parameters.getContact(messenger, "contact", "contact_id").name();
+    List<SentMessage> originals = messenger.listOutbox(name, Integer.MAX_VALUE);
+    List<RefusedException> refusals = new ArrayList<>();
+    messenger.runBatch(
+        () -> {
+          for (SentMessage original : originals) {
+            try {
+              if (original.refusedCount() > 0 && !original.resent()) {
+                results.add(resendMessage(original));
+              }
+            } catch (RefusedException refusal) {
+              refusals.add(refusal);
+            }
+          }
+        });
+    refusals.removeIf(refusal -> all && UNSENDABLE_CODES.contains(refusal.getCode()));
+    // A refusal must change nothing, so it is reported by the call that has nothing else to send.
+    if (results.isEmpty() && !refusals.isEmpty()) {
+      throw refusals.get(0);
+    }
     return results;
   }
 
@@ -165,13 +178,8 @@ record MessageHandlers(Messenger messenger, Parameters parameters) {
     return messages;
   }
 
-  private boolean canSendTo(long contactId) {
-    Contact contact = messenger.findContact(contactId);
-    return contact != null
-        && (contact.group() == null || contact.group().membership() == Contact.Membership.ACTIVE)
-        && contact.state() != Contact.State.REMOVED
-        && contact.problem() != Contact.Problem.INVITATION_USED
-        && contact.problem() != Contact.Problem.SUPERSEDED;
+  private ObjectNode resendMessage(SentMessage original) {
+    return describeSend(messenger.resendMessage(original.id()), original.to());
   }
 
   private SentMessage findSentMessage() {
