@@ -14,8 +14,8 @@ The first two were rejected by reasoning, not built.
 - **Catch up at twice the rate of uptime.** After one day with a clock a year ahead, the node has
   erased messages with a day to live.
 - **Probation (chosen).** A lead is confirmed after it has held for 72 hours of uptime, by which time
-  every message from before the jump has expired anyway. A larger lead takes its own length, up to 30
-  days. A device that is off 12 hours a day lags by under 7 days over 60 days (`NodeClockTest`).
+  every message from before the jump has expired anyway. A larger jump while the node runs takes its own
+  length, up to 30 days. Each lead has its own period: with one for all, the lag [grew without end](bugs/SE5.md).
 
 Uptime also counts across a process restart if both clocks advanced alike. Otherwise a node that is
 driven only by short commands would never confirm any time.

@@ -298,8 +298,13 @@ public final class RecordStore {
    * an encrypted store, because flash keeps old pages.
    */
   public void eraseDeadRecords() {
+    // The reserve exists for this, and a failure in between would leave the bodies on disk.
+    boolean hadReserve = log.deleteReserve();
     commit();
     log.eraseDeadSecrets();
+    if (hadReserve) {
+      log.hasDiskSpace(false);
+    }
   }
 
   /** Compacts a full store now, so that the next small commit need not. Changes no record. */

@@ -109,6 +109,18 @@ final class SegmentLog {
     }
   }
 
+  /** Frees the space of the reserve file, and returns whether there was one. */
+  boolean deleteReserve() {
+    checkNotFailed();
+    boolean exists = reserve.getSizeBytes() > 0;
+    try {
+      reserve.delete();
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+    return exists;
+  }
+
   void eraseDeadSecrets() {
     checkNotFailed();
     try {

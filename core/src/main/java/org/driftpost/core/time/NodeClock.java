@@ -25,10 +25,6 @@ public final class NodeClock {
 
   private static final long HOUR_MILLIS = 3_600_000;
 
-  /** The longest message lifetime: whatever preceded the jump has expired by then anyway. */
-  private static final long MIN_CONFIRMATION_MILLIS = 72 * HOUR_MILLIS;
-
-  private static final long MAX_CONFIRMATION_MILLIS = 30 * 24 * HOUR_MILLIS;
   private static final long STAGING_INTERVAL_MILLIS = HOUR_MILLIS;
 
   /** A lead this small is jitter between the two clocks, and needs no confirmation. */
@@ -37,11 +33,13 @@ public final class NodeClock {
   /** The wall clock may run slower than the monotonic clock by one part in this many. */
   private static final int DRIFT_DIVISOR = 8;
 
-  private static final byte RECORD_VERSION = 1;
-  private static final int RECORD_BYTES = 2 + 6 * Long.BYTES;
+  private static final byte RECORD_VERSION = 2;
+  private static final int FIXED_BYTES = 2 + 4 * Long.BYTES;
+  private static final int VERSION_1_BYTES = 2 + 6 * Long.BYTES;
 
   private final Clock clock;
   private final RecordStore store;
+  private final PendingLeads leads = new PendingLeads();
   private int recordId = -1;
   private long confirmedMillis = EARLIEST_SECONDS * 1000;
   private long stagedConfirmedMillis;
@@ -50,11 +48,6 @@ public final class NodeClock {
   private int correctionCount = 1;
   private long wallMillis;
   private long monotonicMillis;
-
-  /** The smallest lead of the wall clock during the current confirmation period. */
-  private long leadMillis;
-
-  private long confirmationUptimeMillis;
 
   /** The part of the confirmed time that came from a lead, which a correction may take back. */
   private long revocableMillis;
@@ -103,6 +96,8 @@ public final class NodeClock {
     }
     long estimatedMillis = confirmedMillis + elapsedMillis;
     long toleranceMillis = BACKWARD_TOLERANCE_SECONDS * 1000 + elapsedMillis / DRIFT_DIVISOR;
+    // Before the first reading, and while the clock was implausible, any time may have passed.
+    boolean afterGap = !trusted;
     trusted =
         isWallClockInRange() && wallMillis >= estimatedMillis - toleranceMillis - revocableMillis;
     if (trusted && wallMillis < estimatedMillis - toleranceMillis) {
@@ -113,11 +108,11 @@ public final class NodeClock {
       // Slows down to meet a wall clock that is behind, and never passes one that is ahead.
       confirmedMillis = Math.max(estimatedMillis - elapsedMillis / DRIFT_DIVISOR, wallMillis);
       revocableMillis = Math.max(0, revocableMillis + confirmedMillis - estimatedMillis);
-      leadMillis = 0;
+      leads.limitTo(0);
     } else {
       confirmedMillis = estimatedMillis;
       if (trusted) {
-        updateConfirmation(elapsedMillis);
+        updateConfirmation(elapsedMillis, afterGap);
       }
     }
     stageRecordIfOlderThan(STAGING_INTERVAL_MILLIS);
@@ -150,6 +145,14 @@ public final class NodeClock {
     return confirmedMillis / 1000;
   }
 
+  /**
+   * Returns the confirmed time and the unconfirmed downtime, but no jump of the clock while the
+   * node ran. Use it to judge silence, and to free space that is needed now.
+   */
+  public long getEstimatedSeconds() {
+    return Math.min((confirmedMillis + leads.getDowntimeMillis()) / 1000, getWallSeconds());
+  }
+
   /** Returns the latest time that both uptime and the wall clock have reached. */
   public long getConfirmedWallSeconds() {
     return Math.min(getConfirmedSeconds(), getWallSeconds());
@@ -178,46 +181,51 @@ public final class NodeClock {
 
   private void acceptWallClock(long newRevocableMillis) {
     confirmedMillis = wallMillis;
-    leadMillis = 0;
+    leads.limitTo(0);
     revocableMillis = newRevocableMillis;
     trusted = true;
     everTrusted = true;
     stageRecordIfOlderThan(0);
   }
 
-  private void updateConfirmation(long elapsedMillis) {
-    long currentLeadMillis = wallMillis - confirmedMillis;
-    if (leadMillis == 0) {
-      leadMillis = currentLeadMillis;
-      confirmationUptimeMillis = 0;
-      return;
+  private void updateConfirmation(long elapsedMillis, boolean afterGap) {
+    leads.limitTo(wallMillis - confirmedMillis);
+    long pendingMillis = leads.getTotalMillis();
+    long newlyConfirmedMillis = leads.takeConfirmedMillis(elapsedMillis);
+    if (newlyConfirmedMillis > 0) {
+      confirmedMillis += newlyConfirmedMillis;
+      // A wrong date that was set in several steps is confirmed in as many.
+      revocableMillis = Math.max(revocableMillis, pendingMillis);
     }
-    leadMillis = Math.min(leadMillis, currentLeadMillis);
-    confirmationUptimeMillis += elapsedMillis;
-    long confirmationMillis =
-        Math.min(Math.max(leadMillis, MIN_CONFIRMATION_MILLIS), MAX_CONFIRMATION_MILLIS);
-    if (confirmationUptimeMillis >= confirmationMillis) {
-      confirmedMillis += leadMillis;
-      revocableMillis = Math.max(revocableMillis, leadMillis);
-      leadMillis = currentLeadMillis - leadMillis;
-      confirmationUptimeMillis = 0;
+    long addedMillis = wallMillis - confirmedMillis - leads.getTotalMillis();
+    if (addedMillis > JITTER_MILLIS) {
+      leads.addLead(addedMillis, afterGap);
+      // After a restart, an unstored jump would pass for downtime.
+      stageRecordIfOlderThan(0);
     }
   }
 
   private void loadRecord(int id, byte[] buffer, int offset, int length) {
     recordId = id;
     ByteBuffer record = ByteBuffer.wrap(buffer, offset, length);
-    if (length != RECORD_BYTES || record.get() != RECORD_VERSION) {
+    int version = length >= FIXED_BYTES + Long.BYTES ? record.get() : 0;
+    if (version != RECORD_VERSION && (version != 1 || length != VERSION_1_BYTES)) {
       return;
     }
     everTrusted = record.get() != 0;
     confirmedMillis = record.getLong();
     stagedConfirmedMillis = confirmedMillis;
-    leadMillis = record.getLong();
-    confirmationUptimeMillis = record.getLong();
+    if (version == 1) {
+      // The confirmation of its one lead starts again.
+      record.getLong();
+      record.getLong();
+    }
     revocableMillis = record.getLong();
     long wallElapsedMillis = wallMillis - record.getLong();
     long elapsedMillis = monotonicMillis - record.getLong();
+    if (version > 1) {
+      leads.decode(record);
+    }
     // If both clocks advanced alike, only the process restarted, and the interval was uptime.
     if (elapsedMillis > 0 && Math.abs(wallElapsedMillis - elapsedMillis) <= JITTER_MILLIS) {
       monotonicMillis -= elapsedMillis;
@@ -228,19 +236,17 @@ public final class NodeClock {
     if (recordId >= 0 && Math.abs(confirmedMillis - stagedConfirmedMillis) < ageMillis) {
       return;
     }
-    byte[] record =
-        ByteBuffer.allocate(RECORD_BYTES)
+    ByteBuffer record =
+        ByteBuffer.allocate(FIXED_BYTES + leads.getEncodedBytes())
             .put(RECORD_VERSION)
             .put((byte) (everTrusted ? 1 : 0))
             .putLong(confirmedMillis)
-            .putLong(leadMillis)
-            .putLong(confirmationUptimeMillis)
             .putLong(revocableMillis)
             .putLong(wallMillis)
-            .putLong(monotonicMillis)
-            .array();
+            .putLong(monotonicMillis);
+    leads.encode(record);
     try {
-      recordId = store.put(recordId, RecordType.CLOCK, record);
+      recordId = store.put(recordId, RecordType.CLOCK, record.array());
       stagedConfirmedMillis = confirmedMillis;
     } catch (RefusedException e) {
       // The staged changes fill the store. The record stays due, so the next update stages it.

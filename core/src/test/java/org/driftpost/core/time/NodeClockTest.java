@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.store.RecordStore;
@@ -79,12 +80,57 @@ class NodeClockTest {
 
   @Test
   void lagStaysBoundedOnDeviceThatIsOffEveryNight() {
-    for (int day = 1; day <= 60; day++) {
-      runForHours(12);
+    for (int day = 1; day <= 200; day++) {
+      runForHours(8);
       reboot(START_SECONDS + day * DAY_SECONDS);
       assertThat(clock.getNowSeconds() - clock.getConfirmedSeconds())
           .isBetween(0L, 7 * DAY_SECONDS);
     }
+  }
+
+  @Test
+  void weeksWithoutPowerAreConfirmedAfterThreeDaysOfUptime() {
+    reboot(START_SECONDS + 35 * DAY_SECONDS);
+    runForHours(71);
+    assertThat(clock.getNowSeconds() - clock.getConfirmedSeconds()).isEqualTo(35 * DAY_SECONDS);
+    runForHours(1);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(clock.getNowSeconds());
+  }
+
+  @Test
+  void wrongDateDoesNotShareTheConfirmationOfAnEarlierLead() {
+    reboot(START_SECONDS + DAY_SECONDS);
+    runForHours(71);
+    long rightSeconds = clock.getNowSeconds();
+    reboot(rightSeconds + 40 * DAY_SECONDS);
+    runForHours(71);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(rightSeconds + 71 * HOUR_SECONDS);
+
+    setWallSeconds(rightSeconds + 71 * HOUR_SECONDS);
+    runForHours(10);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(rightSeconds + 81 * HOUR_SECONDS);
+  }
+
+  @Test
+  void bootWithAWrongYearConfirmsNothingForWeeks() {
+    reboot(START_SECONDS + 365 * DAY_SECONDS);
+    runForHours(20 * 24);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(START_SECONDS + 20 * DAY_SECONDS);
+  }
+
+  @Test
+  void lagOfAVersion1RecordEndsAfterThreeDays() {
+    long lagMillis = 100 * DAY_SECONDS * 1000;
+    ByteBuffer record = ByteBuffer.allocate(50).put((byte) 1).put((byte) 1);
+    record.putLong(SettableClock.START_MILLIS - lagMillis).putLong(lagMillis).putLong(0).putLong(0);
+    record.putLong(host.getWallMillis()).putLong(host.getMonotonicMillis());
+    store.putSingle(RecordType.CLOCK, record.array());
+    store.commit();
+    reopen();
+    runForHours(71);
+    assertThat(clock.getNowSeconds() - clock.getConfirmedSeconds()).isEqualTo(lagMillis / 1000);
+    runForHours(1);
+    assertThat(clock.getConfirmedSeconds()).isEqualTo(clock.getNowSeconds());
   }
 
   @Test

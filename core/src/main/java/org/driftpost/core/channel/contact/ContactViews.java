@@ -155,7 +155,7 @@ public record ContactViews(ChannelContext context) implements ChannelService {
     if (session.recovery.awaitsDecision) {
       return Contact.Problem.RESTORE_UNCONFIRMED;
     }
-    return channel.isUnansweredSince(clock().getConfirmedSeconds() - UNANSWERED_SECONDS)
+    return channel.isUnansweredSince(clock().getEstimatedSeconds() - UNANSWERED_SECONDS)
         ? Contact.Problem.UNANSWERED
         : null;
   }

@@ -165,7 +165,7 @@ public final class GroupNotices implements ChannelService {
 
   /** Returns whether the contact has not answered for a week of its membership. */
   private boolean isSilent(Group group, GroupMember member, Channel contact) {
-    long limitSeconds = clock().getConfirmedSeconds() - ContactViews.UNANSWERED_SECONDS;
+    long limitSeconds = clock().getEstimatedSeconds() - ContactViews.UNANSWERED_SECONDS;
     long changeSeconds = group.announceOnly ? Group.getVersionSeconds(member.term) : member.term;
     return changeSeconds <= limitSeconds && contact.isUnansweredSince(limitSeconds);
   }

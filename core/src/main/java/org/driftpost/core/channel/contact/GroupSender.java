@@ -107,6 +107,11 @@ public record GroupSender(
     Channel channel = entry.channel;
     Group group = channel.getGroup();
     GroupProgress progress = entry.getProgress();
+    if (!entry.isPending(clock().getWallSeconds())) {
+      // It has expired, unless the clock is corrected, and a new envelope would only use an
+      // address.
+      return;
+    }
     if (group.announceOnly && !group.isCatchingUp() && entry.getTransmission().sessionId == 0) {
       lists.seal(entry);
     }

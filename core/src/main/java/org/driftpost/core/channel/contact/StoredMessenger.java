@@ -252,6 +252,10 @@ public record StoredMessenger(
           .select(entry -> entry.isListed() && entry.getFirstId() == sent.getFirstId())
           .forEach(this::deleteSent);
     } else if (!inbox().deleteMessages(entry -> entry.messageId == messageId)) {
+      if (identity().deletionPending) {
+        // This may repeat a deletion that failed, whose text must be gone before it is denied.
+        eraseDeleted();
+      }
       throw createUnknownMessage(messageId);
     }
     eraseDeleted();
@@ -261,6 +265,8 @@ public record StoredMessenger(
   public void deleteConversation(long contactId) {
     refresh();
     Channel channel = channels().getIncludingRemoved(contactId);
+    // A long conversation takes several commits.
+    identity().setDeletionPending(true);
     outbox().entries.selectListed(channel).forEach(this::deleteSent);
     inbox().deleteMessages(entry -> entry.getConversation().equals(channel));
     context.drafts().saveDraft(channel, new byte[0]);
@@ -429,9 +435,7 @@ public record StoredMessenger(
   /** Until an old body is erased it is readable, and damage to the new one would bring it back. */
   private void eraseDeleted() {
     maintenance.forgetUnusedChannels();
-    // The daily erasure finishes one that a crash interrupts.
-    identity().requestErasure();
-    store().commitAndErase();
+    maintenance.eraseDeleted();
   }
 
   private OutboxEntry getSentEntry(long messageId) {

@@ -133,7 +133,7 @@ public final class Inbox {
 
   /** Stages up to {@code maxCount} deliverable messages as handed out, and returns them. */
   public List<ReceivedMessage> takeReceivable(int maxCount) {
-    retireExpired();
+    retireExpired(clock.getConfirmedSeconds());
     if (!receivableSorted && receivable.size() > 1) {
       receivable.removeIf(entry -> entry.hasAnyFlag(InboxEntry.HANDED_OUT));
       List<InboxEntry> sorted =
@@ -200,7 +200,7 @@ public final class Inbox {
   }
 
   private boolean reserveSpace(Channel channel, int bodyLength) {
-    retireExpired();
+    retireExpired(clock.getConfirmedSeconds());
     int recordBytes = RecordStore.getRecordBytes(bodyLength);
     long quotaBytes = (long) (store.records.getLiveLimitBytes() * STORE_SHARE);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
@@ -214,6 +214,7 @@ public final class Inbox {
 
   /** Only the quota drops history: a full disk or a full commit is no reason to lose it. */
   private void freeSpace(Channel channel, int recordBytes, long quotaBytes) {
+    retireExpired(clock.getEstimatedSeconds());
     Tombstones tombstones = new Tombstones(quotaBytes / TOMBSTONE_QUOTA_DIVISOR);
     entries.select(entry -> entry.hasAnyFlag(InboxEntry.HIDDEN)).forEach(tombstones::add);
     if (channel.pinnedInboxBytes + recordBytes > quotaBytes * CHANNEL_SHARE
@@ -241,7 +242,7 @@ public final class Inbox {
     }
 
     void add(InboxEntry entry) {
-      if (entry.recordId < 0 || !isExpired(entry)) {
+      if (entry.recordId < 0 || entry.expirySeconds > clock.getEstimatedSeconds()) {
         return;
       }
       if (isObsolete(entry)) {
@@ -299,9 +300,9 @@ public final class Inbox {
     return entry.createdSeconds > clock.getNowSeconds() + Packet.MAX_LEAD_SECONDS;
   }
 
-  private void retireExpired() {
+  private void retireExpired(long seconds) {
     while (!receivable.isEmpty()
-        && (isExpired(receivable.getFirst())
+        && (receivable.getFirst().expirySeconds <= seconds
             || receivable.getFirst().hasAnyFlag(InboxEntry.HANDED_OUT))) {
       markHandedOut(receivable.remove());
     }

@@ -309,15 +309,15 @@ public final class Outbox {
 
   /** Stages the removal of the messages past the retention, and of notices that have ended. */
   public void removeOld(long storedBeforeSeconds) {
-    for (OutboxEntry entry : entries.select(candidate -> !isRetained(candidate))) {
+    long confirmedSeconds = clock.getConfirmedWallSeconds();
+    for (OutboxEntry entry : entries.select(other -> !isRetainedAt(other, confirmedSeconds))) {
       boolean isAnsweredCancellation =
           entry.isCancellation() && entry.hasAnyFlag(OutboxEntry.FINISHED);
       if (entry.getStoredSeconds() < storedBeforeSeconds
           || !(entry.isListed() || isAnsweredCancellation)) {
         remove(entry);
         identity.requestErasure();
-      } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS
-          < clock.getConfirmedWallSeconds()) {
+      } else if (entry.expirySeconds + Envelope.MAX_EXPIRY_SLACK_SECONDS < confirmedSeconds) {
         dropTransmission(entry);
       }
     }
@@ -392,12 +392,15 @@ public final class Outbox {
     return entry.isPending(clock.getConfirmedWallSeconds());
   }
 
-  /** A refused message stays until it expires, because its entry is the only report of the loss. */
+  /** Returns whether even a full outbox keeps the entry. */
   public boolean isRetained(OutboxEntry entry) {
-    return isPending(entry)
-        || (entry.isListed()
-            && entry.isRefused()
-            && entry.expirySeconds > clock.getConfirmedWallSeconds());
+    return isRetainedAt(entry, clock.getEstimatedSeconds());
+  }
+
+  /** A refused message stays until it expires, because its entry is the only report of the loss. */
+  private static boolean isRetainedAt(OutboxEntry entry, long seconds) {
+    return entry.isPending(seconds)
+        || (entry.isListed() && entry.isRefused() && entry.expirySeconds > seconds);
   }
 
   public SentMessage readMessage(OutboxEntry entry) {

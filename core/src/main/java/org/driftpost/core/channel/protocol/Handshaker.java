@@ -178,7 +178,7 @@ public record Handshaker(ChannelContext context) implements ChannelService {
 
   private void enterEarlyState(Session session, long sessionId, KeyChain keys) {
     session.enter(Session.State.INITIATED, sessionId, keys);
-    session.channel.markUnanswered(clock().getConfirmedSeconds());
+    session.channel.markUnanswered(clock().getNowSeconds());
     channels().markRekeyed(session.channel);
   }
 

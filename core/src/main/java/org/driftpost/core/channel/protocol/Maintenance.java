@@ -101,6 +101,21 @@ public final class Maintenance implements ChannelService {
     store().commit();
   }
 
+  /** Commits the owner's deletion, and erases it from the disk. */
+  public void eraseDeleted() {
+    identity().setDeletionPending(true);
+    store().commitAndErase();
+    identity().setDeletionPending(false);
+  }
+
+  /** Finishes a deletion that a crash or a full disk has interrupted, if the disk has space. */
+  public void resumeDeletion() {
+    if (identity().deletionPending && store().records.hasDiskSpaceWithoutCompaction()) {
+      eraseDeleted();
+      store().commitNow();
+    }
+  }
+
   /** Does nothing until the confirmed time enters another epoch. */
   public void runDailyTasks() {
     int oldestEpoch = Epochs.getOldestLiveEpoch(clock().getConfirmedSeconds());

@@ -156,7 +156,7 @@ public record Receiver(
     if (chain.kind == ReceiveChain.Kind.FINAL) {
       if (session.state == Session.State.ANSWERED && session.id == chain.sessionId) {
         session.confirmAnswer();
-        session.recovery.confirmGeneration(clock().getConfirmedSeconds());
+        session.recovery.confirmGeneration(clock().getEstimatedSeconds());
       }
       session.endChainsBefore(chain, Epochs.getEpoch(packet.sealedSeconds));
       keyUpdater.handlePacket(chain, packet);

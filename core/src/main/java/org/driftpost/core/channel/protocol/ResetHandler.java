@@ -131,7 +131,7 @@ public record ResetHandler(ChannelContext context, Handshaker handshaker, Transm
     }
     if (isAnswer) {
       session.confirmAnswer();
-      recovery.confirmGeneration(clock().getConfirmedSeconds());
+      recovery.confirmGeneration(clock().getEstimatedSeconds());
     }
   }
 

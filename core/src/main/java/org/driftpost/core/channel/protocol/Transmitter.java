@@ -80,7 +80,7 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     outbox().startOverIfUnsent(entry);
     transmission.markSealed(channel.session.id, clock().getNowSeconds(), channel.zones.peer);
     if (context.policy().sendsReceipts()) {
-      channel.markUnanswered(clock().getConfirmedSeconds());
+      channel.markUnanswered(clock().getNowSeconds());
     }
     for (int zone : destinations) {
       if (!Zones.covers(coveredZones, zone)) {

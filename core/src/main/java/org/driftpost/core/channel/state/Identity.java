@@ -17,6 +17,7 @@ public final class Identity {
   private static final int VERSION = 4;
   private static final int RESTORE_PENDING = 1;
   private static final int ERASURE_PENDING = 2;
+  private static final int DELETION_PENDING = 4;
 
   /** No node lists more than 2 to this power messages a second, on average. */
   private static final int LIST_NUMBER_RATE_BITS = 10;
@@ -55,6 +56,9 @@ public final class Identity {
   /** Whether a secret was dropped since old records were last erased from disk. */
   public boolean erasurePending;
 
+  /** Whether something that the owner has deleted may still be on disk. */
+  public boolean deletionPending;
+
   public Identity(ChannelStore store, RandomSource random, boolean create, Channels channels) {
     this.store = store;
     store.forEach(RecordType.IDENTITY, this::decode);
@@ -84,6 +88,11 @@ public final class Identity {
       erasurePending = true;
       saveState();
     }
+  }
+
+  public void setDeletionPending(boolean pending) {
+    deletionPending = pending;
+    saveState();
   }
 
   public void finishErasure(int oldestEpoch) {
@@ -211,7 +220,8 @@ public final class Identity {
     return deduplicationFloorSeconds << 32
         | (long) erasedEpoch << 16
         | (restorePending ? RESTORE_PENDING : 0)
-        | (erasurePending ? ERASURE_PENDING : 0);
+        | (erasurePending ? ERASURE_PENDING : 0)
+        | (deletionPending ? DELETION_PENDING : 0);
   }
 
   private void decode(ByteBuffer input, int id) {
@@ -233,5 +243,6 @@ public final class Identity {
     erasedEpoch = (int) (state >>> 16) & 0xffff;
     restorePending = (state & RESTORE_PENDING) != 0;
     erasurePending = (state & ERASURE_PENDING) != 0;
+    deletionPending = (state & DELETION_PENDING) != 0;
   }
 }

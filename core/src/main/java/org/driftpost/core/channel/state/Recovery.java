@@ -75,10 +75,10 @@ public final class Recovery {
     return staleUntilSeconds == Epochs.NEVER;
   }
 
-  public void confirmGeneration(long confirmedSeconds) {
+  public void confirmGeneration(long nowSeconds) {
     awaitsDecision = false;
     if (isUnconfirmed()) {
-      staleUntilSeconds = confirmedSeconds + STALE_RESET_SECONDS;
+      staleUntilSeconds = nowSeconds + STALE_RESET_SECONDS;
     }
   }
 

@@ -1,0 +1,117 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.junit.jupiter.api.Test;
+
+/** A device with a right clock that was switched off, and one whose date is wrong. */
+class PowerOffTest extends GroupFixture {
+  private static final int SMALL_CAPACITY_BYTES = 200_000;
+  private static final String TEXT = "x".repeat(230);
+
+  @Test
+  void nightlyPowerOffDelaysTheErasureByDaysOnly() {
+    importChannel();
+    for (int day = 0; day < 140; day++) {
+      if (day == 100) {
+        alice.send("bob", "old text");
+      }
+      exchangeEnvelopes(8);
+      powerOff(16 * HOUR_SECONDS);
+      assertThat(alice.containsText("old text") || day < 100 || day > 132).isTrue();
+    }
+    assertThat(alice.containsText("old text")).isFalse();
+  }
+
+  @Test
+  void messagesThatExpiredDuringAPowerOffDoNotFillTheOutbox() {
+    fillOutbox();
+    powerOff(35 * DAY_SECONDS);
+
+    assertThat(alice.getMessenger().getOutboxUsedShare()).isZero();
+    assertChannelWorks();
+    alice.send("bob", TEXT);
+  }
+
+  @Test
+  void dateThatIsSetTooLateEvictsNothingFromAFullOutbox() {
+    fillOutbox();
+    int storedCount = alice.getOutboxStates().size();
+    clock.setWallMillis(clock.getWallMillis() + 35L * DAY_SECONDS * 1000);
+
+    assertRefused("store_full", () -> alice.send("bob", TEXT));
+    assertThat(alice.getOutboxStates()).hasSize(storedCount);
+  }
+
+  @Test
+  void messagesThatExpiredDuringAPowerOffDoNotFillTheInbox() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    for (int i = 0; i < 400; i++) {
+      bob.send("alice", TEXT);
+    }
+    exchangeEnvelopes(1);
+    assertThat(alice.deliveredIds).hasSizeLessThan(400);
+    powerOff(35 * DAY_SECONDS);
+
+    long messageId = bob.send("alice", TEXT);
+    exchangeEnvelopes(1);
+    assertThat(alice.deliveredIds).contains(messageId);
+  }
+
+  @Test
+  void contactThatAnswersDailyIsNeverUnansweredAfterAPowerOff() {
+    importChannel();
+    assertChannelWorks();
+    powerOff(14 * DAY_SECONDS);
+    for (int hour = 0; hour < 16 * 24; hour++) {
+      alice.send("bob", "report");
+      clock.advanceSeconds(HOUR_SECONDS);
+      List<byte[]> envelopes = alice.takeEnvelopes();
+      assertThat(alice.getContact("bob").problem()).isNull();
+      assertThat(alice.getContact("bob").state()).isEqualTo(Contact.State.ESTABLISHED);
+      bob.fetch(envelopes);
+      alice.fetch(bob.takeEnvelopes());
+    }
+  }
+
+  @Test
+  void listMessageThatExpiredDuringAPowerOffIsNotSealedAgain() {
+    TestEndpoint ben = addContact("ben");
+    createGroup(true, "ben");
+    for (int i = 0; i < 20; i++) {
+      alice.send("group", "announcement " + i);
+    }
+    alice.takeEnvelopes();
+    powerOff(5 * DAY_SECONDS);
+    int sealedCount = alice.usedAddresses.size();
+    ben.tripZone = 1;
+    exchangeAll(2);
+
+    assertThat(alice.getOutboxStates()).containsOnly(SentMessage.State.UNCONFIRMED);
+    assertThat(alice.usedAddresses).hasSizeLessThan(sealedCount + 20);
+  }
+
+  private void fillOutbox() {
+    alice = new TestEndpoint(clock, NETWORK, 1, SMALL_CAPACITY_BYTES);
+    importChannel();
+    assertRefused(
+        "store_full",
+        () -> {
+          for (int i = 0; i < 10_000; i++) {
+            alice.send("bob", TEXT);
+          }
+        });
+    alice.takeEnvelopes();
+  }
+
+  /** The time passes without uptime. */
+  private void powerOff(int seconds) {
+    alice.runDueTasks();
+    clock.setWallMillis(clock.getWallMillis() + seconds * 1000L);
+    alice.restart();
+  }
+}
