@@ -163,6 +163,7 @@ public final class Endpoint {
     receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
     direct = new DirectDelivery(context, addresses, receiver, handshakes, packets);
     GroupSender sender = new GroupSender(context, transmitter, lists, notices);
+sender.reserveRecipientIndexes();
     TeamContacts teamContacts = new TeamContacts(context, referrals, devices, pairs, contacts);
     groups =
         new GroupManager(

@@ -25,6 +25,19 @@ public record GroupSender(
     ChannelContext context, Transmitter transmitter, ListSender lists, GroupNotices notices)
     implements ChannelService {
 
+  /**
+   * Adds an inactive member for each index that only a stored message has, because damage has undone
+   * that member's addition. A later member at that index would otherwise get the message.
+   */
+  public void reserveRecipientIndexes() {
+    for (OutboxEntry entry : outbox().entries.select(candidate -> candidate.progress != null)) {
+      Group group = entry.channel.group;
+      while (group != null && group.members.size() < entry.getProgress().getIndexLimit()) {
+        group.addMember(0).setActive(false);
+      }
+    }
+  }
+
   /** Returns a message for the group's present members, or refuses if it cannot be written to. */
   OutboxEntry createMessage(Channel channel, int ttlSeconds) {
     Group group = channel.getGroup();
@@ -47,6 +60,9 @@ public record GroupSender(
   /** Returns a message at the position of {@code original}, for its recipients that lack it. */
   OutboxEntry createResend(OutboxEntry original) {
     Channel channel = channels().get(original.channel.id);
+    if (channel.group == null) {
+      throw MessageComposer.createBlocked(channel, "the group's record was lost to damage");
+    }
     OutboxEntry entry =
         createMessage(channel, (int) (original.expirySeconds - original.createdSeconds));
     entry.inheritIdentity(original);

@@ -60,7 +60,7 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
 
   /**
    * Replaces the entry's envelopes. It gets none if a member has joined since it was written, who
-   * could open them; a recipient that no envelope covers gets a copy on its own channel.
+   * could open them, or if the signed packet exceeds an envelope. A recipient that no envelope covers gets a copy on its own channel.
    */
   void seal(OutboxEntry entry) {
     Channel channel = entry.channel;
@@ -106,14 +106,16 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
                     list.members.get(index).deviceHash != 0
                         && list.members.get(index).firstEpoch <= epoch)
             .toArray();
-    if (covered.length == 0) {
+    Packet packet = createPacket(entry, text);
+    // A placeholder of the signature's length, for the size check.
+    packet.signature = new byte[Ed25519.SIGNATURE_BYTES];
+    if (covered.length == 0 || !Transmitter.fitsEnvelope(packet)) {
       return;
     }
     Arrays.stream(covered).forEach(entry.getProgress()::cover);
     // One count serves all zones.
     int index = chain.getCount(AddressSpace.pack(epoch, 0));
     chain.setCount(AddressSpace.pack(epoch, 0), index + 1);
-    Packet packet = createPacket(entry, text);
     packet.signature =
         Ed25519.sign(
             list.signatureKey,

@@ -143,6 +143,12 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
         channel, handshake.chain, zones().getDestinations(channel), handshake.message, handshake);
   }
 
+  /** Returns whether the largest envelope holds {@code packet}. */
+  public static boolean fitsEnvelope(Packet packet) {
+    return ENVELOPE_OVERHEAD_BYTES + packet.getEncodedBytes()
+        <= Envelope.getSizeClassBytes(Envelope.SIZE_CLASS_COUNT - 1);
+  }
+
   /** Sends a list's signed packet to one zone. The caller saves the entry. */
   public void sendListPacket(
       OutboxEntry entry, Packet packet, KeyChain keys, int epoch, int zone, int index) {

@@ -52,6 +52,11 @@ public final class GroupProgress {
     return covered.get(index);
   }
 
+  /** Returns the highest member index among the recipients, plus 1. */
+  public int getIndexLimit() {
+    return recipients.length();
+  }
+
   public int getRecipientCount() {
     return recipients.cardinality();
   }
