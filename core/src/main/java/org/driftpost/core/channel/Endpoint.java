@@ -17,6 +17,7 @@ import org.driftpost.core.channel.contact.ListSender;
 import org.driftpost.core.channel.contact.ListSubscriber;
 import org.driftpost.core.channel.contact.MessageRouter;
 import org.driftpost.core.channel.contact.PairHandshakes;
+import org.driftpost.core.channel.contact.ReferralNotices;
 import org.driftpost.core.channel.contact.Referrals;
 import org.driftpost.core.channel.contact.StoredMessenger;
 import org.driftpost.core.channel.contact.TeamContacts;
@@ -81,6 +82,7 @@ public final class Endpoint {
 
   private final GroupManager groups;
   private final MarkerSender markers;
+  private final ReferralNotices referralNotices;
   private final Messenger messenger;
 
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
@@ -142,7 +144,8 @@ public final class Endpoint {
     maintenance = new Maintenance(context, handshaker, scheduler);
     composer = new MessageComposer(context, transmitter);
 
-    ContactDevices devices = new ContactDevices(context);
+    referralNotices = new ReferralNotices(context, transmitter);
+    ContactDevices devices = new ContactDevices(context, referralNotices);
     PairHandshakes pairs = new PairHandshakes(context, handshaker, handshakes, devices);
     ContactManager contacts =
         new ContactManager(
@@ -163,7 +166,7 @@ public final class Endpoint {
     receiver = new Receiver(context, addresses, zoneUpdater, keyUpdater, handlers);
     direct = new DirectDelivery(context, addresses, receiver, handshakes, packets);
     GroupSender sender = new GroupSender(context, transmitter, lists, notices);
-sender.reserveRecipientIndexes();
+    sender.reserveRecipientIndexes();
     TeamContacts teamContacts = new TeamContacts(context, referrals, devices, pairs, contacts);
     groups =
         new GroupManager(
@@ -291,6 +294,7 @@ sender.reserveRecipientIndexes();
         composer.sendCancellation(entry);
         groups.handleWithdrawal(entry);
       }
+      referralNotices.runDueTasks();
       unsentResets.runDueTasks();
       scheduler.runDueTasks();
       addresses.checkRanking();

@@ -22,7 +22,8 @@ public enum RecordType {
   OUTBOX(20),
   DRAFT(21),
   GROUP(22),
-  HELD_PACKET(23);
+  HELD_PACKET(23),
+  DEVICE_REPORT(30);
 
   final int code;
 

@@ -65,6 +65,15 @@ abstract class GroupFixture extends EndpointPairFixture {
     return device;
   }
 
+  /** Makes {@code reporter} replace the device of one contact, and report that to another. */
+  static void reportReplacement(TestEndpoint reporter, String replacedName, String recipientName) {
+    reporter.getMessenger().replaceContact(replacedName);
+    reporter
+        .getMessenger()
+        .reportReplacement(
+            reporter.getContact(replacedName).id(), reporter.getContact(recipientName).id());
+  }
+
   /** Shows all envelopes to every endpoint that is not {@code offline}, once an hour. */
   void exchangeAll(int hourCount, TestEndpoint... offline) {
     List<TestEndpoint> online = new ArrayList<>(endpoints);

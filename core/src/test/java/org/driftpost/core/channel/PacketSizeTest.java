@@ -10,7 +10,6 @@ import org.driftpost.core.channel.protocol.Transmitter;
 import org.driftpost.core.channel.wire.Generations;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.testing.MemoryStorage;
 import org.junit.jupiter.api.Test;
 
 /** Every message that a node accepts can be sealed and delivered. */

@@ -10,19 +10,22 @@ import org.driftpost.core.channel.state.DeviceRestriction;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
+import org.driftpost.core.channel.state.Referral;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Invitation;
 import org.driftpost.core.channel.wire.Notice;
 import org.driftpost.core.channel.wire.Zones;
 
 /** Ends a contact's session, and blocks devices. Every method only stages. */
-public record ContactDevices(ChannelContext context) implements ChannelService {
+public record ContactDevices(ChannelContext context, ReferralNotices notices)
+    implements ChannelService {
 
   /** Cuts the contact's device off, and keeps the pending messages for the next one. */
   void forgetDevice(Channel channel) {
     if (channel.session.peerStaticKey != null) {
       addReplacedKey(channel, channel.session.peerStaticKey);
     }
+    notices.withdrawIntroductions(channel);
     endSession(channel);
     channel.forgetDevice();
     stopLists(channel);
@@ -52,18 +55,90 @@ public record ContactDevices(ChannelContext context) implements ChannelService {
     return new DeviceRestriction(kind, sourceId, key == null ? new byte[0] : key, zone);
   }
 
-  /** Extends a block to the device that a group or an introduction now names for that contact. */
-  void updateBlock(Channel blocked, byte[] staticKey, int zone, String name) {
-    byte[] previousKey = Objects.requireNonNull(blocked.restriction).staticKey();
-    if (!wasReplaced(blocked, staticKey)) {
-      if (!Arrays.equals(previousKey, staticKey)) {
-        addReplacedKey(blocked, previousKey);
+  /**
+   * Extends a block to the device that {@code sourceId}, a team or an introducer, now names for
+   * that contact. After an unblock, that device is only on offer.
+   */
+  void updateBlock(Channel blocked, long sourceId, byte[] staticKey, int zone, String name) {
+    if (Arrays.equals(Objects.requireNonNull(blocked.restriction).staticKey(), staticKey)) {
+      blocked.setRestriction(blocked.restriction.copyWithZone(zone));
+    } else if (!wasReplaced(blocked, staticKey)) {
+      Invitation previous = Referrals.findInvitation(blocked);
+      if (previous != null && !Arrays.equals(previous.staticKey(), staticKey)) {
+        addReplacedKey(blocked, previous.staticKey());
       }
-      blocked.setRestriction(
-          new DeviceRestriction(DeviceRestriction.Kind.BLOCKED, 0, staticKey, zone));
+      blocked.setReferral(createOffer(sourceId, staticKey, zone));
     }
     blocked.setLabel(blocked.name.isEmpty() ? name : blocked.name);
     channels().save(blocked);
+  }
+
+  /** Returns an offer without a name or a secret, whose acceptance starts a pair handshake. */
+  static Referral createOffer(long sourceId, byte[] staticKey, int zone) {
+    Invitation invitation =
+        new Invitation(staticKey, new byte[Fields.KEY_BYTES], zone, Invitation.PERMANENT, 0);
+    Notice notice =
+        new Notice(Notice.Type.INTRODUCTION_TO_INITIATOR, invitation, "", Fields.NO_LONGS);
+    return new Referral(sourceId, notice.encode());
+  }
+
+  /** Stores a report, and holds every contact with that device. The caller has reserved space. */
+  void reportDevice(long keyHash, long reporterId) {
+    channels().reports.addReport(keyHash, reporterId);
+    for (Channel channel : channels().getAll()) {
+      byte[] key = channel.session.peerStaticKey;
+      boolean isNew = channel.reporterId == 0 && key != null && Fields.hash64(key) == keyHash;
+      if (dropReportedOffer(channel) || isNew) {
+        holdContact(channel);
+      }
+    }
+  }
+
+  /** Ends the offer of a reported device, and returns whether there was one. The caller saves. */
+  boolean dropReportedOffer(Channel channel) {
+    Invitation offer = channel.isIntroduced() ? null : Referrals.findInvitation(channel);
+    if (offer == null || channels().reports.findReporterId(offer.staticKey()) == 0) {
+      return false;
+    }
+    if (channel.session.peerStaticKey != null) {
+      // The offer also said that the current device is replaced.
+      long keyHash = Fields.hash64(channel.session.peerStaticKey);
+      channels().reports.addReport(keyHash, Referrals.getIntroducerId(channel));
+    }
+    channel.setReferral(null);
+    return true;
+  }
+
+  /** Saves a contact whose report or offer has changed, and withdraws its envelopes. */
+  void holdContact(Channel channel) {
+    outbox().withdrawEnvelopes(channel);
+    channels().save(channel);
+    channels().markRekeyed(channel);
+    channels().requestResendScan(channel);
+  }
+
+  /** Declines the report and the offer, and resumes every contact with the current device. */
+  void declineReplacement(Channel channel) {
+    byte[] key = channel.session.peerStaticKey;
+    channel.setReferral(null);
+    if (key != null) {
+      channels().reports.removeReport(key);
+    }
+    for (Channel other : channels().getAll()) {
+      if (other.equals(channel) || (key != null && other.hasDevice(key))) {
+        channels().save(other);
+        channels().markRekeyed(other);
+        channels().requestResendScan(other);
+      }
+    }
+  }
+
+  /** Returns the hashes of the contact's replaced keys, without one that it uses again. */
+  static long[] listReplacedKeys(Channel channel) {
+    byte[] key = channel.session.peerStaticKey;
+    return Arrays.stream(channel.replacedKeyHashes)
+        .filter(hash -> key == null || hash != Fields.hash64(key))
+        .toArray();
   }
 
   static boolean wasReplaced(Channel channel, byte[] staticKey) {
@@ -86,8 +161,8 @@ public record ContactDevices(ChannelContext context) implements ChannelService {
     outbox().withdrawEnvelopes(channel);
     receipts().dropPending(channel);
     for (OutboxEntry entry : channel.pendingMessages) {
-      // An introduction is for one device, and a group sends again what the next one may have.
-      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0) {
+      // A group sends again what the next session may have.
+      if (entry.hasAnyFlag(OutboxEntry.NOTICE) && entry.sequence == 0 && !entry.isReferral()) {
         outbox().finish(entry, OutboxEntry.CANCELLED);
       }
     }
@@ -101,10 +176,11 @@ public record ContactDevices(ChannelContext context) implements ChannelService {
     }
   }
 
-  private static void addReplacedKey(Channel channel, byte[] staticKey) {
+  static void addReplacedKey(Channel channel, byte[] staticKey) {
     channel.setReplacedKeyHashes(
         LongStream.concat(
                 LongStream.of(Fields.hash64(staticKey)), Arrays.stream(channel.replacedKeyHashes))
+            .distinct()
             .limit(Notice.MAX_REPLACED_KEYS)
             .toArray());
   }

@@ -2,7 +2,6 @@ package org.driftpost.core.channel.contact;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
 import org.driftpost.core.channel.protocol.Handshaker;
@@ -100,9 +99,15 @@ public record ContactManager(
     }
     channel.pendingMessages.clear();
     context.drafts().saveDraft(channel, new byte[0]);
-    DeviceRestriction block = ContactDevices.createRestriction(channel, Kind.BLOCKED, 0);
-    boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
-    channels().remove(channel, blocks && hasDevice ? block : null);
+    if (!channel.isIntroduced()) {
+      devices.notices().withdrawIntroductions(channel);
+    }
+    // The holder of a used invitation has never had a channel to the inviter's device.
+    if (blocks && channel.session.state != Session.State.REJECTED) {
+      blockDevice(channel);
+    } else {
+      channels().remove(channel, null, null);
+    }
     devices.stopLists(channel);
     for (Channel other : new ArrayList<>(channels().getAll())) {
       if (other.isIntroduced() && other.introducerId == channel.id && other.group == null) {
@@ -110,6 +115,24 @@ public record ContactManager(
         remove(other, false);
       }
     }
+  }
+
+  /** A device that the owner has not confirmed is blocked too, and stays an offer. */
+  private void blockDevice(Channel channel) {
+    DeviceRestriction block = ContactDevices.createRestriction(channel, Kind.BLOCKED, 0);
+    Invitation offered = channel.isIntroduced() ? null : Referrals.findInvitation(channel);
+    Referral offer =
+        offered == null
+            ? null
+            : ContactDevices.createOffer(
+                Referrals.getIntroducerId(channel), offered.staticKey(), offered.zone());
+    DeviceRestriction confirmed = channel.restriction;
+    if (confirmed != null && confirmed.kind() == Kind.UNCONFIRMED) {
+      offer = ContactDevices.createOffer(confirmed.sourceId(), block.staticKey(), block.zone());
+      block = new DeviceRestriction(Kind.BLOCKED, 0, confirmed.staticKey(), confirmed.zone());
+    }
+    boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
+    channels().remove(channel, hasDevice ? block : null, hasDevice ? offer : null);
   }
 
   static boolean canUnblock(Channel channel, DeviceIndex index) {
@@ -131,18 +154,23 @@ public record ContactManager(
         outbox().saveProgress(entry);
       }
     }
+    Referral offer = channel.referral;
     channel.setRestriction(null);
+    channels().reinstate(channel, "contact");
     if (PairHandshakes.isValid(block.staticKey(), block.zone())) {
-      channels().reinstate(channel, "contact");
       reconnect(channel, block);
+    } else {
+      // The contact was waiting for its next device, and must remember the replaced ones.
+      inviteDevice(channel);
     }
+    channel.setReferral(offer);
+    devices.dropReportedOffer(channel);
     channels().markRekeyed(channel);
     saveAndSend(channel);
   }
 
   /** Accepts an introduced contact that is a member of an accepted team. */
-  void connectIntroduced(Channel channel) {
-    Invitation invitation = Objects.requireNonNull(Referrals.findInvitation(channel));
+  void connectIntroduced(Channel channel, Invitation invitation) {
     prepareHandshake();
     pairs.connect(channel, invitation.staticKey(), invitation.zone());
     saveAndSend(channel);
@@ -161,13 +189,14 @@ public record ContactManager(
   void reportReplacement(long replacedId, long recipientId) {
     Channel replaced = channels().get(replacedId);
     Channel recipient = channels().get(recipientId);
-    if (replaced.replacedKeyHashes.length == 0 || replaced.equals(recipient)) {
+    long[] keyHashes = ContactDevices.listReplacedKeys(replaced);
+    if (keyHashes.length == 0 || replaced.equals(recipient)) {
       throw createRefusal(
           "nothing_pending",
           replaced,
           "has no replaced device to report to '" + recipient.name + "'");
     }
-    Notice notice = new Notice(Notice.Type.REPLACEMENT, null, "", replaced.replacedKeyHashes);
+    Notice notice = new Notice(Notice.Type.REPLACEMENT, null, "", keyHashes);
     composer.sendNotices(new Channel[] {recipient}, notice);
   }
 
@@ -192,6 +221,8 @@ public record ContactManager(
 
     if (channel.referral != null) {
       acceptReferral(channel, channel.referral);
+    } else if (channel.reporterId != 0) {
+      throw createNothingOffered(channel);
     } else if (channel.hasRestriction(Kind.UNCONFIRMED)) {
       channel.setRestriction(null);
       channels().markRekeyed(channel);
@@ -214,21 +245,20 @@ public record ContactManager(
       remove(channel, false);
       return;
     }
-    if (channel.referral == null
-        && channel.restriction != null
-        && !channel.hasRestriction(Kind.RECONNECT_DECLINED)) {
+    if (channel.isReplacementPending()) {
+      store().requireSpace(0);
+      devices.declineReplacement(channel);
+      return;
+    }
+    if (channel.restriction != null && !channel.hasRestriction(Kind.RECONNECT_DECLINED)) {
       declineDevice(channel, channel.restriction);
       return;
     }
-    if (channel.referral == null && !channel.session.recovery.awaitsDecision) {
+    if (!channel.session.recovery.awaitsDecision) {
       throw createNothingPending(channel);
     }
     store().requireSpace(0);
-    if (channel.referral != null) {
-      channel.setReferral(null);
-    } else {
-      channel.session.recovery.endDecision();
-    }
+    channel.session.recovery.endDecision();
     channels().markRekeyed(channel);
     channels().requestResendScan(channel);
     channels().save(channel);
@@ -238,11 +268,7 @@ public record ContactManager(
     Notice notice = Notice.decode(referral.introduction());
     Invitation invitation = notice == null ? null : notice.invitation();
     if (notice == null || invitation == null) {
-      throw new RefusedException(
-          "nothing_pending",
-          "the device of '"
-              + channel.name
-              + "' is reported as replaced, but nobody has introduced the new one yet");
+      throw createNothingOffered(channel);
     }
     if (channel.hasDevice(invitation.staticKey())) {
       // A repeated introduction of one device does not replace that device.
@@ -308,7 +334,7 @@ public record ContactManager(
       throw createRefusal("contact_blocked", subject, "cannot be introduced" + reason);
     }
     Invitation invitation = createInvitation(key, secret, zone, handshaker.getFirstEpoch());
-    return new Notice(type, invitation, subject.name, subject.replacedKeyHashes);
+    return new Notice(type, invitation, subject.name, ContactDevices.listReplacedKeys(subject));
   }
 
   private Invitation createOwnInvitation(Channel channel, byte[] secret, int firstEpoch) {
@@ -363,6 +389,14 @@ public record ContactManager(
   private void saveAndSend(Channel channel) {
     channels().save(channel);
     scheduler.runChannelNow(channel);
+  }
+
+  private static RefusedException createNothingOffered(Channel channel) {
+    return new RefusedException(
+        "nothing_pending",
+        "the device of '"
+            + channel.name
+            + "' is reported as replaced, but nobody has introduced the new one yet");
   }
 
   static RefusedException createNothingPending(Channel channel) {

@@ -36,13 +36,15 @@ public record ContactViews(ChannelContext context) implements ChannelService {
   }
 
   Contact describe(Channel channel) {
-    Referral replacement = channel.isIntroduced() ? null : channel.referral;
+    Referral replacement = channel.isIntroduced() || channel.removed ? null : channel.referral;
     DeviceRestriction unconfirmed =
         channel.hasRestriction(DeviceRestriction.Kind.UNCONFIRMED) ? channel.restriction : null;
     long reporterId =
         replacement != null
             ? replacement.introducerId()
-            : unconfirmed != null ? unconfirmed.sourceId() : 0;
+            : channel.reporterId != 0
+                ? channel.reporterId
+                : unconfirmed != null ? unconfirmed.sourceId() : 0;
     return new Contact(
         channel.id,
         channel.name,
@@ -57,7 +59,7 @@ public record ContactViews(ChannelContext context) implements ChannelService {
         channel.session.recovery.peerRestoreNoticeSeconds,
         channel.receiveOrder.countMissing(0, Long.MAX_VALUE),
         ContactManager.hasInvitation(channel),
-        channel.replacedKeyHashes.length > 0 && !channel.removed,
+        ContactDevices.listReplacedKeys(channel).length > 0 && !channel.removed,
         channel.group == null ? null : describeGroup(channel.group));
   }
 
@@ -136,8 +138,8 @@ public record ContactViews(ChannelContext context) implements ChannelService {
 
   private Contact.@Nullable Problem findProblem(Channel channel) {
     Session session = channel.session;
-    if (channel.referral != null && !channel.isIntroduced()) {
-      return channel.referral.hasIntroduction()
+    if (channel.isReplacementPending()) {
+      return !channel.isIntroduced() && Referrals.findInvitation(channel) != null
           ? Contact.Problem.REPLACEMENT_OFFERED
           : Contact.Problem.REPLACEMENT_REPORTED;
     }

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
 import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.channel.wire.Invitation;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot of which contact has, or had, each device. */
@@ -16,6 +17,10 @@ final class DeviceIndex {
     for (Channel channel : channels.getRemoved()) {
       if (channel.restriction != null) {
         addReplaced(channel);
+        Invitation offer = Referrals.findInvitation(channel);
+        if (offer != null) {
+          contacts.put(Fields.hash64(offer.staticKey()), channel);
+        }
         contacts.put(Fields.hash64(channel.restriction.staticKey()), channel);
       }
     }

@@ -190,6 +190,7 @@ public record GroupManager(
     if (!groups().takeDueScan(channels().keyVersion, nowSeconds)) {
       return;
     }
+    teamContacts.referrals().migrateReports();
     router.releaseHeld();
     notices.takeBacklog();
     boolean done = true;

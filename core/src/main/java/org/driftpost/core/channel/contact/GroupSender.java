@@ -26,8 +26,8 @@ public record GroupSender(
     implements ChannelService {
 
   /**
-   * Adds an inactive member for each index that only a stored message has, because damage has undone
-   * that member's addition. A later member at that index would otherwise get the message.
+   * Adds an inactive member for each index that only a stored message has, because damage has
+   * undone that member's addition. A later member at that index would otherwise get the message.
    */
   public void reserveRecipientIndexes() {
     for (OutboxEntry entry : outbox().entries.select(candidate -> candidate.progress != null)) {

@@ -60,7 +60,8 @@ public record ListSender(ChannelContext context, Transmitter transmitter, ListOw
 
   /**
    * Replaces the entry's envelopes. It gets none if a member has joined since it was written, who
-   * could open them, or if the signed packet exceeds an envelope. A recipient that no envelope covers gets a copy on its own channel.
+   * could open them, or if the signed packet exceeds an envelope. A recipient that no envelope
+   * covers gets a copy on its own channel.
    */
   void seal(OutboxEntry entry) {
     Channel channel = entry.channel;

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Contact;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Referrals(ChannelContext context, ContactDevices devices, PairHandshakes pairs)
     implements ChannelService {
-  /** The most contacts that one contact can add to this node. */
+  /** The most contacts, and reports of unknown devices, that one contact can add to this node. */
   private static final int MAX_PER_INTRODUCER = 1000;
 
   /** Returns false if the notice is invalid. */
@@ -34,33 +35,76 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     if (notice == null || (invitation != null && !isValid(invitation, notice.name()))) {
       return false;
     }
-    Channel known =
-        invitation == null ? null : new DeviceIndex(channels()).find(invitation.staticKey());
-    Channel subject = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
-    if (subject == null) {
-      if (invitation != null) {
-        addIntroduced(sender, sender.id, notice);
-      }
-    } else if (subject.removed) {
-      if (invitation != null) {
-        devices.updateBlock(subject, invitation.staticKey(), invitation.zone(), notice.name());
-      }
-    } else if (known != null && invitation != null && !known.isIntroduced()) {
-      repeatIntroduction(known, invitation);
-    } else if (invitation != null || !isOvertaken(notice, subject)) {
-      Referral pending = subject.referral;
-      // The owner must not confirm an offer other than the one shown.
-      if (pending == null
-          || !pending.hasIntroduction()
-          || getIntroducerId(subject) == sender.id
-          || (invitation != null && subject.hasDevice(invitation.staticKey()))) {
-        subject.setReferral(new Referral(sender.id, encodeOffer(notice, pending)));
-        outbox().withdrawEnvelopes(subject);
-        channels().markRekeyed(subject);
-        channels().save(subject);
-      }
+    Arrays.stream(notice.replacedKeyHashes())
+        .limit(Notice.MAX_REPLACED_KEYS)
+        .filter(hash -> invitation == null || hash != Fields.hash64(invitation.staticKey()))
+        .forEach(hash -> applyReport(sender, hash));
+    if (invitation != null) {
+      applyIntroduction(sender, notice, invitation);
     }
     return true;
+  }
+
+  /** Converts each report that release 0.3.0 stored in place of a contact's referral. */
+  void migrateReports() {
+    for (Channel channel : new ArrayList<>(channels().getAll())) {
+      Referral report = channel.group == null ? channel.referral : null;
+      if (report == null || report.hasIntroduction()) {
+        continue;
+      }
+      store().commitIfStagingIsFull();
+      if (!store().reserveSpace(0)) {
+        return;
+      }
+      if (channel.session.peerStaticKey != null) {
+        devices.reportDevice(Fields.hash64(channel.session.peerStaticKey), report.introducerId());
+      }
+      if (channel.isIntroduced()) {
+        // The report has overwritten its introduction. A team offers the contact again.
+        channels().remove(channel, null, null);
+      } else {
+        channel.setReferral(null);
+        devices.holdContact(channel);
+      }
+    }
+  }
+
+  private void applyReport(Channel sender, long keyHash) {
+    byte[] senderKey = sender.session.peerStaticKey;
+    if ((senderKey == null || Fields.hash64(senderKey) != keyHash)
+        && (channels().reports.countReports(sender.id) < MAX_PER_INTRODUCER
+            || new DeviceIndex(channels()).find(keyHash) != null)) {
+      devices.reportDevice(keyHash, sender.id);
+    }
+  }
+
+  private void applyIntroduction(Channel sender, Notice notice, Invitation invitation) {
+    byte[] key = invitation.staticKey();
+    Channel known = new DeviceIndex(channels()).find(key);
+    Channel subject = known != null ? known : findReplaced(sender, notice.replacedKeyHashes());
+    if (subject == null
+        || (known == null && subject.isIntroduced() && subject.introducerId != sender.id)) {
+      addIntroduced(sender, sender.id, notice);
+    } else if (subject.removed) {
+      devices.updateBlock(subject, sender.id, key, invitation.zone(), notice.name());
+    } else if (known != null && !(known.isIntroduced() && known.hasDevice(key))) {
+      repeatIntroduction(known, invitation);
+    } else if (known != null || mayOffer(sender, subject, key)) {
+      byte[] previousKey = subject.session.peerStaticKey;
+      if (known == null && subject.isIntroduced() && previousKey != null) {
+        ContactDevices.addReplacedKey(subject, previousKey);
+        subject.session.setPeerStaticKey(key);
+      }
+      subject.setReferral(
+          new Referral(sender.id, encodeOffer(notice, invitation, subject.referral)));
+      devices.holdContact(subject);
+    }
+  }
+
+  /** The owner must not confirm an offer other than the one shown, or a reported device. */
+  private boolean mayOffer(Channel sender, Channel subject, byte[] key) {
+    return (findInvitation(subject) == null || getIntroducerId(subject) == sender.id)
+        && channels().reports.findReporterId(key) == 0;
   }
 
   /** Returns a saved contact that {@code sourceId} offers; null at the introducer's limit. */
@@ -155,20 +199,9 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
     }
   }
 
-  /** Returns whether the contact's next device is on offer, and {@code report} is not about it. */
-  private static boolean isOvertaken(Notice report, Channel subject) {
-    Invitation offer = findInvitation(subject);
-    return offer != null
-        && !org.bouncycastle.util.Arrays.contains(
-            report.replacedKeyHashes(), Fields.hash64(offer.staticKey()));
-  }
-
   /** Of two introductions, the other side may accept either, so neither secret serves. */
-  private byte[] encodeOffer(Notice notice, @Nullable Referral pending) {
-    Invitation invitation = notice.invitation();
-    if (invitation == null) {
-      return new byte[0];
-    }
+  private byte[] encodeOffer(Notice notice, Invitation offered, @Nullable Referral pending) {
+    Invitation invitation = offered;
     if (pending != null && pending.hasIntroduction()) {
       invitation = pairs.createInvitation(invitation.staticKey(), invitation.zone());
     }

@@ -1,5 +1,6 @@
 package org.driftpost.core.channel.contact;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -32,8 +33,15 @@ public record TeamContacts(
         updateContact(channel, member, entry, index);
       }
       Channel contact = channels().find(member.contactId);
-      if (contact != null && isAccepted(channel) && member.isActive() && contact.isIntroduced()) {
-        contacts.connectIntroduced(contact);
+      Invitation invitation =
+          contact != null && contact.isIntroduced() ? Referrals.findInvitation(contact) : null;
+      // The team vouches only for the device in its roster.
+      if (contact != null
+          && invitation != null
+          && isAccepted(channel)
+          && member.isActive()
+          && (entry == null || Arrays.equals(entry.staticKey(), invitation.staticKey()))) {
+        contacts.connectIntroduced(contact, invitation);
       }
     }
   }
@@ -73,7 +81,7 @@ public record TeamContacts(
     } else if (entry.isActive() && contact.removed) {
       if (isNewDevice || contact.name.isEmpty()) {
         store().requireSpace(0);
-        devices.updateBlock(contact, entry.staticKey(), entry.zone(), name);
+        devices.updateBlock(contact, channel.id, entry.staticKey(), entry.zone(), name);
       }
     } else if (entry.isActive() && !member.matches(contact) && isAccepted(channel)) {
       switchDevice(channel, member, contact, isNewDevice);
@@ -131,7 +139,9 @@ public record TeamContacts(
   }
 
   private void discardOffered(Channel team, @Nullable Channel contact) {
-    if (contact != null && contact.referral != null && contact.referral.introducerId() == team.id) {
+    if (contact != null
+        && contact.isIntroduced()
+        && Objects.requireNonNull(contact.referral).introducerId() == team.id) {
       store().commitIfStagingIsFull();
       contacts.remove(contact, false);
     }

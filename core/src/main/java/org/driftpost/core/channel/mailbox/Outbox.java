@@ -400,6 +400,7 @@ public final class Outbox {
   /** A refused message stays until it expires, because its entry is the only report of the loss. */
   private static boolean isRetainedAt(OutboxEntry entry, long seconds) {
     return entry.isPending(seconds)
+        || entry.isReferral()
         || (entry.isListed() && entry.isRefused() && entry.expirySeconds > seconds);
   }
 

@@ -29,7 +29,7 @@ public final class Channel {
 
   public String introducerName = "";
 
-  /** An introduction or a replacement that awaits the owner's decision. */
+  /** An introduction or a new device that awaits the owner's decision, or the unblock. */
   public @Nullable Referral referral;
 
   public @Nullable DeviceRestriction restriction;
@@ -71,6 +71,9 @@ public final class Channel {
   /** Whether the record has an earlier version, which the next maintenance replaces. */
   boolean needsMigration;
 
+  /** Who has reported the current device as replaced, or 0; see {@link DeviceReports}. */
+  public long reporterId;
+
   /** The {@link Channels#revision} of the latest change that the owner can see. */
   public long revision;
 
@@ -109,7 +112,12 @@ public final class Channel {
 
   /** Returns whether packets may pass in either direction. */
   public boolean isOpen() {
-    return referral == null && !session.isStopped();
+    return referral == null && reporterId == 0 && !session.isStopped();
+  }
+
+  /** Returns whether the current device is reported as replaced, or another is offered for it. */
+  public boolean isReplacementPending() {
+    return !removed && (reporterId != 0 || (referral != null && !isIntroduced()));
   }
 
   public boolean hasRestriction(DeviceRestriction.Kind kind) {
@@ -118,7 +126,7 @@ public final class Channel {
 
   /** Returns whether the contact exists only as a pending introduction. */
   public boolean isIntroduced() {
-    return referral != null && session.state == Session.State.NONE;
+    return !removed && referral != null && session.state == Session.State.NONE;
   }
 
   public boolean hasDevice(byte[] staticKey) {
@@ -150,6 +158,7 @@ public final class Channel {
     session = new Session(this);
     referral = null;
     restriction = null;
+    reporterId = 0;
     zones.forgetPeer();
     replyPending = false;
     pendingRefusals = Packet.NO_IDS;

@@ -32,6 +32,8 @@ public final class Channels {
   /** Leaves space for a numeric suffix within both limits of a name. */
   private static final int MAX_SUFFIXED_NAME_BYTES = ContactNames.MAX_CHARACTERS - 8;
 
+  public final DeviceReports reports;
+
   private final ChannelStore store;
   private final RandomSource random;
   private final NodeListener listener;
@@ -70,6 +72,7 @@ public final class Channels {
     // JSON numbers have 53 bits.
     revision = (random.nextLong() >>> 12) + 1;
     oldestRevision = revision;
+    reports = new DeviceReports(store);
     store.forEach(RecordType.CHANNEL, this::load);
     markerCandidates.addAll(all);
     for (Channel channel : all) {
@@ -83,6 +86,7 @@ public final class Channels {
   private void load(ByteBuffer input, int recordId) {
     Channel channel = ChannelCodec.decode(input);
     channel.recordId = recordId;
+    channel.reporterId = reports.findReporterId(channel.session.peerStaticKey);
     long state = store.records.getState(recordId);
     SendChain chain = channel.session.sendChain;
     if (state != 0 && chain != null && !channel.needsMigration) {
@@ -223,6 +227,8 @@ public final class Channels {
   /** Stages the whole record. The caller has reserved space for its growth. */
   public void save(Channel channel) {
     channel.session.checkInvariants();
+    // Every change of the contact's key is saved before the channel sends.
+    channel.reporterId = reports.findReporterId(channel.session.peerStaticKey);
     boolean isNew = channel.recordId < 0;
     byte[] body = Fields.encode(output -> ChannelCodec.encode(channel, output));
     channel.recordId = store.put(channel.recordId, RecordType.CHANNEL, body, 0);
@@ -249,14 +255,18 @@ public final class Channels {
     }
   }
 
-  /** Stages that the channel loses its keys, and keeps its ID, its name and {@code block}. */
-  public void remove(Channel channel, @Nullable DeviceRestriction block) {
+  /**
+   * Stages that the channel loses its keys, and keeps its ID, its name and {@code block}. The block
+   * also covers the device of {@code offer}.
+   */
+  public void remove(Channel channel, @Nullable DeviceRestriction block, @Nullable Referral offer) {
     all.remove(channel);
     active.remove(channel);
     channel.active = false;
     byNameKey.remove(ContactNames.getKey(channel.name));
     channel.forgetDevice();
     channel.restriction = block;
+    channel.referral = offer;
     channel.receiveOrder.hideMissingBefore(Long.MAX_VALUE);
     channel.replacedKeyHashes = block == null ? Fields.NO_LONGS : channel.replacedKeyHashes;
     channel.removed = true;

@@ -23,6 +23,10 @@ public record DeviceRestriction(Kind kind, long sourceId, byte[] staticKey, int 
     RECONNECT_DECLINED
   }
 
+  public DeviceRestriction copyWithZone(int newZone) {
+    return new DeviceRestriction(kind, sourceId, staticKey, newZone);
+  }
+
   static void encode(@Nullable DeviceRestriction restriction, ByteBuffer output) {
     output.put((byte) (restriction == null ? -1 : restriction.kind.ordinal()));
     if (restriction != null) {

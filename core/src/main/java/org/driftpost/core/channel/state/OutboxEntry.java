@@ -134,6 +134,15 @@ public final class OutboxEntry extends MessageEntry {
         && getTransmission().groupLink == null;
   }
 
+  /** Returns whether it is an unanswered introduction or report, which outlives its expiry. */
+  public boolean isReferral() {
+    return hasAnyFlag(NOTICE)
+        && sequence == 0
+        && transmission != null
+        && transmission.groupLink == null
+        && !channel.removed;
+  }
+
   /** Returns whether it is the notice that takes the number of a cancelled message. */
   public boolean isCancellation() {
     return hasAnyFlag(NOTICE) && sequence > 0;

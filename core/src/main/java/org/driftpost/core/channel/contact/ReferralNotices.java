@@ -1,0 +1,95 @@
+package org.driftpost.core.channel.contact;
+
+import java.util.List;
+import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ChannelService;
+import org.driftpost.core.channel.protocol.Transmitter;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Invitation;
+import org.driftpost.core.channel.wire.Notice;
+import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.Durations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats this node's introductions and replacement reports until they are acknowledged. Every
+ * method only stages.
+ */
+public final class ReferralNotices implements ChannelService {
+  private static final int SCAN_PERIOD_SECONDS = Durations.HOUR_SECONDS;
+
+  private final ChannelContext context;
+  private final Transmitter transmitter;
+  private long scanSeconds;
+
+  public ReferralNotices(ChannelContext context, Transmitter transmitter) {
+    this.context = context;
+    this.transmitter = transmitter;
+  }
+
+  @Override
+  public ChannelContext context() {
+    return context;
+  }
+
+  /** Renews each notice that expires before the next scan, or that a wrong clock has dated. */
+  public void runDueTasks() {
+    long nowSeconds = clock().getWallSeconds();
+    if (Math.abs(nowSeconds - scanSeconds) < SCAN_PERIOD_SECONDS) {
+      return;
+    }
+    scanSeconds = nowSeconds;
+    List<OutboxEntry> due = outbox().entries.select(OutboxEntry::isReferral);
+    due.removeIf(
+        entry ->
+            entry.isPending(nowSeconds + SCAN_PERIOD_SECONDS)
+                && entry.createdSeconds <= nowSeconds + Epochs.MAX_FUTURE_SECONDS);
+    if (!due.isEmpty()) {
+      DeviceIndex devices = new DeviceIndex(channels());
+      due.forEach(entry -> renewNotice(entry, devices));
+    }
+  }
+
+  /** Cancels the introductions to and of the contact's current device, which is being cut off. */
+  void withdrawIntroductions(Channel contact) {
+    for (OutboxEntry entry : outbox().entries.select(OutboxEntry::isReferral)) {
+      Invitation invitation = findInvitation(entry.readText(store()));
+      if (invitation != null
+          && (entry.channel.equals(contact) || contact.hasDevice(invitation.staticKey()))) {
+        outbox().finish(entry, OutboxEntry.CANCELLED);
+      }
+    }
+  }
+
+  private void renewNotice(OutboxEntry entry, DeviceIndex devices) {
+    byte[] body = entry.readText(store());
+    Invitation invitation = findInvitation(body);
+    Channel subject = invitation == null ? null : devices.find(invitation.staticKey());
+    store().commitIfStagingIsFull();
+    if (invitation == null
+        ? !isReport(body)
+        : subject == null || !subject.hasDevice(invitation.staticKey())) {
+      outbox().remove(entry);
+    } else if ((subject == null || !subject.isReplacementPending())
+        && store().reserveSpace(store().getRecordBytes(entry.recordId))) {
+      // The ID stays, so that a receipt counts however long the round trip takes.
+      OutboxEntry renewed = OutboxEntry.createNotice(entry.channel);
+      renewed.setMessageId(entry.messageId);
+      renewed.setLifetime(scanSeconds, scanSeconds + Envelope.MAX_TTL_SECONDS);
+      outbox().remove(entry);
+      transmitter.enqueue(renewed, body);
+    }
+  }
+
+  private static boolean isReport(byte[] body) {
+    Notice notice = Notice.decode(body);
+    return notice != null && notice.type() == Notice.Type.REPLACEMENT;
+  }
+
+  private static @Nullable Invitation findInvitation(byte[] body) {
+    Notice notice = Notice.decode(body);
+    return notice == null ? null : notice.invitation();
+  }
+}

@@ -1,0 +1,66 @@
+package org.driftpost.core.channel.state;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.cursors.ObjectCursor;
+import java.nio.ByteBuffer;
+import org.driftpost.core.channel.wire.Fields;
+import org.driftpost.core.store.RecordType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The devices that contacts have reported as replaced, one {@code DEVICE_REPORT} record each. A
+ * report names a static key, so it also applies to a contact that gets that key later. Every method
+ * only stages.
+ */
+public final class DeviceReports {
+  private static final int VERSION = 1;
+
+  private record Report(int recordId, long reporterId) {}
+
+  private final ChannelStore store;
+
+  /** Keyed by the hash of the static key. */
+  private final LongObjectHashMap<Report> byKeyHash = new LongObjectHashMap<>();
+
+  DeviceReports(ChannelStore store) {
+    this.store = store;
+    store.forEach(RecordType.DEVICE_REPORT, this::loadReport);
+  }
+
+  private void loadReport(ByteBuffer input, int recordId) {
+    Fields.getVersion(input, VERSION);
+    byKeyHash.put(input.getLong(), new Report(recordId, input.getLong()));
+  }
+
+  /** Returns the ID of the contact or team that first reported {@code staticKey}, or 0. */
+  public long findReporterId(byte @Nullable [] staticKey) {
+    Report report =
+        staticKey == null || byKeyHash.isEmpty() ? null : byKeyHash.get(Fields.hash64(staticKey));
+    return report == null ? 0 : report.reporterId();
+  }
+
+  public int countReports(long reporterId) {
+    int count = 0;
+    for (ObjectCursor<Report> cursor : byKeyHash.values()) {
+      count += cursor.value.reporterId() == reporterId ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Keeps an earlier report of {@code keyHash}. The caller has reserved space. */
+  public void addReport(long keyHash, long reporterId) {
+    if (!byKeyHash.containsKey(keyHash)) {
+      byte[] body =
+          Fields.encode(output -> output.put((byte) VERSION).putLong(keyHash).putLong(reporterId));
+      int recordId = store.put(-1, RecordType.DEVICE_REPORT, body, 0);
+      byKeyHash.put(keyHash, new Report(recordId, reporterId));
+    }
+  }
+
+  public void removeReport(byte[] staticKey) {
+    Report report = byKeyHash.remove(Fields.hash64(staticKey));
+    if (report != null) {
+      store.records.remove(report.recordId());
+    }
+  }
+}

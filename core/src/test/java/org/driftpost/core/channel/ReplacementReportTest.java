@@ -1,0 +1,241 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.Problem;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Referral;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ben's phone is stolen. A report of that reaches Cai, and the phone then gets nothing. */
+class ReplacementReportTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint cai = addContact("cai");
+  private final TestEndpoint dawa = createEndpoint();
+
+  ReplacementReportTest() {
+    connect(dawa, "dawa", ben, "ben");
+    connect(dawa, "dawa", cai, "cai");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "introduction", "team"})
+  void reportAppliesToATeamThatIsAcceptedLater(String pendingOffer) {
+    if (pendingOffer.equals("introduction")) {
+      dawa.getMessenger().introduceContacts("ben", "cai");
+    } else if (pendingOffer.equals("team")) {
+      alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    }
+    exchangeAll(1);
+    reportBen(dawa);
+    exchangeAll(1);
+    cai.restart();
+    if (!pendingOffer.equals("team")) {
+      alice.getMessenger().createGroup("group", List.of("ben", "cai"), false);
+    }
+    exchangeAll(1);
+    endpoints.forEach(GroupFixture::acceptGroup);
+    cai.send("group", "to the team");
+
+    assertBenIsHeld();
+    assertThat(alice.receiveTexts()).containsExactly("to the team");
+    cai.getMessenger().declineContact(cai.getContact("ben").id());
+    exchangeAll(3);
+    assertThat(ben.receiveTexts()).containsExactlyInAnyOrder("to the team", "door code");
+  }
+
+  @Test
+  void reportAppliesToALaterIntroduction() {
+    reportBen(dawa);
+    exchangeAll(1);
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(1);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.REPLACEMENT_REPORTED);
+    cai.confirmContact("ben");
+    ben.confirmContact("cai");
+
+    assertBenIsHeld();
+  }
+
+  @Test
+  void reportAppliesAfterAnUnblock() {
+    connect(ben, "ben", cai, "cai");
+    long benId = blockBen();
+    reportBen(dawa);
+    exchangeAll(1);
+    cai.getMessenger().unblockContact(benId);
+
+    assertBenIsHeld();
+  }
+
+  @Test
+  void unblockRemembersADeviceThatTheOwnerHasReplaced() {
+    connect(ben, "ben", cai, "cai");
+    cai.getMessenger().replaceContact("ben");
+    cai.getMessenger().unblockContact(blockBen());
+    createGroup(false, "ben", "cai");
+    cai.send("group", "to the team");
+    exchangeAll(3);
+
+    assertThat(ben.receiveTexts()).isEmpty();
+    assertThat(cai.getContact("ben").state()).isEqualTo(Contact.State.INVITED);
+  }
+
+  @Test
+  void reportDoesNotBlockTheOwnersInvitationForTheNewDevice() {
+    connect(ben, "ben", cai, "cai");
+    String invitation = cai.getMessenger().replaceContact("ben");
+    reportBen(dawa);
+    exchangeAll(1);
+    TestEndpoint newBen = createEndpoint();
+    newBen.getMessenger().acceptInvitation("cai", invitation);
+    newBen.send("cai", "from the new phone");
+    exchangeAll(3);
+
+    assertThat(cai.receiveTexts()).containsExactly("from the new phone");
+    assertThat(cai.getContact("ben").problem()).isNull();
+  }
+
+  @Test
+  void reportsSurviveCrossedPairHandshakes() {
+    TestEndpoint eli = addContact("eli");
+    connect(eli, "eli", ben, "ben");
+    connect(eli, "eli", dawa, "dawa");
+    connect(cai, "cai", ben, "ben");
+    alice.getMessenger().createGroup("group", List.of("cai", "eli"), false);
+    exchangeAll(1);
+    acceptGroup(cai);
+    acceptGroup(eli);
+    reportReplacement(cai, "dawa", "eli");
+    reportReplacement(eli, "ben", "cai");
+    exchangeAll(4);
+
+    assertThat(eli.getContact("dawa").problem()).isEqualTo(Problem.REPLACEMENT_REPORTED);
+    assertBenIsHeld();
+  }
+
+  @Test
+  void reportAndIntroductionAreRepeatedUntilTheyAreAcknowledged() {
+    connect(ben, "ben", cai, "cai");
+    addContact("eli");
+    reportBen(dawa);
+    alice.getMessenger().introduceContacts("cai", "eli");
+    exchangeAll(5 * 24, cai);
+    dawa.restart();
+    clock.advanceSeconds(30 * DAY_SECONDS);
+    exchangeAll(3);
+
+    assertBenIsHeld();
+    cai.confirmContact("eli");
+    cai.getMessenger().declineContact(cai.getContact("ben").id());
+    exchangeAll(8 * 24);
+    assertThat(cai.getContact("ben").problem()).isNull();
+    assertThat(dawa.getMessenger().getOutboxUsedShare()).isZero();
+  }
+
+  @Test
+  void introductionOfAReplacedDeviceIsWithdrawn() {
+    alice.getMessenger().introduceContacts("ben", "cai");
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(4 * 24);
+
+    assertThat(cai.getMessenger().findContact("ben")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unblockOnlyOffersADeviceThatAThirdContactNamed(boolean arrivesBeforeBlock) {
+    connect(ben, "ben", cai, "cai");
+    long benId = arrivesBeforeBlock ? 0 : blockBen();
+    TestEndpoint otherDevice = replaceDevice("ben");
+    alice.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(1);
+    otherDevice.confirmContact("cai");
+    benId = arrivesBeforeBlock ? blockBen() : benId;
+    cai.restart();
+    cai.getMessenger().unblockContact(benId);
+    cai.send("ben", "for ben");
+    exchangeAll(3);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.REPLACEMENT_OFFERED);
+    assertThat(otherDevice.receiveTexts()).isEmpty();
+    cai.confirmContact("ben");
+    exchangeAll(3);
+    assertThat(otherDevice.receiveTexts()).containsExactly("for ben");
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unblockDoesNotConfirmADeviceThatATeamNamed(boolean arrivesBeforeBlock) {
+    createGroup(false, "ben", "cai");
+    long benId = arrivesBeforeBlock ? 0 : blockBen();
+    TestEndpoint otherDevice = replaceDevice("ben");
+    exchangeAll(2);
+    acceptGroup(otherDevice);
+    exchangeAll(3);
+    cai.getMessenger().unblockContact(arrivesBeforeBlock ? blockBen() : benId);
+    cai.send("ben", "for ben");
+    exchangeAll(4);
+
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.REPLACEMENT_OFFERED);
+    assertThat(otherDevice.receiveTexts()).isEmpty();
+    cai.confirmContact("ben");
+    exchangeAll(4);
+    assertThat(otherDevice.receiveTexts()).containsExactly("for ben");
+  }
+
+  @Test
+  void storeOfRelease030WithAnOverwrittenIntroductionRecovers() {
+    createGroup(false, "cai");
+    dawa.getMessenger().introduceContacts("ben", "cai");
+    exchangeAll(1);
+    Channel pending = cai.endpoint.channels.get("ben");
+    pending.setReferral(new Referral(cai.getContact("dawa").id(), new byte[0]));
+    cai.endpoint.channels.save(pending);
+    cai.store.commit();
+    cai.restart();
+    setMembers("ben", "cai");
+    exchangeAll(2);
+    acceptGroup(ben);
+
+    assertBenIsHeld();
+  }
+
+  @Test
+  void removingAContactWhoseInvitationWasUsedBlocksNobody() {
+    String invitation = ben.getMessenger().createInvitation("eli");
+    createEndpoint().getMessenger().acceptInvitation("ben", invitation);
+    exchangeAll(2);
+    cai.getMessenger().acceptInvitation("ben", invitation);
+TestEndpoint.exchangeDirectly(ben, cai);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.INVITATION_USED);
+    cai.getMessenger().removeContact("ben");
+    createGroup(false, "ben", "cai");
+    ben.send("group", "to the team");
+    exchangeAll(2);
+
+    assertThat(cai.receiveTexts()).containsExactly("to the team");
+  }
+
+  private long blockBen() {
+    long benId = cai.getContact("ben").id();
+    cai.getMessenger().removeContact("ben");
+    return benId;
+  }
+
+  private static void reportBen(TestEndpoint reporter) {
+    reportReplacement(reporter, "ben", "cai");
+  }
+
+  private void assertBenIsHeld() {
+    cai.send("ben", "door code");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.REPLACEMENT_REPORTED);
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+}
