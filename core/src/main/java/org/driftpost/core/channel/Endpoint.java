@@ -152,7 +152,7 @@ public final class Endpoint {
             context, handshaker, resets, scheduler, composer, network, devices, pairs);
     Referrals referrals = new Referrals(context, devices, pairs);
     GroupNotices notices = new GroupNotices(context, transmitter);
-    TeamRosters rosters = new TeamRosters(context);
+    TeamRosters rosters = new TeamRosters(context, devices);
     TeamSync teams = new TeamSync(context, referrals, rosters, notices);
     ListOwner listOwner = new ListOwner(context, notices);
     ListSubscriber subscriber = new ListSubscriber(context, referrals, notices, messages);

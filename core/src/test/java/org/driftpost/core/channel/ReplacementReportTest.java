@@ -212,7 +212,7 @@ class ReplacementReportTest extends GroupFixture {
     createEndpoint().getMessenger().acceptInvitation("ben", invitation);
     exchangeAll(2);
     cai.getMessenger().acceptInvitation("ben", invitation);
-TestEndpoint.exchangeDirectly(ben, cai);
+    TestEndpoint.exchangeDirectly(ben, cai);
     assertThat(cai.getContact("ben").problem()).isEqualTo(Problem.INVITATION_USED);
     cai.getMessenger().removeContact("ben");
     createGroup(false, "ben", "cai");

@@ -119,7 +119,8 @@ public record ContactManager(
 
   /** A device that the owner has not confirmed is blocked too, and stays an offer. */
   private void blockDevice(Channel channel) {
-    DeviceRestriction block = ContactDevices.createRestriction(channel, Kind.BLOCKED, 0);
+    DeviceRestriction block =
+        ContactDevices.createRestriction(channel, Kind.BLOCKED, identity().restoreSeconds);
     Invitation offered = channel.isIntroduced() ? null : Referrals.findInvitation(channel);
     Referral offer =
         offered == null
@@ -129,7 +130,9 @@ public record ContactManager(
     DeviceRestriction confirmed = channel.restriction;
     if (confirmed != null && confirmed.kind() == Kind.UNCONFIRMED) {
       offer = ContactDevices.createOffer(confirmed.sourceId(), block.staticKey(), block.zone());
-      block = new DeviceRestriction(Kind.BLOCKED, 0, confirmed.staticKey(), confirmed.zone());
+      block =
+          new DeviceRestriction(
+              Kind.BLOCKED, block.sourceId(), confirmed.staticKey(), confirmed.zone());
     }
     boolean hasDevice = block.staticKey().length > 0 || channel.replacedKeyHashes.length > 0;
     channels().remove(channel, hasDevice ? block : null, hasDevice ? offer : null);

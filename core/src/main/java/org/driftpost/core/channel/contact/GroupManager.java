@@ -124,6 +124,23 @@ public record GroupManager(
     runDueTasks();
   }
 
+  /** Declines what awaits the owner's decision, and lifts the suspensions that a report caused. */
+  void decline(Channel channel) {
+    if (channel.group != null && channel.referral != null) {
+      remove(channel);
+      return;
+    }
+    boolean wasReported = channel.isReplacementPending();
+    contacts.decline(channel);
+    for (Channel team : groups().getAll()) {
+      Group group = team.getGroup();
+      if (wasReported && team.isTeam() && group.isOwned() && group.isActive()) {
+        rosters.readmitDevice(group, channel);
+        group.save(store(), team);
+      }
+    }
+  }
+
   void leave(Channel channel) {
     Group group = channel.group;
     if (group == null || (group.announceOnly && group.isOwned())) {

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.api.Messenger;
@@ -99,20 +100,44 @@ public final class GroupNotices implements ChannelService {
         : null;
   }
 
-  /** Sends each due item that has no pending notice. An idle group skips silent contacts. */
+  /**
+   * Sends each due item that has no pending notice. In an idle group, a silent contact gets a
+   * team's exclusions, and only one other notice at a time, whose receipt releases the rest.
+   */
   void sendDueItems(Channel channel, Encoder encoder) {
     Group group = channel.getGroup();
     for (GroupMember member : group.members) {
       Channel contact = member.getDueItems().length == 0 ? null : findRecipient(channel, member);
-      if (contact == null
-          || (channel.pendingMessages.isEmpty() && isSilent(group, member, contact))) {
+      if (contact == null) {
         continue;
       }
+      boolean isThrottled = channel.pendingMessages.isEmpty() && isSilent(group, member, contact);
       for (int item : member.getDueItems()) {
-        store().commitIfStagingIsFull();
-        send(contact, group.id, item, () -> encoder.encode(channel, member, item));
+        if (!isThrottled || isExclusion(group, item) || mayProbe(group, member, contact)) {
+          store().commitIfStagingIsFull();
+          send(contact, group.id, item, () -> encoder.encode(channel, member, item));
+        }
       }
     }
+  }
+
+  private static boolean isExclusion(Group group, int item) {
+    return !group.announceOnly
+        && group.findMember(
+                other -> !other.isActive() && Group.getItem(other.getEntryHash()) == item)
+            != null;
+  }
+
+  /** Silent contacts leave half of the notices' share to those that answer. */
+  private boolean mayProbe(Group group, GroupMember member, Channel contact) {
+    return Arrays.stream(member.getDueItems())
+            .allMatch(item -> findPending(contact, group.id, item) == null)
+        && hasSpareEntry()
+        && spareCount > getMaxEntryCount() / 2;
+  }
+
+  private long getMaxEntryCount() {
+    return (long) (outbox().getQuotaBytes() * OUTBOX_SHARE / MAX_ENTRY_BYTES);
   }
 
   /** Sends a notice once, unless the same item is pending. */
@@ -173,9 +198,7 @@ public final class GroupNotices implements ChannelService {
   private boolean hasSpareEntry() {
     if (!counted) {
       counted = true;
-      spareCount =
-          (long) (outbox().getQuotaBytes() * OUTBOX_SHARE / MAX_ENTRY_BYTES)
-              - outbox().entries.select(this::isPaced).size();
+      spareCount = getMaxEntryCount() - outbox().entries.select(this::isPaced).size();
     }
     backlog |= spareCount <= 0;
     return spareCount > 0;

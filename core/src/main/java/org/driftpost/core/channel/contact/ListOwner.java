@@ -139,11 +139,12 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
 
   /** Applies a member's leave, and what it remembers of removals that a restore has undone. */
   private void handleStatus(
-      Channel sender, Channel channel, @Nullable GroupMember reporter, ByteBuffer input) {
+      Channel sender, Channel channel, @Nullable GroupMember known, ByteBuffer input) {
     Group list = channel.getGroup();
     long term = input.getLong();
     boolean ended = input.get() != 0;
     LongHashSet endedTerms = LongHashSet.from(Fields.getLongList(input));
+    GroupMember reporter = known != null || ended ? known : bindMember(list, sender, term);
     if (reporter == null) {
       if (!ended) {
         notices.send(
@@ -166,6 +167,23 @@ public record ListOwner(ChannelContext context, GroupNotices notices) implements
     }
     reporter.term = Math.max(reporter.term, term);
     channels().markChanged(channel);
+  }
+
+  /**
+   * Finds a member by its term, which only that member was told, if a restore has left its contact
+   * with an unanswered invitation. Returns it with {@code sender} as its contact, or null.
+   */
+  private @Nullable GroupMember bindMember(Group list, Channel sender, long term) {
+    GroupMember member = list.findMember(other -> other.isActive() && other.term == term);
+    Channel contact = member == null ? null : channels().find(member.contactId);
+    if (member == null
+        || contact == null
+        || !ContactManager.hasInvitation(contact)
+        || contact.replacedKeyHashes.length > 0) {
+      return null;
+    }
+    member.contactId = sender.id;
+    return member;
   }
 
   private void admit(Group list, GroupMember member) {

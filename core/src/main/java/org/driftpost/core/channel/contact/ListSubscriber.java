@@ -132,6 +132,22 @@ public record ListSubscriber(
     channels().save(channel);
   }
 
+  /**
+   * Ends the membership that {@code status} reports for a list that this node does not know. Only a
+   * member sends an unended status, so this node is the owner, and a restore has lost the list.
+   */
+  void answerLostList(Channel sender, long listId, byte[] status) {
+    ByteBuffer input = ByteBuffer.wrap(status);
+    int termOffset = 1 + Long.BYTES;
+    if (status.length > termOffset + Long.BYTES && input.get(termOffset + Long.BYTES) == 0) {
+      notices.send(
+          sender,
+          listId,
+          GroupNotices.LIST_STATUS,
+          () -> encodeStatus(new Group(true, 0, listId, 0), input.getLong(termOffset), true));
+    }
+  }
+
   /** Applies this node's removal. */
   void handleStatus(Channel sender, Channel channel, ByteBuffer input) {
     GroupMember owner = getOwner(channel.getGroup());

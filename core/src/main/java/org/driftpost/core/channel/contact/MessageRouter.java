@@ -61,6 +61,7 @@ public record MessageRouter(
       return Outcome.DEFERRED;
     }
     if (isListStatus(packet)) {
+      subscriber.answerLostList(sender, getGroupId(packet), packet.body);
       // It matters only until any earlier invitation has expired, so it need not come again.
       return messages.deliver(sender, null, packet);
     }

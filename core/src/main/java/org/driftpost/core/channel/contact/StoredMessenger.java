@@ -194,12 +194,7 @@ public record StoredMessenger(
   @Override
   public void declineContact(long contactId) {
     clock().update();
-    Channel channel = channels().get(contactId);
-    if (channel.group != null && channel.referral != null) {
-      groupManager.remove(channel);
-    } else {
-      contacts.decline(channel);
-    }
+    groupManager.decline(channels().get(contactId));
     updateGroups();
     maintenance.forgetUnusedChannels();
     store().commit();

@@ -24,7 +24,10 @@ import org.driftpost.core.crypto.X25519;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and merges the entries of teams. The caller saves the group. */
-public record TeamRosters(ChannelContext context) implements ChannelService {
+public record TeamRosters(ChannelContext context, ContactDevices devices)
+    implements ChannelService {
+  /** Removals of contacts that may never have been members leave the other indexes to members. */
+  private static final int MAX_PRECAUTIONARY_INDEXES = Group.MAX_TEAM_INDEXES / 2;
 
   Group createTeam() {
     int tag = random().nextInt(Integer.MAX_VALUE);
@@ -102,19 +105,24 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
   }
 
   /**
-   * Signs an entry for each member whose contact the creator has removed, or given a new device.
+   * Signs an entry for each member that the creator has dropped, and for each whose contact is
+   * removed, reported as replaced, or has a new device.
    */
   void followContacts(Group team) {
     for (GroupMember member : team.members) {
       RosterEntry entry = member.getEntry();
       Channel contact = channels().find(member.contactId);
+      if (entry == null && contact != null && !member.isActive() && !team.isCatchingUp()) {
+        excludeUnsigned(team, member, contact);
+      }
       if (entry == null || entry.isEnded() || contact == null) {
         continue;
       }
       boolean replaced = ContactDevices.wasReplaced(contact, entry.staticKey());
       if (contact.removed) {
         revoke(team, member, Kind.REMOVED);
-      } else if (entry.isActive() && replaced && !member.matches(contact)) {
+      } else if (entry.isActive()
+          && (member.matches(contact) ? contact.isReplacementPending() : replaced)) {
         revoke(team, member, Kind.DEVICE_REVOKED);
       }
       if (member.isCurrent()
@@ -124,6 +132,63 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
         admit(team, member, contact);
       }
     }
+    excludeBlocked(team);
+  }
+
+  /** Admits the device of {@code contact} again, whose reported replacement is declined. */
+  void readmitDevice(Group team, Channel contact) {
+    GroupMember member = team.findByDevice(contact);
+    if (member != null && member.isCurrent() && !member.isActive() && canJoin(contact)) {
+      admit(team, member, contact);
+    }
+  }
+
+  /** A member that no entry names counts only while the roster is incomplete. */
+  static void dropUnsignedMembers(Group team) {
+    if (team.isRosterComplete() && team.expectedEntryCount > 0) {
+      team.members.forEach(other -> other.setActive(other.isActive() && other.getEntry() != null));
+    }
+  }
+
+  /** The device may hold an entry that a restore has lost, and would count itself a member. */
+  private void excludeUnsigned(Group team, GroupMember member, Channel contact) {
+    byte[] key = contact.session.peerStaticKey;
+    if (key != null && !hasEntry(team, contact, key)) {
+      sign(team, member, Kind.REMOVED, key, 0, "");
+      member.addDueItem(Group.getItem(member.getEntryHash()));
+    }
+  }
+
+  /** A contact that was blocked after a restore may be a member whose entry that restore lost. */
+  private void excludeBlocked(Group team) {
+    GroupMember own = team.findMember(GroupMember::isSelf);
+    if (own == null || own.getEntry() == null) {
+      return;
+    }
+    long creationSeconds = Group.getVersionSeconds(own.getEntry().version());
+    for (Channel blocked : channels().getRemoved()) {
+      DeviceRestriction block = blocked.restriction;
+      if (block != null
+          && block.sourceId() > creationSeconds
+          && block.staticKey().length > 0
+          && team.members.size() < MAX_PRECAUTIONARY_INDEXES
+          && !hasEntry(team, blocked, block.staticKey())) {
+        sign(team, team.findOrAddMember(blocked.id), Kind.REMOVED, block.staticKey(), 0, "");
+      }
+    }
+  }
+
+  private static boolean hasEntry(Group team, Channel contact, byte[] key) {
+    for (GroupMember member : team.members) {
+      RosterEntry entry = member.getEntry();
+      if (entry != null
+          && (member.contactId == contact.id
+              || Arrays.equals(entry.staticKey(), key)
+              || ContactDevices.wasReplaced(contact, entry.staticKey()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Merges an authentic entry, and returns the member that it is about; null at the limit. */
@@ -141,6 +206,15 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     RosterEntry previous = member.getEntry();
     team.raiseVersion(entry.version());
     if (previous != null && !entry.supersedes(previous)) {
+      return member;
+    }
+    if (team.isOwned() && previous != null && isLeaveOfReplacedDevice(entry, previous)) {
+      // The new entry names the leave, and so supersedes it wherever it has spread. A leave that a
+      // catch-up returns predates the replacement, and also ends the new device's membership.
+      Kind kind = team.isCatchingUp() ? Kind.REMOVED : previous.kind();
+      setEntry(team, member, entry);
+      sign(team, member, kind, previous.staticKey(), previous.zone(), previous.name());
+      member.addDueItem(Group.getItem(member.getEntryHash()));
       return member;
     }
     if (isOwn || member.isSelf()) {
@@ -166,9 +240,11 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
         member.addDueItem(GroupNotices.INVENTORY);
       }
     }
-    if (team.isRosterComplete() && team.expectedEntryCount > 0) {
-      team.members.forEach(other -> other.setActive(other.isActive() && other.getEntry() != null));
+    if (team.isOwned() && entry.equals(member.getEntry()) && entry.kind() == Kind.DEVICE_REVOKED) {
+      // Only a restore loses a revocation, and with it the creator's knowledge of the replacement.
+      devices.reportDevice(Fields.hash64(entry.staticKey()), channel.id);
     }
+    dropUnsignedMembers(team);
     channels().markChanged(channel);
     return member;
   }
@@ -201,6 +277,14 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
         && !predatesRestore(previous)
         && !entry.isEnded()
         && entry.namedVersion() != previous.version();
+  }
+
+  /** An entry that release 0.3.0 signed, or that follows a restore, may not name the left one. */
+  private static boolean isLeaveOfReplacedDevice(RosterEntry entry, RosterEntry current) {
+    return entry.isLeave()
+        && !current.isEnded()
+        && current.version() > entry.version()
+        && !(current.isActive() && Arrays.equals(current.staticKey(), entry.staticKey()));
   }
 
   private boolean predatesRestore(RosterEntry entry) {
@@ -239,7 +323,7 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
             previous != null ? previous.memberId() : selectMemberId(team, member, key),
             kind,
             version,
-            previous == null ? 0 : previous.getLatestEnd(),
+            previous == null ? 0 : selectNamedVersion(team, previous),
             key,
             zone,
             ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES),
@@ -249,6 +333,13 @@ public record TeamRosters(ChannelContext context) implements ChannelService {
     setEntry(team, member, entry.sign(team.id, derivePrivateKey(team.tag)));
     announce(team, member);
     team.expectedEntryCount = Math.max(team.expectedEntryCount, team.countEntries());
+  }
+
+  /** Naming an active entry keeps its device from ending the membership by a later leave. */
+  private static long selectNamedVersion(Group team, RosterEntry previous) {
+    return previous.isActive() && !team.isCatchingUp()
+        ? previous.version()
+        : previous.getLatestEnd();
   }
 
   /** The hash of the contact's first known device, so that a restored creator selects it again. */

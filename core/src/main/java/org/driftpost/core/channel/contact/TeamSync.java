@@ -45,6 +45,7 @@ public record TeamSync(
 
   /** Marks what a restore of this node, or of a member, has made due. */
   void markDueItems(Group team) {
+    TeamRosters.dropUnsignedMembers(team);
     for (GroupMember member : team.members) {
       Channel contact = channels().find(member.contactId);
       if (contact != null

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the owner has decided, or has yet to decide, about a contact's device.
  *
- * @param sourceId the contact who named an unconfirmed device, or the session ID of a request
+ * @param sourceId the team that named an unconfirmed device, the session ID of a request, or the
+ *     time of the latest restore before a block
  * @param staticKey the device to connect to if the owner changes the restriction; may be empty
  * @param zone that device's home zone
  */

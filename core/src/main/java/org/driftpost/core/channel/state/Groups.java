@@ -46,8 +46,8 @@ public final class Groups {
       for (GroupMember member : channel.getGroup().members) {
         if (member.contactId == contact.id) {
           member.removeDueItems(item -> item == link.item());
-          // A team's reply waits for the receipts of the entries before it.
-          scanRequested |= channel.isTeam() && member.getDueItems().length == 1;
+          // A team's reply waits for earlier receipts, as do the notices to a silent member.
+          scanRequested |= channel.isTeam() && member.getDueItems().length > 0;
         }
       }
     }

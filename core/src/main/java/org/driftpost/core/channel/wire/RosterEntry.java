@@ -10,7 +10,8 @@ import org.driftpost.core.crypto.Kdf;
  * What a team's creator has signed about one member. Of two entries for a member, every node keeps
  * the one that {@link #supersedes} the other, so rosters merge to the same result in any order.
  *
- * @param namedVersion the version of the removal or leave that this membership follows, or 0
+ * @param namedVersion the version of the removal, the leave or the revoked device that this entry
+ *     follows, or 0
  * @param leaveHash the hash of the token with which the member can leave
  * @param leaveToken empty until the member leaves; the creator's signature does not cover it
  */

@@ -1,0 +1,150 @@
+package org.driftpost.core.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.Contact.Membership;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A creator signs every exclusion that it knows of, and every member learns of it. */
+class ExclusionTest extends GroupFixture {
+  private final TestEndpoint ben = addContact("ben");
+  private final TestEndpoint cai = addContact("cai");
+
+  @Test
+  void reportedDeviceIsExcludedUntilTheCreatorDeclines() {
+    TestEndpoint dawa = addContact("dawa");
+    connect(dawa, "dawa", ben, "ben");
+    createGroup(false, "ben", "cai");
+    reportReplacement(dawa, "ben", "alice");
+    exchangeAll(3);
+    cai.send("group", "while reported");
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(ben.receiveTexts()).isEmpty();
+
+    alice.getMessenger().declineContact(alice.getContact("ben").id());
+    alice.restart();
+    exchangeAll(3);
+    cai.send("group", "after the decline");
+    exchangeAll(3);
+    assertThat(ben.receiveTexts()).containsOnlyOnce("after the decline");
+    assertThat(getMembership(ben)).isEqualTo(Membership.ACTIVE);
+  }
+
+  @Test
+  void restoredCreatorHoldsADeviceThatItHadRevoked() {
+    createGroup(false, "ben", "cai");
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().replaceContact("ben");
+    exchangeAll(2, ben);
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS, ben);
+    alice.send("ben", "door code");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(alice.getContact("ben").problem()).isEqualTo(Contact.Problem.REPLACEMENT_REPORTED);
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedDeviceCannotRemoveItsSuccessor(boolean leavesFirst) {
+    createGroup(false, "ben", "cai");
+    if (leavesFirst) {
+      ben.getMessenger().leaveGroup(ben.getContact("group").id());
+    }
+    TestEndpoint newBen = replaceDevice("ben");
+    TestEndpoint.exchangeDirectly(alice, newBen);
+    acceptGroup(newBen);
+    if (!leavesFirst) {
+      ben.getMessenger().leaveGroup(ben.getContact("group").id());
+    }
+    TestEndpoint.exchangeDirectly(ben, cai);
+    exchangeAll(RECEIPT_HOURS);
+    alice.send("group", "from alice");
+    cai.send("group", "from cai");
+    exchangeAll(3);
+
+    assertThat(newBen.receiveTexts()).containsExactlyInAnyOrder("from alice", "from cai");
+    assertThat(ben.receiveTexts()).isEmpty();
+  }
+
+  @Test
+  void removalReachesAMemberThatWasSilentForWeeks() {
+    createGroup(false, "ben", "cai");
+    setMembers("cai");
+    exchangeAll(30 * 24, cai, ben);
+    exchangeAll(RECEIPT_HOURS, ben);
+
+    assertThat(listMemberNames(cai)).containsExactly("alice");
+  }
+
+  @Test
+  void restoredCreatorExcludesABlockedContactThatItDoesNotList() {
+    connect(ben, "ben", cai, "cai");
+    createGroup(false, "cai");
+    MemoryStorage backup = alice.storage.copy();
+    setMembers("ben", "cai");
+    TestEndpoint.exchangeDirectly(alice, ben);
+    TestEndpoint.exchangeDirectly(alice, ben);
+    restore(alice, backup);
+    alice.getMessenger().removeContact("ben");
+    exchangeAll(RECEIPT_HOURS, ben);
+    acceptGroup(ben);
+    ben.send("group", "from a blocked member");
+    exchangeAll(RECEIPT_HOURS, alice);
+
+    assertThat(cai.receiveTexts()).isEmpty();
+    assertThat(listMemberNames(cai)).containsExactly("alice");
+  }
+
+  @Test
+  void memberWhoseEntryIsLostEverywhereIsToldOfItsRemoval() {
+    MemoryStorage backup = alice.storage.copy();
+    alice.getMessenger().createGroup("group", List.of("ben"), false);
+    // Only the invitation leaves, and none of the entries.
+    ben.fetch(alice.takeEnvelopes().subList(0, 1));
+    acceptGroup(ben);
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(alice);
+    exchangeAll(4 * 24);
+
+    assertThat(listMemberNames(alice)).isEmpty();
+    assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+  }
+
+  @Test
+  void ownerThatHasLostAListEndsItsMemberships() {
+    MemoryStorage backup = alice.storage.copy();
+    createGroup(true, "ben");
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(getMembership(ben)).isEqualTo(Membership.REMOVED);
+  }
+
+  @Test
+  void listMemberWhoseInvitationARestoreRevivedIsFoundByItsTerm() {
+    TestEndpoint dawa = createEndpoint();
+    dawa.getMessenger().acceptInvitation("alice", alice.getMessenger().createInvitation("dawa"));
+    alice.getMessenger().createGroup("news", List.of("dawa"), true);
+    MemoryStorage backup = alice.storage.copy();
+    exchangeAll(RECEIPT_HOURS);
+    dawa.confirmContact("news");
+    createGroup(false, "cai", "dawa");
+    exchangeAll(4 * 24);
+    restore(alice, backup);
+    exchangeAll(RECEIPT_HOURS);
+    acceptGroup(alice);
+    exchangeAll(2 * RECEIPT_HOURS);
+    alice.send("news", "to the list");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(dawa.receiveTexts()).containsExactly("to the list");
+  }
+}
