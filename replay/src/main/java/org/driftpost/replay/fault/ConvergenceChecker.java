@@ -90,7 +90,9 @@ final class ConvergenceChecker {
         entry.pendingAuthors.clear();
         entry.additionPending = false;
         entry.removalUnsigned &= members.isEmpty();
-        if (entry.member == roster.contains(entry.owner) && !members.isEmpty()) {
+        if (entry.member == roster.contains(entry.owner)
+            && !members.isEmpty()
+            && (!entry.witnesses.isEmpty() || isStoredAtCreator(group, entry))) {
           entry.witnesses.addAll(group.announceOnly ? List.of(group.creator) : members);
         }
       }
@@ -100,6 +102,12 @@ final class ConvergenceChecker {
           .filter(other -> phone.mayConnect(other) && phone.isEstablished(other))
           .forEach(phone::addPeer);
     }
+  }
+
+  /** A roster can agree with a lost change by chance, as an empty or an older one does. */
+  private static boolean isStoredAtCreator(GroupModel group, GroupModel.Entry entry) {
+    StoredRoster stored = new StoredRoster(group);
+    return stored.isCaughtUp() && stored.holdsEntry(entry);
   }
 
   private void checkRosters(GroupModel group) {

@@ -91,10 +91,15 @@ final class GroupModel {
                 && (!entry.additionPending || phone == creator)));
   }
 
-  /** Returns whether a member may return an addition that the creator's restore has lost. */
+  /**
+   * Returns whether a member may return an addition that the creator's restore has lost, and that
+   * no witnessed removal ends.
+   */
   boolean mayRegain(String owner) {
     Entry entry = entries.get(owner);
-    return entry != null && entry.member && creator.restoreMillis > 0;
+    return entry != null
+        && (entry.member || entry.witnesses.isEmpty())
+        && creator.restoreMillis > 0;
   }
 
   boolean reachesCreator(Phone phone) {
