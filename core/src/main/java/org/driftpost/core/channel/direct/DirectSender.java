@@ -109,12 +109,16 @@ final class DirectSender {
 
   private boolean applyReceipts(DirectOffer offer, Packet packet) {
     if (!unsentMessages.containsKey(offer)) {
-      List<OutboxEntry> pending = offer.session().channel.pendingMessages;
-      unsentMessages.put(
-          offer, offer.handshake() == null ? new ArrayDeque<>(pending) : new ArrayDeque<>());
-      packetsDue.add(offer);
+      queuePackets(offer);
     }
     return delivery.applyAnswer(offer, packet);
+  }
+
+  private void queuePackets(DirectOffer offer) {
+    List<OutboxEntry> pending = offer.session().channel.pendingMessages;
+    unsentMessages.put(
+        offer, offer.handshake() == null ? new ArrayDeque<>(pending) : new ArrayDeque<>());
+    packetsDue.add(offer);
   }
 
   /**
@@ -175,12 +179,38 @@ final class DirectSender {
   private void addOffer(
       int firstIndex, Session session, SendChain chain, @Nullable PendingHandshake handshake) {
     int position = offers.size() - firstIndex;
-    if (position < ENTRY_COUNT && !isOffered(chain, handshake)) {
-      int epoch = chain.getEpoch(delivery.clock().getNowSeconds());
-      int entry = offerCount * ENTRY_COUNT + position;
-      int chainNumber = session.getSendChainNumber();
-      offers.add(new DirectOffer(session, chain, epoch, handshake, entry, session.id, chainNumber));
+    if (position >= ENTRY_COUNT || isOffered(chain, handshake)) {
+      return;
     }
+    int epoch = chain.getEpoch(delivery.clock().getNowSeconds());
+    int earlierIndex = findOffer(session.channel, chain.getDirectAddress(epoch));
+    DirectOffer earlier = earlierIndex < 0 ? null : offers.get(earlierIndex);
+    int entry = earlier == null ? offerCount * ENTRY_COUNT + position : earlier.entry();
+    DirectOffer offer =
+        new DirectOffer(
+            session, chain, epoch, handshake, entry, session.id, session.getSendChainNumber());
+    if (earlier == null) {
+      offers.add(offer);
+      return;
+    }
+    // A second entry for the address would repeat under the round's salt, unlike the padding.
+    offers.set(earlierIndex, offer);
+    if (unsentMessages.containsKey(earlier)) {
+      queuePackets(offer);
+    }
+  }
+
+  /** Returns the index in {@link #offers} of the channel's offer of {@code address}, or -1. */
+  private int findOffer(Channel channel, long address) {
+    for (int index = 0; index < offers.size(); index++) {
+      DirectOffer offer = offers.get(index);
+      if (offer.session().channel.equals(channel)
+          && offer.epoch() >= offer.chain().keys.getFirstEpoch()
+          && offer.chain().getDirectAddress(offer.epoch()) == address) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private byte[] deriveKey(DirectOffer offer) {
