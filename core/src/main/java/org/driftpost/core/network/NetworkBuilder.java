@@ -194,7 +194,9 @@ public final class NetworkBuilder {
   /** Returns the previous map if no relay was added, and otherwise retires the zones left empty. */
   private ZoneMap buildZoneMap() {
     if (relays.isEmpty()) {
-      return previous == null ? new ZoneMap(Zone.createZones(1)) : previous.getZoneMap();
+      return previous == null
+          ? new ZoneMap(Zone.createZones(1), SiteIds.EMPTY)
+          : previous.getZoneMap();
     }
     List<Position> sites = new ArrayList<>();
     for (Zone zone : zones) {
@@ -216,7 +218,11 @@ public final class NetworkBuilder {
         }
       }
     }
-    return new ZoneMap(zones);
+    return new ZoneMap(
+        zones,
+        previous == null
+            ? SiteIds.EMPTY
+            : SiteIds.inheritIds(previous.getZoneMap(), relays, sites));
   }
 
   private Sections encodeSections() {

@@ -19,6 +19,7 @@ final class Sections {
   static final int GATEWAYS = 9;
   static final int EDITIONS = 10;
   static final int RELAY_EDITION = 11;
+  static final int SITE_IDS = 12;
 
   private final SortedMap<Integer, byte[]> contents = new TreeMap<>();
 

@@ -32,6 +32,12 @@ final class SiteGrid {
     return new Position(xMetres, roundToMultiple(position.yMetres(), cellMetres));
   }
 
+  /** Returns whether {@code site} is within the largest rounding error of {@code position}. */
+  static boolean canRoundTo(Position position, Position site) {
+    return Math.abs(position.xMetres() - site.xMetres()) <= MAX_CELL_METRES / 2
+        && Math.abs(position.yMetres() - site.yMetres()) <= MAX_CELL_METRES / 2;
+  }
+
   private static int roundToMultiple(int metres, int cellMetres) {
     return (int) Math.round((double) metres / cellMetres) * cellMetres;
   }

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.driftpost.core.crypto.Sha256;
 import org.driftpost.core.model.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,10 @@ public final class ZoneMap {
   private final SiteTree siteTree;
   private final List<Village> villages = new ArrayList<>();
   private final int[] gatewayZones;
+  private final SiteIds siteIds;
 
-  ZoneMap(List<Zone> zones) {
+  ZoneMap(List<Zone> zones, SiteIds siteIds) {
+    this.siteIds = siteIds;
     populations = new int[zones.size()];
     neighbors = new int[zones.size()][];
     dailyTrips = new int[zones.size()][];
@@ -75,14 +76,14 @@ public final class ZoneMap {
     return allSites.isEmpty() ? 0 : siteZones.get(siteTree.findIndex(position));
   }
 
-  /**
-   * Returns the non-negative ID of the site nearest to {@code position}. It is a hash of the site's
-   * position, so it survives updates that add, remove or reorder other sites.
-   */
+  /** Returns the non-negative hash of the position of the site nearest to {@code position}. */
   public int findSite(Position position) {
-    Position site = findSitePosition(position);
-    byte[] encoded = new FieldWriter().writePosition(site).toByteArray();
-    return (int) (Sha256.hash64(encoded, 0, encoded.length) >>> 33);
+    return SiteIds.hashPosition(findSitePosition(position));
+  }
+
+  /** Returns the ID of the site nearest to {@code position}, which no update changes. */
+  public int findStableSiteId(Position position) {
+    return siteIds.getId(findSitePosition(position));
   }
 
   /** Returns the position of the site nearest to {@code position}, or the origin without sites. */
@@ -168,6 +169,7 @@ public final class ZoneMap {
     FieldWriter gateways = new FieldWriter();
     Arrays.stream(gatewayZones).forEach(gateways::writeUnsigned);
     sections.put(Sections.GATEWAYS, gateways);
+    sections.put(Sections.SITE_IDS, siteIds.encode(allSites));
   }
 
   static ZoneMap decode(Sections sections) {
@@ -200,7 +202,9 @@ public final class ZoneMap {
     while (gateways.hasRemaining()) {
       zones.get(gateways.readUnsigned("gateway zone", zoneCount - 1)).hasGateway = true;
     }
-    ZoneMap map = new ZoneMap(zones);
+    List<Position> sites = new ArrayList<>();
+    zones.forEach(zone -> sites.addAll(zone.sites));
+    ZoneMap map = new ZoneMap(zones, SiteIds.decode(sections.open(Sections.SITE_IDS), sites));
     for (int id = 0; id < zoneCount; id++) {
       if (map.isRetired(map.resolveZone(id))) {
         throw reader.createError("retired zone " + id + " has a retired successor");

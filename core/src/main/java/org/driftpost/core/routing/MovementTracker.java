@@ -113,6 +113,11 @@ public final class MovementTracker {
       boolean sameZone = previous.getCurrentZone() == getCurrentZone();
       position = sameZone ? previous.position : null;
       site = sameZone ? previous.site : null;
+      if (position != null && site != null) {
+        // An update may have moved the site, or added a nearer one.
+        Position currentSite = findSite(position);
+        site = network.getZoneMap().findZone(currentSite) == getCurrentZone() ? currentSite : site;
+      }
     }
     motion = previous.motion;
   }

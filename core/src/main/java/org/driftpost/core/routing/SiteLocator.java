@@ -28,7 +28,11 @@ final class SiteLocator {
       }
       nearest = nearestInZone;
     }
-    return site == null || zones.findZone(site) != zone || isBeyondBorder(fix, site, nearest)
+    // An update may have moved or removed the previous site.
+    return site == null
+            || zone == NO_ZONE
+            || !zones.getSites(zone).contains(site)
+            || isBeyondBorder(fix, site, nearest)
         ? nearest
         : site;
   }
