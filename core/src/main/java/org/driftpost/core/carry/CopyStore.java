@@ -83,7 +83,12 @@ public final class CopyStore {
 
   /** Returns what the cache copies and vaccines of both labels may take now. */
   public long getCacheBudgetBytes() {
-    return records.hasDiskSpace() ? log.getBudgetBytes(storage.getBytesBesideLog()) : 0;
+    return log.getBudgetBytes(storage.getBytesBesideLog());
+  }
+
+  /** Returns false if the disk is too full for further copies, whatever the budget. */
+  public boolean hasDiskSpace() {
+    return records.hasDiskSpace();
   }
 
   /**

@@ -95,9 +95,16 @@ final class Exchange implements Link.Handler {
     return drained;
   }
 
-  /** Returns whether the encounter must end, because the stay in which it began has ended. */
+  /**
+   * Returns whether the encounter must end, because it began in another stay or at another site.
+   */
   boolean hasLapsed() {
-    return lapsed;
+    return lapsed || (relaySession != null && relaySession.hasLapsed());
+  }
+
+  /** Returns whether this node is a blind relay, and has had the upload of the peer's visit. */
+  boolean hasUpload() {
+    return relaySession != null && relaySession.hasUpload();
   }
 
   @Override

@@ -58,6 +58,10 @@ final class CacheBudget {
 
   /** Frees {@code length} bytes for the local label, and returns whether they fit. */
   boolean reserve(int length) {
+    if (!copies.hasDiskSpace()) {
+      // An eviction frees no disk space at once. CopyStore.flush does, one file at a time.
+      return false;
+    }
     long localBudgetBytes = getLocalBudgetBytes();
     limitVaccines(Label.LOCAL, localBudgetBytes);
     long localExcess = getLocalBytes() + length - localBudgetBytes;
@@ -83,7 +87,6 @@ final class CacheBudget {
 
   void handleStayEnded() {
     evictedValue = 0;
-    // The actual budget probes the disk, and a full one must not make a fix fail.
     limitVaccines(Label.PRIVATE, copies.getNominalBudgetBytes());
   }
 

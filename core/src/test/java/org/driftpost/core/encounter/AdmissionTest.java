@@ -46,6 +46,17 @@ class AdmissionTest {
   }
 
   @Test
+  void copyThatArrivesOnAFullDiskDoesNotEvictTheCache() {
+    TestDevice phone = network.addPhone(0);
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(20_000, 2, 0), 1).visit(phone);
+    phone.storage.setLimitBytes(phone.storage.getTotalBytes());
+
+    network.createPeer(0, 0).sendCopies(network.createEnvelopes(1, 2, 0), 1).visit(phone);
+
+    assertThat(phone.getCounts().size()).isGreaterThan(15_000);
+  }
+
+  @Test
   void ownerSendsAndReceivesWithAStoreFullOfStrangersEnvelopes() {
     TestDevice alice = network.addDevice(Role.PHONE, 0, CAPACITY_BYTES, NodeListener.NONE);
     TestDevice bob = network.addPhone(0);

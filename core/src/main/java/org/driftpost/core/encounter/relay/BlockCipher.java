@@ -5,8 +5,8 @@ import static org.driftpost.core.encounter.relay.BlockFormat.INDEX_BYTES;
 import static org.driftpost.core.encounter.relay.BlockFormat.NONCE_BYTES;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.ChaChaPoly;
 import org.driftpost.core.encounter.wire.RecordKind;
@@ -20,10 +20,10 @@ public final class BlockCipher {
   private final List<byte[]> indexKeys;
   private final List<byte[]> blockKeys;
 
-  /** The first of {@code zoneKeys} encrypts, and all of them decrypt. */
-  public BlockCipher(List<ZoneKey> zoneKeys, int site) {
-    indexKeys = deriveKeys(zoneKeys, "driftpost/3/relay/index", site);
-    blockKeys = deriveKeys(zoneKeys, "driftpost/3/relay/block", site);
+  /** The first of {@code zoneKeys} and of {@code siteIds} encrypt, and all of them decrypt. */
+  public BlockCipher(List<ZoneKey> zoneKeys, int... siteIds) {
+    indexKeys = deriveKeys(zoneKeys, "driftpost/3/relay/index", siteIds);
+    blockKeys = deriveKeys(zoneKeys, "driftpost/3/relay/block", siteIds);
   }
 
   /** Returns the upload record of {@code block}. {@code nonce} must be random. */
@@ -63,9 +63,11 @@ public final class BlockCipher {
     return plaintext;
   }
 
-  private static List<byte[]> deriveKeys(List<ZoneKey> zoneKeys, String label, int site) {
-    return zoneKeys.stream()
-        .map(key -> key.deriveKey(label, Pack.intToBigEndian(site)))
-        .collect(Collectors.toList());
+  private static List<byte[]> deriveKeys(List<ZoneKey> zoneKeys, String label, int[] siteIds) {
+    List<byte[]> keys = new ArrayList<>();
+    for (int siteId : siteIds) {
+      zoneKeys.forEach(key -> keys.add(key.deriveKey(label, Pack.intToBigEndian(siteId))));
+    }
+    return keys;
   }
 }

@@ -49,6 +49,8 @@ final class BlockLog {
   /** A phone uploads its best first, so each position ranks like this many blocks of age. */
   private static final int POSITION_AGE = 2;
 
+  private static final Segment UNSTORED_SEGMENT = new Segment(new Period(0, 0), 0);
+
   /** One block. {@code linkNumber} and {@code streamCount} are 0 after a restart. */
   static final class Entry {
     final long sequence;
@@ -83,11 +85,13 @@ final class BlockLog {
     long lastSequence;
     int blockCount;
     private final int number;
+    private final long createdMillis;
     private Entry @Nullable [] snapshot;
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
 
-    private Period(int number) {
+    private Period(int number, long createdMillis) {
       this.number = number;
+      this.createdMillis = createdMillis;
     }
 
     /** Returns the entries in the order of the stream, in an array that never changes. */
@@ -151,8 +155,7 @@ final class BlockLog {
     if (records.length < INDEX_RECORD_BYTES) {
       return null;
     }
-    // A damaged or future time must not keep the files after it from expiring.
-    Segment segment = addSegment(Math.min(getPeriodNumber(), ByteBuffer.wrap(records).getInt()));
+    Segment segment = addSegment(ByteBuffer.wrap(records).getInt());
     for (int end = INDEX_RECORD_BYTES; end <= records.length; end += INDEX_RECORD_BYTES) {
       int start = end - INDEX_BYTES;
       addEntry(segment, records[start - 1] & 0xff, Arrays.copyOfRange(records, start, end), 0);
@@ -182,19 +185,54 @@ final class BlockLog {
     return periods;
   }
 
+  /**
+   * Removes the periods whose lifetime has passed. One that is dated in the future is as old as the
+   * uptime since its arrival or loading, and at least as old as any period that arrived after it.
+   */
   void removeExpired() {
     long firstNumber = node.clock().getConfirmedSeconds() / PERIOD_SECONDS - LIFETIME_PERIODS;
-    while (!periods.isEmpty() && periods.get(0).number < firstNumber) {
-      removeSegment(periods.get(0).segments.getFirst());
+    long firstMillis = getMonotonicMillis() - (LIFETIME_PERIODS + 1) * PERIOD_SECONDS * 1000L;
+    boolean laterPeriodExpired = false;
+    for (int i = periods.size() - 1; i >= 0; i--) {
+      Period period = periods.get(i);
+      if (period.number < firstNumber
+          || period.createdMillis < firstMillis
+          || (laterPeriodExpired && period.number > getPeriodNumber())) {
+        laterPeriodExpired = true;
+        new ArrayList<>(period.segments).forEach(this::removeSegment);
+      }
     }
   }
 
-  /** Appends the index and the block in {@code upload}, the {@code position}th of its round. */
-  void append(byte[] upload, int position, long linkNumber) {
+  /**
+   * Appends the index and the block of each of {@code uploads}, and returns their entries. The
+   * entry of a block that was not stored is a dropped one.
+   */
+  List<Entry> append(List<byte[]> uploads, long linkNumber) {
+    List<Entry> entries = new ArrayList<>();
+    // Another program may take all the space that is freed, so an upload displaces only its size.
+    int displaceableCount = uploads.size();
+    for (byte[] upload : uploads) {
+      Entry entry = tryAppend(upload, entries.size(), linkNumber);
+      while (entry == null && displaceableCount > 0 && blockCount > 0) {
+        displaceableCount -= evictSegment();
+        entry = tryAppend(upload, entries.size(), linkNumber);
+      }
+      entries.add(entry != null ? entry : createDroppedEntry(upload));
+    }
+    return entries;
+  }
+
+  private static Entry createDroppedEntry(byte[] upload) {
+    return new Entry(0, 0, Arrays.copyOf(upload, INDEX_BYTES), 0, UNSTORED_SEGMENT);
+  }
+
+  /** Appends the {@code position}th block of an upload. Returns null without space for it. */
+  private @Nullable Entry tryAppend(byte[] upload, int position, long linkNumber) {
     long limitBytes =
         node.copies().getCacheBudgetBytes() - node.copies().getCacheBytes(Label.PRIVATE);
-    if (!reserveSpace(limitBytes)) {
-      return;
+    if (!node.copies().hasDiskSpace() || !reserveSpace(limitBytes)) {
+      return null;
     }
     int periodNumber = getPeriodNumber();
     Segment segment = head;
@@ -210,12 +248,17 @@ final class BlockLog {
     try {
       storage.append(segment.blockFile, upload, INDEX_BYTES, BLOCK_BYTES);
       storage.append(segment.indexFile, record.array(), 0, INDEX_RECORD_BYTES);
-      addEntry(segment, position, index, linkNumber);
-      changeBlockCount(segment, 1);
-      node.counters().add(Counter.ENVELOPES_STORED, BlockFormat.ENTRY_COUNT);
     } catch (IOException e) {
-      removeSegment(segment);
+      // The files may end with a partial write, which only a further append would misalign.
+      head = null;
+      if (segment.entries.isEmpty()) {
+        removeSegment(segment);
+      }
+      return null;
     }
+    changeBlockCount(segment, 1);
+    node.counters().add(Counter.ENVELOPES_STORED, BlockFormat.ENTRY_COUNT);
+    return addEntry(segment, position, index, linkNumber);
   }
 
   /** Copies the block of {@code entry} to {@code target}, and returns whether it still exists. */
@@ -229,6 +272,10 @@ final class BlockLog {
     return !entry.isDropped();
   }
 
+  private long getMonotonicMillis() {
+    return node.platform().clock().getMonotonicMillis();
+  }
+
   private int getPeriodNumber() {
     return (int) (node.clock().getNowSeconds() / PERIOD_SECONDS);
   }
@@ -240,15 +287,21 @@ final class BlockLog {
           && (blockCount == 0 || droppedBytes > limitBytes / DROPPED_DIVISOR)) {
         removeSegment(droppedSegments.getFirst());
       } else if (blockCount > 0) {
-        Segment victim = findVictim();
-        node.counters()
-            .add(Counter.ENVELOPES_EVICTED, (long) victim.blockCount * BlockFormat.ENTRY_COUNT);
-        dropBlocks(victim);
+        evictSegment();
       } else {
         return false;
       }
     }
     return true;
+  }
+
+  /** Drops the blocks of one segment, and returns their number. The log must have a block. */
+  private int evictSegment() {
+    Segment victim = findVictim();
+    int count = victim.blockCount;
+    node.counters().add(Counter.ENVELOPES_EVICTED, (long) count * BlockFormat.ENTRY_COUNT);
+    dropBlocks(victim);
+    return count;
   }
 
   private Segment findVictim() {
@@ -264,20 +317,21 @@ final class BlockLog {
 
   private Segment addSegment(int periodNumber) {
     if (periods.isEmpty() || periods.get(periods.size() - 1).number != periodNumber) {
-      periods.add(new Period(periodNumber));
+      periods.add(new Period(periodNumber, getMonotonicMillis()));
     }
     Segment segment = new Segment(periods.get(periods.size() - 1), nextSegmentNumber++);
     segment.period.segments.add(segment);
     return segment;
   }
 
-  private void addEntry(Segment segment, int position, byte[] index, long linkNumber) {
+  private Entry addEntry(Segment segment, int position, byte[] index, long linkNumber) {
     Entry entry = new Entry(++lastSequence, position, index, linkNumber, segment);
     segment.entries.add(entry);
     segment.period.entries.add(entry);
     segment.period.snapshot = null;
     segment.period.lastSequence = lastSequence;
     indexCount++;
+    return entry;
   }
 
   private void changeBlockCount(Segment segment, int change) {

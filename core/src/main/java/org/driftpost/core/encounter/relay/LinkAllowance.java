@@ -11,15 +11,25 @@ final class LinkAllowance {
   /** A link that stays up earns a block in this time, for the messages that the owner writes. */
   private static final long RENEWAL_MILLIS = 5 * 60_000;
 
+  /**
+   * The airtime for blocks beyond each round's new ones. A renewal adds it, times the duty cycle.
+   */
+  private static final double BACKLOG_SECONDS = 30;
+
   private final Clock clock;
   private final long startMillis;
   private final double bytesPerSecond;
+  private final double dutyCycle;
   private int usedCount;
+  private double backlogBlockCount;
+  private long backlogRenewalCount;
 
   LinkAllowance(LinkProperties link, Clock clock) {
     this.clock = clock;
     startMillis = clock.getMonotonicMillis();
     bytesPerSecond = link.getBudgetedBytesPerSecond();
+    dutyCycle = link.dutyCycle();
+    backlogBlockCount = countItems(BACKLOG_SECONDS, BlockFormat.BLOCK_BYTES);
   }
 
   /** Returns how many items of {@code itemBytes} fit in {@code seconds} of airtime; at least 1. */
@@ -34,9 +44,26 @@ final class LinkAllowance {
 
   /** Takes up to {@code maxCount} of the blocks that may be uploaded now; returns their number. */
   int takeUploads(int maxCount) {
-    long renewalCount = (clock.getMonotonicMillis() - startMillis) / RENEWAL_MILLIS;
-    int count = Math.min(maxCount, getVisitCount() + (int) renewalCount - usedCount);
+    int count = Math.min(maxCount, getVisitCount() + (int) countRenewals() - usedCount);
     usedCount += count;
     return count;
+  }
+
+  /** Returns whether the link may send a block of its {@link Backlog} now. */
+  boolean canSendBacklog() {
+    int maxCount = countItems(BACKLOG_SECONDS, BlockFormat.BLOCK_BYTES);
+    long renewalCount = countRenewals();
+    double earnedCount = (renewalCount - backlogRenewalCount) * maxCount * dutyCycle;
+    backlogBlockCount = Math.min(maxCount, backlogBlockCount + earnedCount);
+    backlogRenewalCount = renewalCount;
+    return backlogBlockCount >= 1;
+  }
+
+  void chargeBacklog(double blockCount) {
+    backlogBlockCount -= blockCount;
+  }
+
+  private long countRenewals() {
+    return (clock.getMonotonicMillis() - startMillis) / RENEWAL_MILLIS;
   }
 }

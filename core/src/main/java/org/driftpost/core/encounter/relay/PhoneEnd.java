@@ -7,6 +7,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.driftpost.core.carry.CacheItem;
 import org.driftpost.core.encounter.LinkProof;
 import org.driftpost.core.encounter.NodeParts;
@@ -15,6 +16,7 @@ import org.driftpost.core.keys.ZoneKey;
 import org.driftpost.core.link.LinkProperties;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.Position;
+import org.driftpost.core.network.ZoneMap;
 import org.driftpost.core.policy.RelayVisit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,13 @@ final class PhoneEnd implements RelaySession {
   private final IndexTable indexes = new IndexTable();
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
 
-  /** Null until a round starts in which the phone has a fix and the zone's key. */
+  /** Null unless the phone had a fix and the zone's key at the start of the round. */
   private @Nullable BlockCipher cipher;
+
+  /** The site of the phone's fix when it signed. */
+  private @Nullable Position site;
+
+  private boolean signed;
 
   // The parts of one round that use the store. Each is created when first needed.
   private @Nullable RelayVisit visit;
@@ -60,16 +67,40 @@ final class PhoneEnd implements RelaySession {
     uploader = null;
     requester = null;
     nextPosition = 0;
-    if (cipher == null) {
-      boolean oneZone = node.movement().hasOneZone();
-      List<ZoneKey> keys = oneZone || node.movement().getSite() != null ? getZoneKeys() : List.of();
-      byte[] signature = keys.isEmpty() ? null : proof.createSignature();
+    indexes.startRound();
+    site = signed ? site : node.movement().getSite();
+    List<ZoneKey> keys = node.movement().hasOneZone() || site != null ? getZoneKeys() : List.of();
+    if (!signed && !keys.isEmpty()) {
+      byte[] signature = proof.createSignature();
       if (signature != null) {
-        // A network with one zone needs no fix, so its phones cannot agree on a site.
-        cipher = new BlockCipher(keys, oneZone ? 0 : findSite());
+        signed = true;
         urgentRecords.add(RecordKind.createRecord(RecordKind.VISIT, signature));
       }
     }
+    // A link can outlast a key generation.
+    cipher = signed && !keys.isEmpty() ? new BlockCipher(keys, listSiteIds()) : null;
+  }
+
+  /**
+   * Returns the site ID that encrypts, and then those of phones with another network file or with
+   * release 0.3.0. A network with one zone needs no fix, so its phones all use the ID 0.
+   */
+  private int[] listSiteIds() {
+    ZoneMap zones = node.network().getZoneMap();
+    Position position = site == null ? node.keyring().getHomePosition() : site;
+    int stableId = position == null ? 0 : zones.findStableSiteId(position);
+    int positionId = position == null ? 0 : zones.findSite(position);
+    int firstId = node.movement().hasOneZone() ? 0 : stableId;
+    return IntStream.of(firstId, stableId, positionId, 0).distinct().toArray();
+  }
+
+  @Override
+  public boolean hasLapsed() {
+    Position currentSite = node.movement().getSite();
+    return cipher != null
+        && !node.movement().hasOneZone()
+        && currentSite != null
+        && !currentSite.equals(site);
   }
 
   @Override
@@ -170,6 +201,6 @@ final class PhoneEnd implements RelaySession {
   /** Returns the site of the phone's own fix, or 0 without one. */
   private int findSite() {
     Position position = node.movement().getSite();
-    return position == null ? 0 : node.network().getZoneMap().findSite(position);
+    return position == null ? 0 : node.network().getZoneMap().findStableSiteId(position);
   }
 }

@@ -8,7 +8,6 @@ import static org.driftpost.core.encounter.relay.BlockFormat.PAGE_ITEM_BYTES;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,26 +34,38 @@ final class RelayEnd implements RelaySession {
   /** A page is useless until it is whole. */
   private static final double PAGE_SECONDS = 3;
 
-  /** What a link has changed for the relay's other links. */
-  record Changes(List<Entry> sentEntries, List<byte[]> uploads, long linkNumber) {
+  /** What {@code source} has changed for the relay's other links. */
+  record Changes(List<Entry> sentEntries, List<byte[]> uploads, RelayEnd source) {
     /** Returns the random nonce of the first upload, or 0. */
     long getNonce() {
       return uploads.isEmpty() ? 0 : Pack.bigEndianToLong(uploads.get(0), 0);
     }
   }
 
+  final long linkNumber;
+
   private final BlockLog log;
   private final NodeParts node;
   private final Consumer<Changes> committer;
   private final LinkAllowance allowance;
-  private final long linkNumber;
   private final boolean fast;
   private final int maxIndexCount;
   private final int maxStreamCount;
   private final ArrayDeque<byte[]> urgentRecords = new ArrayDeque<>();
   private final ArrayDeque<Entry> requestedEntries = new ArrayDeque<>();
+  private final Backlog backlog = new Backlog();
+
+  /** The entries whose blocks this round has sent. */
   private final Set<Entry> sentEntries = new HashSet<>();
+
+  private final List<Entry> uncommittedEntries = new ArrayList<>();
   private final List<byte[]> uploads = new ArrayList<>();
+
+  /** The entries that the phone takes for held: it uploaded them, or a page listed them so. */
+  private final List<Entry> heldEntries = new ArrayList<>();
+
+  /** Those of them that have since been dropped. They lead the pages. */
+  private final ArrayDeque<Entry> droppedEntries = new ArrayDeque<>();
 
   /** On a slow link, the entries of this round's pages, which requests name by position. */
   private final List<Entry> listedEntries = new ArrayList<>();
@@ -70,6 +81,10 @@ final class RelayEnd implements RelaySession {
   private int remainingStreamCount;
   private int remainingRequestCount;
   private int remainingUploadCount;
+  private int remainingHeldCount;
+  private int backlogPageCount;
+  private boolean firstStream;
+  private boolean uploadFinished;
 
   RelayEnd(
       NodeParts node,
@@ -122,18 +137,43 @@ final class RelayEnd implements RelaySession {
   @Override
   public void commit() {
     committer.accept(
-        new Changes(new ArrayList<>(sentEntries), new ArrayList<>(uploads), linkNumber));
-    sentEntries.clear();
+        new Changes(new ArrayList<>(uncommittedEntries), new ArrayList<>(uploads), this));
+    uncommittedEntries.clear();
     uploads.clear();
   }
 
+  private void commitIfUploadFinished() {
+    if (indexOrder == null && remainingUploadCount == 0 && !uploads.isEmpty()) {
+      uploadFinished = true;
+      commit();
+    }
+  }
+
+  /** Records the entries of an upload of this link. Those that were not stored count as dropped. */
+  void handleAppended(List<Entry> entries) {
+    heldEntries.addAll(entries);
+  }
+
+  @Override
+  public boolean hasUpload() {
+    return uploadFinished;
+  }
+
   private void startStream() {
+    firstStream = streamOrder == null;
+    backlog.startRound(streamOrder, sentEntries);
+    sentEntries.clear();
+    heldEntries.stream().filter(Entry::isDropped).forEach(droppedEntries::add);
+    heldEntries.removeIf(Entry::isDropped);
     indexOrder = new BlockOrder(log, knownSequence, linkNumber);
     streamOrder = new BlockOrder(log, knownSequence, linkNumber);
     knownSequence = log.getLastSequence();
     listedEntries.clear();
     remainingIndexCount = maxIndexCount;
     remainingStreamCount = maxStreamCount;
+    // Without requests, a short visit gets only the stream. Holders upload the rest again.
+    remainingHeldCount = fast ? maxStreamCount : Integer.MAX_VALUE;
+    backlogPageCount = 0;
   }
 
   @Override
@@ -151,6 +191,7 @@ final class RelayEnd implements RelaySession {
       }
       remainingUploadCount--;
       uploads.add(RecordKind.readBytes(body, body.remaining()));
+      commitIfUploadFinished();
     } else if (kind == RecordKind.BLOCK_REQUEST) {
       for (; body.hasRemaining() && remainingRequestCount > 0; remainingRequestCount--) {
         int position = body.getShort() & 0xffff;
@@ -181,50 +222,103 @@ final class RelayEnd implements RelaySession {
       return createPage(indexOrder);
     }
     byte[] record = null;
-    while (record == null && streamOrder != null) {
-      Entry entry = remainingStreamCount > 0 ? streamOrder.poll() : null;
-      if (entry == null) {
-        streamOrder = null;
-      } else if (!entry.isDropped() && !sentEntries.contains(entry)) {
+    for (Entry entry; record == null && (entry = pollStreamedEntry()) != null; ) {
+      if (!entry.isDropped() && !sentEntries.contains(entry)) {
         remainingStreamCount--;
+        allowance.chargeBacklog(firstStream ? 1 : 0);
         record = createBlockRecord(entry);
       }
     }
-    return record;
+    return record != null || fast ? record : createBacklogPage();
+  }
+
+  /** Returns the next entry that is new in this round, and then on a fast link an earlier one. */
+  private @Nullable Entry pollStreamedEntry() {
+    if (streamOrder == null || remainingStreamCount == 0) {
+      return null;
+    }
+    Entry entry = streamOrder.poll();
+    if (entry == null && fast && allowance.canSendBacklog()) {
+      List<Entry> entries = backlog.takeNext(1);
+      allowance.chargeBacklog(entries.size());
+      return entries.isEmpty() ? null : entries.get(0);
+    }
+    return entry;
   }
 
   /** Returns the next page, and queues the request for the uploads that follow it. */
   private byte[] createPage(BlockOrder order) {
-    int itemCount =
-        Math.min(MAX_PAGE_ITEM_COUNT, allowance.countItems(PAGE_SECONDS, PAGE_ITEM_BYTES));
-    ByteBuffer page = ByteBuffer.allocate(1 + itemCount * PAGE_ITEM_BYTES);
-    page.put(RecordKind.INDEXES);
-    while (page.hasRemaining() && indexOrder != null) {
-      Entry entry = remainingIndexCount-- > 0 ? order.poll() : null;
+    List<Entry> entries = new ArrayList<>();
+    int itemCount = getPageItemCount();
+    while (entries.size() < itemCount && indexOrder != null) {
+      Entry entry = null;
+      if (remainingIndexCount-- > 0) {
+        entry = droppedEntries.isEmpty() ? order.poll() : droppedEntries.remove();
+      }
       if (entry == null) {
         indexOrder = null;
       } else {
-        page.put((byte) (entry.isDropped() ? 1 : 0)).put(entry.index);
-        if (!fast) {
-          listedEntries.add(entry);
-        }
+        entries.add(entry);
       }
     }
-    remainingRequestCount += BlockFormat.REQUEST_COUNT;
     // The pages may outlast an encounter on a slow link, so there the upload starts among them.
     int uploadCount = allowance.takeUploads(indexOrder == null ? Byte.MAX_VALUE : fast ? 0 : 1);
     if (uploadCount > 0) {
       remainingUploadCount += uploadCount;
       urgentRecords.add(new byte[] {RecordKind.UPLOAD_REQUEST, (byte) uploadCount});
     }
-    return Arrays.copyOf(page.array(), page.position());
+    commitIfUploadFinished();
+    return encodePage(entries);
+  }
+
+  /**
+   * Returns a page that lets a slow link request more blocks, or null. A round has two: the head of
+   * the backlog, where one recipient may have more blocks than a request names, and a later part.
+   */
+  private byte @Nullable [] createBacklogPage() {
+    if (backlogPageCount == 2 || !allowance.canSendBacklog()) {
+      return null;
+    }
+    int itemCount = getPageItemCount();
+    List<Entry> entries =
+        backlogPageCount++ == 0 ? backlog.takeNext(itemCount) : backlog.takeRotating(itemCount);
+    if (entries.isEmpty()) {
+      return null;
+    }
+    heldEntries.removeAll(entries);
+    byte[] page = encodePage(entries);
+    allowance.chargeBacklog(BlockFormat.REQUEST_COUNT + (double) page.length / BLOCK_BYTES);
+    return page;
+  }
+
+  private int getPageItemCount() {
+    return Math.min(MAX_PAGE_ITEM_COUNT, allowance.countItems(PAGE_SECONDS, PAGE_ITEM_BYTES));
+  }
+
+  private byte[] encodePage(List<Entry> entries) {
+    ByteBuffer page = ByteBuffer.allocate(1 + entries.size() * PAGE_ITEM_BYTES);
+    page.put(RecordKind.INDEXES);
+    for (Entry entry : entries) {
+      boolean held = !entry.isDropped() && remainingHeldCount-- > 0;
+      page.put((byte) (held ? 0 : 1)).put(entry.index);
+      if (held) {
+        heldEntries.add(entry);
+      }
+    }
+    if (!fast) {
+      listedEntries.addAll(entries);
+    }
+    remainingRequestCount += BlockFormat.REQUEST_COUNT;
+    return page.array();
   }
 
   private byte @Nullable [] createBlockRecord(Entry entry) {
     byte[] record = new byte[2 + BLOCK_BYTES];
     record[0] = RecordKind.BLOCK;
     record[1] = (byte) Math.min(0xff, entry.streamCount);
-    sentEntries.add(entry);
+    if (sentEntries.add(entry)) {
+      uncommittedEntries.add(entry);
+    }
     return log.read(entry, record, 2) ? record : null;
   }
 

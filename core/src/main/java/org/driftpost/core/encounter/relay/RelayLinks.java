@@ -77,8 +77,9 @@ public final class RelayLinks {
     pendingChanges.sort(Comparator.comparingLong(RelayEnd.Changes::getNonce));
     for (RelayEnd.Changes changes : pendingChanges) {
       changes.sentEntries().forEach(entry -> entry.streamCount++);
-      for (int position = 0; position < changes.uploads().size(); position++) {
-        log.append(changes.uploads().get(position), position, changes.linkNumber());
+      if (!changes.uploads().isEmpty()) {
+        RelayEnd source = changes.source();
+        source.handleAppended(log.append(changes.uploads(), source.linkNumber));
         node.receiver().handleChange();
       }
     }

@@ -10,4 +10,14 @@ public interface RelaySession extends Round {
 
   /** Applies what the link has changed for the node's other links. */
   default void commit() {}
+
+  /** Returns whether the link must end, because its blocks were for another site of the phone. */
+  default boolean hasLapsed() {
+    return false;
+  }
+
+  /** Returns whether this node is the relay, and has had the upload of the phone's visit. */
+  default boolean hasUpload() {
+    return false;
+  }
 }

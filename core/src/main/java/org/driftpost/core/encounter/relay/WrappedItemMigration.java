@@ -69,7 +69,7 @@ final class WrappedItemMigration {
 
   private static void appendIfUsed(ByteBuffer upload, BlockLog log) {
     if (upload.position() > 0) {
-      log.append(upload.array(), 0, 0);
+      log.append(List.of(upload.array()), 0);
     }
   }
 

@@ -14,6 +14,8 @@ import org.driftpost.core.testing.TestDevice;
 import org.driftpost.core.testing.TestLink;
 import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A relay's log under floods, disk faults and age. */
 class BlockLogTest {
@@ -99,6 +101,51 @@ class BlockLogTest {
 
     assertThat(listFiles("cache-blocks-")).isEmpty();
     assertThat(listFiles("cache-indexes-")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadUnderADateThatIsTooLateDelaysNoDeletion(boolean withLaterUpload) {
+    long wallMillis = network.clock.getWallMillis();
+    network.clock.setWallMillis(wallMillis + 365 * 86_400_000L);
+    uploadOthers(20);
+    network.clock.setWallMillis(wallMillis + 60_000);
+    uploadOthers(withLaterUpload ? 20 : 0);
+    assertThat(listFiles("cache-blocks-")).hasSize(withLaterUpload ? 2 : 1);
+
+    for (int hour = 0; hour < 78; hour++) {
+      network.clock.advanceSeconds(3600);
+      if (withLaterUpload) {
+        relay.restart();
+      }
+      relay.node.runDueTasks();
+    }
+
+    assertThat(listFiles("cache-blocks-")).isEmpty();
+    assertThat(listFiles("cache-indexes-")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadOnAFullDiskDisplacesOnlyTheOldestBlocks(boolean withReserveFile) {
+    if (withReserveFile) {
+      relay.storage.setLimitBytes(10 * CAPACITY_BYTES);
+    }
+    for (int hour = 0; hour < 8; hour++) {
+      uploadOthers(400);
+      network.clock.advanceSeconds(3600);
+    }
+    int initialCount = relay.node.getStatus().envelopeCount();
+    relay.storage.setLimitBytes(relay.storage.getTotalBytes());
+
+    for (int visit = 0; visit < 3; visit++) {
+      uploadOthers(200);
+    }
+    uploadMessages();
+    assertThat(relay.node.getStatus().envelopeCount()).isGreaterThan(initialCount * 3 / 4);
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(10);
   }
 
   private void uploadMessages() {

@@ -1,0 +1,146 @@
+package org.driftpost.core.encounter.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.driftpost.core.link.LinkKind;
+import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.Counter;
+import org.driftpost.core.model.Role;
+import org.driftpost.core.testing.RecordLog;
+import org.driftpost.core.testing.ScriptedUploader;
+import org.driftpost.core.testing.TestDevice;
+import org.driftpost.core.testing.TestLink;
+import org.driftpost.core.testing.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a phone and a relay exchange beyond the first round's airtime. */
+class LongRelayLinkTest {
+  private static final LinkProperties UDP = new LinkProperties(LinkKind.WIFI, 1200, 1_000_000);
+  private static final LinkProperties BLE = new LinkProperties(LinkKind.BLE, 490, 22_000);
+  private static final LinkProperties LORA = new LinkProperties(LinkKind.RADIO, 254, 683, 0.1);
+
+  private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
+  private final RecordLog log = new RecordLog();
+  private final TestDevice phone = network.addPhone(0);
+  private final TestDevice relay = network.addDevice(Role.RELAY, 0, 8_000_000, log);
+
+  @Test
+  void laterRoundsStreamEachRemainingBlockOnce() {
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
+    uploadOtherBlocks(2400);
+    int blockCount = relay.node.getStatus().envelopeCount() / BlockFormat.ENTRY_COUNT;
+    long initialBytes = getStreamedBytes();
+
+    TestLink link = new TestLink(phone, relay, UDP).runFor(10, false);
+    assertThat(phone.receiveTexts()).hasSize(1);
+    link.runFor(600, false);
+
+    assertThat(getStreamedBytes() - initialBytes)
+        .isEqualTo(blockCount * (2L + BlockFormat.BLOCK_BYTES));
+  }
+
+  @Test
+  void holderUploadsAgainWhatTheFirstRoundDoesNotStream() {
+    List<byte[]> envelopes = network.createEnvelopes(1, 2, 0);
+    network.createPeer(0, 0).sendCopies(envelopes, 4).visit(phone);
+    ScriptedUploader.upload(network, 0, relay, envelopes);
+    uploadOtherBlocks(2400);
+    log.clear();
+
+    new TestLink(phone, relay, UDP).runAndClose(Integer.MAX_VALUE);
+
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelopes.get(0));
+  }
+
+  @Test
+  void bleLinkGetsTheRemainingBlocksOnlyAfterFiveMinutes() {
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
+    uploadOtherBlocks(480);
+
+    TestLink link = new TestLink(phone, relay, BLE).runFor(290, false);
+    assertThat(phone.receiveTexts()).isEmpty();
+    link.runFor(120, false);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  @Test
+  void radioLinkFetchesMoreBlocksOfAPageThanOneRequestNames() {
+    TestDevice sender = network.addPhone(0);
+    network.connect(sender, "sender", phone, "recipient");
+    for (int i = 0; i < 42; i++) {
+      sender.send("recipient", "x".repeat(220));
+    }
+    TestDevice carrier = network.addPhone(0);
+    new TestLink(sender, carrier, UDP).runFor(10, false).close();
+    network.meet(carrier, relay);
+
+    new TestLink(phone, relay, LORA).runFor(150, false);
+
+    assertThat(phone.receiveTexts()).hasSize(42);
+  }
+
+  @Test
+  void radioLinkReachesBlocksBeyondTheFirstPagesWithinAFifthOfItsDutyCycle() {
+    ScriptedUploader.upload(network, 0, relay, network.sealMessages(phone, 1, 1));
+    uploadOtherBlocks(120);
+    long initialBytes = relay.node.getCounters().get(Counter.FRAME_BYTES_SENT);
+    int durationSeconds = 3 * 3600;
+
+    new TestLink(phone, relay, LORA).runFor(durationSeconds, false);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+    assertThat((double) relay.node.getCounters().get(Counter.FRAME_BYTES_SENT) - initialBytes)
+        .isLessThan(durationSeconds * LORA.bytesPerSecond() * LORA.dutyCycle() / 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void connectedAuthorUploadsAgainOnceItsBlockIsDropped(boolean uploadedOnEarlierLink) {
+    network.connect(phone, "phone", network.addPhone(1), "friend");
+    phone.send("friend", "hello");
+    TestDevice smallRelay = network.addDevice(Role.RELAY, 0, 1_000_000, log);
+    if (uploadedOnEarlierLink) {
+      network.meet(phone, smallRelay);
+    }
+    TestLink link = new TestLink(phone, smallRelay, UDP).runFor(5, false);
+    byte[] envelope = log.listUploadedEnvelopes(network.createCipher(0)).get(0);
+    log.clear();
+    link.runFor(400, false);
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).isEmpty();
+
+    for (int i = 0; i < 6; i++) {
+      ScriptedUploader.upload(network, 0, smallRelay, network.createEnvelopes(600, 7, 0));
+      link.runFor(5, false);
+    }
+    log.clear();
+    link.runFor(400, false);
+
+    assertThat(log.listUploadedEnvelopes(network.createCipher(0))).contains(envelope);
+  }
+
+  @Test
+  void finishedUploadSurvivesAKillWhileItsLinkIsOpen() {
+    TestDevice carrier = network.addPhone(0);
+    network.createPeer(0, 0).sendCopies(network.sealMessages(phone, 1, 1), 4).visit(carrier);
+    new TestLink(carrier, relay, UDP).runFor(10, true);
+
+    relay.restartAfterProcessKill();
+    relay.moveTo(0);
+    network.meet(phone, relay);
+
+    assertThat(phone.receiveTexts()).hasSize(1);
+  }
+
+  /** A block has space for 6 envelopes of the largest size. */
+  private void uploadOtherBlocks(int blockCount) {
+    ScriptedUploader.upload(network, 0, relay, network.createEnvelopes(6 * blockCount, 7, 0));
+  }
+
+  private long getStreamedBytes() {
+    return relay.node.getCounters().get(Counter.WRAPPED_BYTES);
+  }
+}

@@ -1,0 +1,18 @@
+# CA1: a relay lists a block as held and never streams it
+
+**Found by:** an independent test of the carrying core, by a model.
+
+**Symptom:** After 17 idle Wi-Fi visits, a recipient downloaded 4 MB of padding and not its message, and no holder uploaded it again.
+
+**Cause:** A round listed 7,216 indexes and streamed 1,930 blocks. Later rounds skipped everything older than the previous round.
+
+**Fix:** Each link keeps a `Backlog` of the blocks that it has not sent, and later rounds continue with it, within 30 s of airtime that renew every 5
+minutes. A fast link lists as held only what its round streams, so holders also upload the rest again. Ordering the log by position in the upload was
+rejected: it would put the tail of a new, full upload behind old padding. An unlimited backlog was rejected too: each BLE visit would download the
+whole log.
+
+**Cost:** A phone that stays on Wi-Fi downloads the whole log (8 MB), not half of it. A BLE visit ends after its first round, and still gets only the
+newest 318 blocks.
+
+**Test:** `LongRelayLinkTest.laterRoundsStreamEachRemainingBlockOnce`, `holderUploadsAgainWhatTheFirstRoundDoesNotStream` and
+`bleLinkGetsTheRemainingBlocksOnlyAfterFiveMinutes`.
