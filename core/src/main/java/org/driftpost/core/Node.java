@@ -276,11 +276,24 @@ public final class Node implements AutoCloseable {
 
   /** Starts an encounter with a peer known to be in range; null at the encounter limit. */
   public @Nullable Encounter startEncounter(LinkProperties properties) {
+    LinkEncounter encounter = createInitiator(properties);
+    return encounter == null ? null : loaded.encounters.add(encounter);
+  }
+
+  /**
+   * As {@link #startEncounter}, for a peer that may be out of range. The encounter counts toward
+   * the limit only once the peer answers, and ends if the limit is reached then.
+   */
+  public @Nullable Encounter dialPeer(LinkProperties properties) {
+    LinkEncounter encounter = createInitiator(properties);
+    return encounter == null ? null : loaded.encounters.addDial(encounter);
+  }
+
+  private @Nullable LinkEncounter createInitiator(LinkProperties properties) {
     byte[] networkKey = getNetworkKeys().get(0);
     loaded.updateStay();
     return loaded.encounters.canAdd()
-        ? loaded.encounters.add(
-            loaded.createEncounter(properties, networkKey, true, platform.clock()))
+        ? loaded.createEncounter(properties, networkKey, true, platform.clock())
         : null;
   }
 

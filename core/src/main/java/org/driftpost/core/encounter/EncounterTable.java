@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class EncounterTable {
   public static final int CAPACITY = 32;
 
+  /**
+   * A relay also keeps this many links that have had their upload: the phones of one subnet. A
+   * replaced phone would return at once, with a whole upload, and replace the next.
+   */
+  private static final int UPLOADED_CAPACITY = 256;
+
   /** The age from which an idle encounter can be replaced. It bounds the rate of handshakes. */
   private static final long MIN_IDLE_AGE_MILLIS = 2_000;
 
@@ -28,6 +34,9 @@ public final class EncounterTable {
   /** Oldest first. */
   private final List<Entry> entries = new ArrayList<>();
 
+  /** Dials that no peer has answered. They have no slot. */
+  private final List<LinkEncounter> dials = new ArrayList<>();
+
   private final boolean prefersProvedPeers;
 
   /** A phone {@code prefersProvedPeers}: links to relays, however busy, must keep no phone out. */
@@ -39,6 +48,7 @@ public final class EncounterTable {
   /** Drops the closed encounters, whose buffers must not wait for the next one. */
   public void removeClosed() {
     entries.removeIf(entry -> entry.encounter().isClosed());
+    dials.removeIf(LinkEncounter::isClosed);
   }
 
   public int getOpenCount() {
@@ -47,12 +57,13 @@ public final class EncounterTable {
   }
 
   public boolean canAdd() {
-    return getOpenCount() < CAPACITY || findReplaceable() != null;
+    List<Entry> competitors = listCompetitors();
+    return competitors.isEmpty() || findReplaceable(competitors) != null;
   }
 
   /** Adds and returns {@code encounter}. The caller has checked {@link #canAdd}. */
   public Encounter add(LinkEncounter encounter) {
-    Encounter replaced = getOpenCount() < CAPACITY ? null : findReplaceable();
+    Encounter replaced = findReplaceable(listCompetitors());
     if (replaced != null) {
       replaced.close();
     }
@@ -60,24 +71,56 @@ public final class EncounterTable {
     return encounter;
   }
 
+  /** Returns {@code encounter}, which takes a slot only once its peer answers. */
+  public Encounter addDial(LinkEncounter encounter) {
+    dials.add(encounter);
+    encounter.setSlotRequest(
+        () -> {
+          dials.remove(encounter);
+          boolean admitted = canAdd();
+          if (admitted) {
+            add(encounter);
+          }
+          return admitted;
+        });
+    return encounter;
+  }
+
   public void closeAll() {
+    while (!dials.isEmpty()) {
+      dials.remove(0).close();
+    }
     while (!entries.isEmpty()) {
       entries.remove(0).encounter().close();
     }
   }
 
-  private @Nullable Encounter findReplaceable() {
+  /** Returns the entries of which a new encounter must replace one; none if a slot is free. */
+  private List<Entry> listCompetitors() {
+    if (getOpenCount() < CAPACITY) {
+      return List.of();
+    }
+    List<Entry> visits = new ArrayList<>(entries);
+    visits.removeIf(entry -> entry.encounter().hasUpload());
+    if (visits.size() >= CAPACITY) {
+      return visits;
+    }
+    return entries.size() < CAPACITY + UPLOADED_CAPACITY ? List.of() : entries;
+  }
+
+  private @Nullable Encounter findReplaceable(List<Entry> competitors) {
     long nowMillis = clock.getMonotonicMillis();
     if (prefersProvedPeers) {
-      List<Entry> unproved = new ArrayList<>(entries);
+      List<Entry> unproved = new ArrayList<>(competitors);
       unproved.removeIf(entry -> entry.encounter().hasProvedPeer());
       if (unproved.size() > MAX_UNPROVED_COUNT
           && nowMillis - unproved.get(0).startMillis() >= MIN_IDLE_AGE_MILLIS) {
         return unproved.get(0).encounter();
       }
     }
-    for (Entry entry : entries) {
-      long minAgeMillis = entry.encounter().isIdle() ? MIN_IDLE_AGE_MILLIS : MIN_BUSY_AGE_MILLIS;
+    for (Entry entry : competitors) {
+      boolean idle = entry.encounter().isIdle() || !entry.encounter().isEstablished();
+      long minAgeMillis = idle ? MIN_IDLE_AGE_MILLIS : MIN_BUSY_AGE_MILLIS;
       if (nowMillis - entry.startMillis() >= minAgeMillis) {
         return entry.encounter();
       }

@@ -21,6 +21,9 @@ public final class LinkEncounter implements Encounter {
   private final Link link;
   private boolean closed;
 
+  /** Set while the encounter has no slot in the node's table. */
+  private @Nullable BooleanSupplier slotRequest;
+
   /** {@code clock} times the link and its rounds. */
   public LinkEncounter(
       EncounterHost host,
@@ -98,7 +101,7 @@ public final class LinkEncounter implements Encounter {
     node.clock().update();
     try {
       boolean result = step.getAsBoolean();
-      if (link.isClosed() || exchange.hasLapsed()) {
+      if (link.isClosed() || exchange.hasLapsed() || isSlotRefused()) {
         close();
       }
       return result;
@@ -109,6 +112,29 @@ public final class LinkEncounter implements Encounter {
     } catch (RuntimeException e) {
       throw closeAfter(e);
     }
+  }
+
+  /** Calls {@code request} once the peer has answered, and ends the encounter if it fails. */
+  void setSlotRequest(BooleanSupplier request) {
+    slotRequest = request;
+  }
+
+  private boolean isSlotRefused() {
+    BooleanSupplier request = slotRequest;
+    if (request == null || !link.isEstablished()) {
+      return false;
+    }
+    slotRequest = null;
+    return !request.getAsBoolean();
+  }
+
+  boolean isEstablished() {
+    return link.isEstablished();
+  }
+
+  /** Returns whether this node is a blind relay, and has had the upload of the peer's visit. */
+  boolean hasUpload() {
+    return exchange.hasUpload();
   }
 
   /** Returns whether the peer has proved that it is a phone. */

@@ -155,6 +155,10 @@ public final class Link {
     return transport == null || cipher == null ? null : cipher.deriveSessionKey();
   }
 
+  public boolean isEstablished() {
+    return transport != null;
+  }
+
   /** Returns whether the link is established, and all that it took to send is acknowledged. */
   public boolean isIdle() {
     return transport != null && transport.isIdle();

@@ -3,7 +3,9 @@ package org.driftpost.core.encounter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.driftpost.core.Node;
 import org.driftpost.core.model.Role;
@@ -54,6 +56,52 @@ class EncounterFaultTest {
     byte[] beacon = network.addPhone(0).node.createBeacon();
 
     assertThat(relay.node.acceptEncounter(TestLink.WIFI, beacon, beacon.length)).isNotNull();
+    assertThat(relay.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
+  }
+
+  @Test
+  void idleCrowdStaysConnectedToARelayAndShutsOutNobody() {
+    TestDevice relay = network.addRelay(0);
+    List<Encounter> relayEnds = new ArrayList<>();
+    for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT + 4; i++) {
+      relayEnds.add(relay.node.startEncounter(TestLink.WIFI));
+      ScriptedUploader uploader =
+          new ScriptedUploader(network, 0, network.createEnvelopes(720, 7, 0).iterator());
+      TestLink link = new TestLink(network.clock, TestLink.WIFI, uploader, relayEnds.get(i));
+      while (link.step()) {}
+    }
+
+    assertThat(relayEnds).noneMatch(Encounter::isClosed);
+  }
+
+  @Test
+  void unansweredDialsTakeNoSlot() {
+    TestDevice relay = network.addRelay(0);
+    for (int i = 0; i < 256; i++) {
+      assertThat(relay.node.dialPeer(TestLink.WIFI)).isNotNull();
+    }
+    assertThat(relay.node.getStatus().encounterCount()).isZero();
+
+    Encounter phoneEnd = network.addPhone(0).node.startEncounter(TestLink.WIFI);
+    new TestLink(network.clock, TestLink.WIFI, relay.node.dialPeer(TestLink.WIFI), phoneEnd)
+        .runFor(10, true);
+
+    assertThat(relay.node.getStatus().encounterCount()).isOne();
+    assertThat(relay.node.getStatus().envelopeCount()).isPositive();
+  }
+
+  @Test
+  void dialThatIsAnsweredAtTheLimitEnds() {
+    TestDevice relay = network.addRelay(0);
+    Encounter dial = relay.node.dialPeer(TestLink.WIFI);
+    for (int i = 0; i < Node.MAX_ENCOUNTER_COUNT; i++) {
+      relay.node.startEncounter(TestLink.WIFI);
+    }
+
+    Encounter phoneEnd = network.addPhone(0).node.startEncounter(TestLink.WIFI);
+    new TestLink(network.clock, TestLink.WIFI, dial, phoneEnd).runFor(1, false);
+
+    assertThat(dial.isClosed()).isTrue();
     assertThat(relay.node.getStatus().encounterCount()).isEqualTo(Node.MAX_ENCOUNTER_COUNT);
   }
 

@@ -83,7 +83,7 @@ final class Dialer implements Closeable {
         // The jitter keeps the retry phase from identifying the node.
         int jitterMillis = ThreadLocalRandom.current().nextInt(MEAN_RETRY_MILLIS);
         entry.setValue(nowMillis + MEAN_RETRY_MILLIS / 2 + jitterMillis);
-        Encounter encounter = node.startEncounter(UdpTransport.LINK);
+        Encounter encounter = node.dialPeer(UdpTransport.LINK);
         if (encounter != null) {
           connectPeer(encounter, entry.getKey());
         }
