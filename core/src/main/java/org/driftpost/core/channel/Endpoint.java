@@ -31,6 +31,7 @@ import org.driftpost.core.channel.mailbox.Outbox;
 import org.driftpost.core.channel.mailbox.Receipts;
 import org.driftpost.core.channel.mailbox.Timeouts;
 import org.driftpost.core.channel.protocol.ChannelContext;
+import org.driftpost.core.channel.protocol.ContactSearch;
 import org.driftpost.core.channel.protocol.HandshakeHandler;
 import org.driftpost.core.channel.protocol.Handshaker;
 import org.driftpost.core.channel.protocol.KeyUpdater;
@@ -133,7 +134,8 @@ public final class Endpoint {
     unsentResets = new UnsentResets(context);
     Transmitter transmitter = new Transmitter(context, packets, unsentResets);
     transmitter.reloadEnvelopes();
-    ZoneUpdater zoneUpdater = new ZoneUpdater(context, transmitter);
+    ZoneUpdater zoneUpdater =
+        new ZoneUpdater(context, transmitter, new ContactSearch(context, transmitter));
 
     addresses = new AddressTable(clock, random, policy, zones, channels);
     MessageHandler messages = new MessageHandler(context, transmitter);

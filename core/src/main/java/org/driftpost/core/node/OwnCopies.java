@@ -13,6 +13,7 @@ import org.driftpost.core.envelope.Vaccine;
 import org.driftpost.core.model.RemovalReason;
 import org.driftpost.core.policy.CopyRules;
 import org.driftpost.core.policy.CountedEviction;
+import org.driftpost.core.policy.Policies;
 import org.driftpost.core.policy.RoutingPolicy;
 
 /** Carries the envelopes and vaccines that the node's channels create. */
@@ -117,6 +118,11 @@ final class OwnCopies implements Carrier {
   @Override
   public boolean needsPosition() {
     return node.movement.needsPosition();
+  }
+
+  @Override
+  public boolean receivesEnvelopes() {
+    return !Policies.isBlindRelay(node.network, node.role);
   }
 
   @Override

@@ -10,8 +10,14 @@ import org.driftpost.core.network.NetworkFile;
 import org.driftpost.core.network.NetworkFixtures;
 import org.driftpost.core.network.RelaySite;
 import org.driftpost.core.network.Setting;
+import org.driftpost.core.testing.MemoryStorage;
+import org.driftpost.core.testing.SettableClock;
+import org.driftpost.core.testing.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ZoneUpdateTest extends EndpointPairFixture {
   @BeforeEach
@@ -127,6 +133,180 @@ class ZoneUpdateTest extends EndpointPairFixture {
     assertThat(bob.endpoint.acceptEnvelope(envelope, 0)).isTrue();
     exchangeEnvelopes(5 * 24);
     assertThat(listReceivingZones(bob)).containsExactly(2);
+  }
+
+  @Test
+  void moveIsAnnouncedToAContactThatWasOffForWeeks() {
+    bob.homeZone = 2;
+    for (int day = 0; day < 30; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      bob.takeEnvelopes();
+    }
+    alice.send("bob", "hello");
+    List<byte[]> toFormerZone = alice.takeEnvelopes();
+    assertThat(listReceivingZones(bob)).contains(0);
+
+    exchangeEnvelopes(71);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(bob.endpoint.acceptEnvelope(toFormerZone.get(0), 0)).isTrue();
+  }
+
+  @Test
+  void firstHomeIsExpectedAfterManyUnconfirmedMoves() {
+    createRow(20, 1, 0);
+    for (int zone = 2; zone < 20; zone++) {
+      bob.homeZone = zone;
+      clock.advanceSeconds(3 * DAY_SECONDS);
+      bob.takeEnvelopes();
+    }
+    alice.send("bob", "hello");
+
+    bob.carry(alice.takeEnvelopes());
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @Test
+  void secondTripToTheSameZoneIsAnnounced() {
+    bob.tripZone = 3;
+    exchangeEnvelopes(RECEIPT_HOURS);
+    bob.tripZone = -1;
+    alice.send("bob", "welcome back");
+    exchangeEnvelopes(7 * 24);
+    bob.tripZone = 3;
+    exchangeEnvelopes(RECEIPT_HOURS);
+
+    alice.send("bob", "hello");
+
+    assertThat(alice.takeEnvelopes())
+        .map(envelope -> Envelope.getZone(envelope, 0))
+        .containsExactly(3, 0);
+  }
+
+  @Test
+  void returnIsAnnouncedAlthoughAnEarlierPacketNamesThatHome() {
+    alice.send("bob", "before the move");
+    List<byte[]> earlier = alice.takeEnvelopes();
+    bob.homeZone = 2;
+    bob.runDueTasks();
+    clock.advanceSeconds(2 * HOUR_SECONDS);
+    List<byte[]> update = bob.takeEnvelopes();
+    bob.homeZone = 0;
+    clock.advanceSeconds(HOUR_SECONDS);
+    bob.fetch(earlier);
+    alice.fetch(update);
+    clock.advanceSeconds(13 * HOUR_SECONDS);
+    bob.takeEnvelopes();
+    alice.takeEnvelopes();
+
+    exchangeEnvelopes(71);
+
+    assertChannelWorks();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void contactsWhoBothMovedFarFindEachOther(boolean hasMessage) {
+    createRow(60, 0, 1);
+    alice.homeZone = 40;
+    bob.homeZone = 45;
+    exchangeEnvelopes(hasMessage ? 24 : 7 * 24);
+
+    alice.send("bob", "hello");
+    exchangeEnvelopes(hasMessage ? 48 : 1);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertThat(alice.usedAddresses).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void searchesForAContactThatIsGoneBecomeRare() {
+    createRow(60, 0, 1);
+    alice.homeZone = 40;
+    for (int day = 0; day < 365; day++) {
+      clock.advanceSeconds(DAY_SECONDS);
+      alice.takeEnvelopes();
+    }
+
+    assertThat(alice.usedAddresses)
+        .doesNotHaveDuplicates()
+        .hasSizeBetween(365 / 3, 365 / 3 + 8 * 49);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredBackupReconnectsToAContactThatHasMoved(boolean isCarriedToTheNewZone) {
+    clock.advanceSeconds(5 * DAY_SECONDS);
+    MemoryStorage backup = alice.storage.copy();
+    bob.homeZone = 3;
+    for (int day = 0; day < 7; day++) {
+      alice.send("bob", "report");
+      exchangeEnvelopes(24);
+    }
+    bob.receiveTexts();
+    alice.restore(backup);
+    alice.send("bob", "hello");
+
+    if (isCarriedToTheNewZone) {
+      bob.carry(alice.takeEnvelopes());
+    }
+    exchangeEnvelopes(isCarriedToTheNewZone ? 3 : 48);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+    assertChannelWorks();
+  }
+
+  @Test
+  void invitationReachesAnInviterThatHasMoved() {
+    TestEndpoint carol = new TestEndpoint(clock, NETWORK, 3);
+    String invitation = bob.getMessenger().createInvitation("carol");
+    bob.homeZone = 3;
+    carol.getMessenger().acceptInvitation("bob", invitation);
+    carol.send("bob", "hello");
+
+    TestEndpoint.exchangeEnvelopes(carol, bob, 48);
+
+    assertThat(bob.receiveTexts()).containsExactly("hello");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void unblockAfterACorrectionOfTheClockReconnects(
+      boolean wasAheadAtTheHandshake, boolean meetsDirectly) {
+    SettableClock carolClock = new SettableClock(clock.getWallMillis());
+    TestEndpoint carol = new TestEndpoint(carolClock, NETWORK, 3);
+    carolClock.setWallMillis(clock.getWallMillis() + (wasAheadAtTheHandshake ? 7_200_000 : 0));
+    carol.runDueTasks();
+    GroupFixture.connect(carol, "carol", bob, "bob");
+    carolClock.setWallMillis(clock.getWallMillis() + 7_200_000);
+    bob.send("carol", "before");
+    TestEndpoint.exchangeDirectly(carol, bob);
+    clock.advanceSeconds(60);
+    carolClock.setWallMillis(clock.getWallMillis());
+    carol.runDueTasks();
+    long bobId = carol.getContact("bob").id();
+    carol.getMessenger().removeContact("bob");
+    carol.getMessenger().unblockContact(bobId);
+    carol.send("bob", "after");
+
+    if (meetsDirectly) {
+      TestEndpoint.exchangeDirectly(carol, bob);
+    } else {
+      bob.fetch(carol.takeEnvelopes());
+    }
+
+    assertThat(bob.receiveTexts()).containsExactly("after");
+  }
+
+  /** Connects new endpoints in a row of {@code zoneCount} zones. */
+  private void createRow(int zoneCount, int aliceZone, int bobZone) {
+    NetworkFile network = TestNetwork.createBuilder(zoneCount).build();
+    alice = new TestEndpoint(clock, network, 1);
+    bob = new TestEndpoint(clock, network, 2);
+    alice.homeZone = aliceZone;
+    bob.homeZone = bobZone;
+    importChannel();
   }
 
   private static int[] listReceivingZones(TestEndpoint endpoint) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.Channels;
@@ -200,9 +201,26 @@ public final class AddressTable {
         local.addWindow(window);
       }
     }
+    for (ReceiveChain chain : chains) {
+      if (chain.kind == ReceiveChain.Kind.RECOVERY) {
+        addBackupAddresses(chain, nowSeconds, untilSeconds);
+      }
+    }
     return windows.isEmpty()
         ? new AddressList(0)
         : AddressRanking.rank(nowSeconds, policy, windows, untilSeconds, testedCount, rankedCount);
+  }
+
+  private void addBackupAddresses(ReceiveChain chain, long nowSeconds, long untilSeconds) {
+    int lastEpoch = Epochs.getEpoch(untilSeconds + Epochs.CLOCK_SKEW_SECONDS);
+    for (int epoch = Epochs.getOldestLiveEpoch(nowSeconds); epoch <= lastEpoch; epoch++) {
+      for (int zone : zones.getBackupZones(chain.channel, epoch).toArray()) {
+        local.addRange(
+            Objects.requireNonNull(chain.getWindow(epoch, zone)),
+            0,
+            SendChain.RECOVERY_INDEX_COUNT);
+      }
+    }
   }
 
   /** Appends a cyclic run of the ranks in [{@code start}, {@code end}); returns the next offset. */

@@ -68,6 +68,7 @@ public record DirectDelivery(
     if (isRejection) {
       handshakes.rejectInvitation(offer.session());
     } else {
+      offer.session().channel.zones.handlePeerClock(packet.sealedSeconds);
       receiver.applyStatus(offer.session().channel, packet);
     }
     channels().save(offer.session().channel);
@@ -159,6 +160,7 @@ public record DirectDelivery(
       }
       packet.maxSenderLeadSeconds =
           Math.max(0, Math.min(Packet.MAX_LEAD_SECONDS, packet.sealedSeconds - startSeconds));
+      current.chain.channel.zones.handlePeerClock(packet.sealedSeconds);
       PacketHandler.Outcome outcome = receiver.applyPacket(current.chain, packet);
       if (outcome == PacketHandler.Outcome.DEFERRED) {
         break;

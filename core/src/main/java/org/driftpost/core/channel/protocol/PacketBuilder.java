@@ -7,6 +7,7 @@ import org.driftpost.core.channel.state.HandshakeKeys;
 import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.state.TeamOrder;
+import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.GroupOption;
 import org.driftpost.core.channel.wire.KeyShare;
 import org.driftpost.core.channel.wire.Packet;
@@ -110,7 +111,8 @@ public record PacketBuilder(ChannelContext context, KeyUpdater keyUpdater)
   private static boolean needsStatus(Channel channel, Packet packet) {
     return packet.replyRequested
         || channel.replyPending
-        || channel.zones.announced != packet.senderZones;
+        || channel.zones.announced != packet.senderZones
+        || channel.zones.hasFormerZoneAfter(Epochs.getEpoch(packet.sealedSeconds));
   }
 
   private static void addStatus(Packet packet, int maxBytes) {

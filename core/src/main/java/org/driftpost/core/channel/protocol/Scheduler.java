@@ -81,6 +81,10 @@ public record Scheduler(
       boolean resent = isDue(channel.resendDueSeconds) && resendMessages(channel);
       changed |= isDue(channel.zones.updateDueSeconds) && zoneUpdater.sendUpdate(channel, resent);
       changed |= sendReceipts(channel);
+      if (isDue(zoneUpdater.search().getDueSeconds(channel))) {
+        zoneUpdater.search().runDueTask(channel);
+        changed = true;
+      }
       if (changed) {
         channels().save(channel);
       }
@@ -98,6 +102,7 @@ public record Scheduler(
 
   private long getDueSeconds(Channel channel) {
     long dueSeconds = Math.min(channel.resendDueSeconds, channel.zones.updateDueSeconds);
+    dueSeconds = Math.min(dueSeconds, zoneUpdater.search().getDueSeconds(channel));
     if (needsReceipt(channel)) {
       dueSeconds = Math.min(dueSeconds, channel.receiptDueSeconds);
     }

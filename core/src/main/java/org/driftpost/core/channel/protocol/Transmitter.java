@@ -134,13 +134,18 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
 
   /** Sends a packet without a message; returns whether it could. The caller saves the channel. */
   boolean sendReceipt(Channel channel) {
-    return sendEmptyPackets(channel, zones().getDestinations(channel), true, Priority.CONTROL);
+    return sendEmptyPackets(channel, zones().getDestinations(channel), Priority.CONTROL);
   }
 
   /** Wraps a Noise message or a reset at a fresh address. The caller saves the channel. */
   boolean sendHandshake(Channel channel, PendingHandshake handshake) {
     return sendHandshakePackets(
-        channel, handshake.chain, zones().getDestinations(channel), handshake.message, handshake);
+        channel,
+        handshake.chain,
+        zones().getDestinations(channel),
+        handshake.message,
+        handshake,
+        false);
   }
 
   /** Returns whether the largest envelope holds {@code packet}. */
@@ -190,7 +195,8 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
   /** Sends {@code body} once, to a device in {@code senderZones} that may not be the contact's. */
   public void sendToSender(Channel channel, SendChain chain, int senderZones, byte[] body) {
     if (Zones.getHome(senderZones) != Zones.NONE) {
-      sendHandshakePackets(channel, chain, new int[] {Zones.getHome(senderZones)}, body, null);
+      sendHandshakePackets(
+          channel, chain, new int[] {Zones.getHome(senderZones)}, body, null, false);
     }
   }
 
@@ -199,7 +205,8 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
       SendChain chain,
       int[] destinations,
       byte[] body,
-      @Nullable PendingHandshake pending) {
+      @Nullable PendingHandshake pending,
+      boolean isSearch) {
     if (!canSend(chain, destinations)) {
       return false;
     }
@@ -207,11 +214,13 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
     boolean isAnswer = isRecovery && body[0] != Reset.Type.REQUEST.ordinal();
     // A node can lose the counts of a recovery or a pair chain.
     boolean drawsIndex = isRecovery || (pending != null && !chain.keys.isRatcheted());
+    Priority priority = isSearch ? Priority.CONTROL : Priority.ORDINARY;
     for (int zone : destinations) {
       Packet packet = packets.createHandshake(channel, body);
       int space = getSpace(chain, zone);
       if (!drawsIndex) {
-        sendHandshakeAt(chain, packet, zone, space, takeIndex(channel, chain, space, packet));
+        sendHandshakeAt(
+            chain, packet, zone, space, takeIndex(channel, chain, space, packet), priority);
         continue;
       }
       space = isAnswer ? space : chain.selectRecoverySpace(space);
@@ -219,30 +228,59 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
           isAnswer && chain.isExhausted(space)
               ? chain.drawAnswerIndex(space, random())
               : chain.drawRecoveryIndex(space, random());
-      long address = sendHandshakeAt(chain, packet, zone, space, index);
-      if (pending != null) {
-        unsentResets.addEnvelope(address, channel.session, pending);
+      long address = sendHandshakeAt(chain, packet, zone, space, index, priority);
+      if (pending == null || isSearch) {
+        continue;
       }
-      if (pending != null && isAnswer && pending.sendCount > 0) {
+      unsentResets.addEnvelope(address, channel.session, pending);
+      if (isAnswer && pending.sendCount > 0) {
         // The envelopes of a lost disk may occupy all of today's addresses.
         int nextSpace = AddressSpace.addEpochs(space, 1);
-        sendHandshakeAt(chain, packet, zone, nextSpace, chain.drawAnswerIndex(nextSpace, random()));
+        sendHandshakeAt(
+            chain, packet, zone, nextSpace, chain.drawAnswerIndex(nextSpace, random()), priority);
       }
     }
     return true;
   }
 
-  /** Sends packets without a message. Without options, they state only this node's zones. */
-  boolean sendEmptyPackets(
-      Channel channel, int[] destinations, boolean withOptions, Priority priority) {
+  /**
+   * Sends the pending handshakes, or else a request for a reply, to zones that the contact may have
+   * moved to. Returns whether it could. The caller saves the channel.
+   */
+  boolean sendSearch(Channel channel, int[] destinations) {
+    boolean isSent = false;
+    for (PendingHandshake handshake : channel.session.handshakes) {
+      isSent |=
+          handshake.chain.canAddSpaces(destinations.length)
+              && sendHandshakePackets(
+                  channel, handshake.chain, destinations, handshake.message, handshake, true);
+    }
+    SendChain chain = channel.session.sendChain;
+    if (!channel.session.handshakes.isEmpty()
+        || chain == null
+        || !chain.canAddSpaces(destinations.length)
+        || !canSend(chain, destinations)) {
+      return isSent;
+    }
+    for (int zone : destinations) {
+      Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
+      packet.replyRequested = true;
+      carrier()
+          .addOwnEnvelope(seal(channel, chain, packet, zone, false).envelope(), Priority.CONTROL);
+      context.counters().add(Counter.RECEIPTS_SENT, 1);
+    }
+    return true;
+  }
+
+  /** Sends packets without a message. */
+  boolean sendEmptyPackets(Channel channel, int[] destinations, Priority priority) {
     SendChain chain = channel.session.sendChain;
     if (chain == null || !canSend(chain, destinations)) {
       return false;
     }
     for (int zone : destinations) {
       Packet packet = packets.createPacket(channel, Packet.Kind.RECEIPT);
-      carrier()
-          .addOwnEnvelope(seal(channel, chain, packet, zone, withOptions).envelope(), priority);
+      carrier().addOwnEnvelope(seal(channel, chain, packet, zone, true).envelope(), priority);
       context.counters().add(Counter.RECEIPTS_SENT, 1);
     }
     return true;
@@ -277,11 +315,12 @@ public record Transmitter(ChannelContext context, PacketBuilder packets, UnsentR
   }
 
   /** Sends a handshake to one address, in place of an earlier reset there, and returns it. */
-  private long sendHandshakeAt(SendChain chain, Packet packet, int zone, int space, int index) {
+  private long sendHandshakeAt(
+      SendChain chain, Packet packet, int zone, int space, int index, Priority priority) {
     Sealed sealed = sealAt(chain, packet, zone, selectSizeClass(packet), space, index);
     long address = sealed.address().computeValue();
     carrier().removeOwnEnvelope(address);
-    carrier().addOwnEnvelope(sealed.envelope(), Priority.ORDINARY);
+    carrier().addOwnEnvelope(sealed.envelope(), priority);
     return address;
   }
 

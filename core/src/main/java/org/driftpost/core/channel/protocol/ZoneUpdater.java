@@ -4,7 +4,6 @@ import org.driftpost.core.channel.mailbox.Timeouts;
 import org.driftpost.core.channel.state.Carrier.Priority;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ZoneState;
-import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
 
@@ -12,21 +11,20 @@ import org.driftpost.core.channel.wire.Zones;
  * Keeps both ends of a channel informed of each other's zones. Most packets carry them; this class
  * sends extra packets until the contact confirms a change. The caller saves the channel.
  */
-public record ZoneUpdater(ChannelContext context, Transmitter transmitter)
+public record ZoneUpdater(ChannelContext context, Transmitter transmitter, ContactSearch search)
     implements ChannelService {
-  private static final int MAX_UPDATE_COUNT = 3;
+  /** After this many updates, their interval doubles up to an envelope's lifetime. */
+  private static final int PROMPT_UPDATE_COUNT = 2;
+
+  private static final int MAX_DOUBLING_COUNT = 8;
 
   /** In privacy delays. */
   private static final double MAX_UPDATE_DELAY_FACTOR = 0.25;
 
-  /** The zones in which a phone that has moved looks for a contact who may have moved too. */
-  private static final int SEARCH_ZONE_COUNT = 12;
-
-  /** That a trip has ended can wait for the next packet; a new zone or a new home cannot. */
   boolean isOutdated(Channel channel, int ownZones) {
     return zones().tracksContacts()
         && Zones.getHome(ownZones) != Zones.NONE
-        && (hasMoved(channel, ownZones) || !Zones.coversAll(channel.zones.announced, ownZones));
+        && channel.zones.announced != ownZones;
   }
 
   /** Returns whether the channel changed. */
@@ -35,37 +33,37 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter)
       return false;
     }
     ZoneState state = channel.zones;
+    boolean isCovered = Zones.coversAll(state.announced, ownZones);
     // A new home that the contact has confirmed as a trip zone needs no update.
-    if (state.isUpdatePending() || !Zones.coversAll(state.announced, ownZones)) {
-      state.startUpdate(timeouts().drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR));
-      if (hasMoved(channel, ownZones)) {
-        // If both sides have moved, each one's updates go to a zone that the other has left.
-        int[] candidates = zones().findNearby(Zones.getHome(state.peer), SEARCH_ZONE_COUNT);
-        transmitter.sendEmptyPackets(channel, candidates, false, Priority.CONTROL);
-      }
+    boolean isNewHome = hasMoved(channel, ownZones) && (state.isUpdatePending() || !isCovered);
+    state.announceZones(ownZones, clock().getNowSeconds());
+    if (isNewHome || !isCovered) {
+      state.startUpdate(timeouts().drawDelayedSeconds(0, MAX_UPDATE_DELAY_FACTOR), isNewHome);
+    } else if (!state.isHomeUnconfirmed) {
+      // That a trip has ended can wait for the next packet.
+      state.cancelUpdate();
     }
-    state.announceZones(ownZones, Epochs.getEpoch(clock().getNowSeconds()));
+    if (isNewHome) {
+      search.handleOwnMove(channel);
+    }
     return true;
   }
 
   /** Sends a due update, unless a message was {@code justSent}; returns whether it could. */
   boolean sendUpdate(Channel channel, boolean justSent) {
     ZoneState state = channel.zones;
-    if (state.updateCount >= MAX_UPDATE_COUNT) {
-      state.scheduleUpdate(Epochs.NEVER);
-      return true;
-    }
     boolean onTrip = Zones.getTrip(state.announced) != Zones.NONE;
     // Every later message depends on a new home.
     Priority priority = onTrip ? Priority.CONTROL : Priority.ORDINARY;
     if (!justSent
-        && !transmitter.sendEmptyPackets(
-            channel, zones().getDestinations(channel), true, priority)) {
+        && !transmitter.sendEmptyPackets(channel, zones().getDestinations(channel), priority)) {
       return false;
     }
+    int doublingCount =
+        Math.max(0, Math.min(state.updateCount - PROMPT_UPDATE_COUNT, MAX_DOUBLING_COUNT));
+    long intervalSeconds = timeouts().getReplyTimeoutSeconds(channel) << doublingCount;
     state.countUpdate(
-        clock().getNowSeconds()
-            + Math.min(timeouts().getReplyTimeoutSeconds(channel), Timeouts.MAX_TIMER_SECONDS));
+        clock().getNowSeconds() + Math.min(intervalSeconds, Timeouts.MAX_TIMER_SECONDS));
     return true;
   }
 
@@ -75,18 +73,27 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter)
     if (!packet.hasStatus || packet.sealedSeconds < state.peerSeconds) {
       return;
     }
-    if (state.acceptPeerZones(packet.senderZones, packet.sealedSeconds)) {
+    long nowSeconds = clock().getNowSeconds();
+    // A clock that is ahead may be corrected, and must not make the packets after that look stale.
+    // A handshake's time counts in full, since it orders the handshakes that crossed it.
+    boolean isAhead =
+        packet.kind != Packet.Kind.HANDSHAKE
+            && packet.sealedSeconds > nowSeconds + Packet.MAX_LEAD_SECONDS;
+    long orderSeconds = isAhead ? Math.max(state.peerSeconds, nowSeconds) : packet.sealedSeconds;
+    if (state.acceptPeerZones(packet.senderZones, orderSeconds)) {
       // The contact has missed whatever went to its old zone, an update of this node's included.
       if (state.isUpdatePending()) {
-        state.scheduleUpdate(clock().getNowSeconds());
+        state.scheduleUpdate(nowSeconds);
       }
-      channel.session.scheduleHandshakes(clock().getNowSeconds());
+      channel.session.scheduleHandshakes(nowSeconds);
       channels().requestResendScan(channel);
     }
+    if (state.searchStartSeconds != 0) {
+      state.postponeSearch(nowSeconds);
+    }
     if (knowsOwnZones(packet)) {
-      int epoch = Epochs.getEpoch(packet.sealedSeconds);
-      state.announceZones(zones().getOwnZones(), epoch);
-      state.confirmZones(epoch);
+      state.announceZones(zones().getOwnZones(), packet.sealedSeconds);
+      state.confirmZones(packet.sealedSeconds);
     }
   }
 
@@ -97,10 +104,12 @@ public record ZoneUpdater(ChannelContext context, Transmitter transmitter)
     }
     ZoneState state = channel.zones;
     int trip = Zones.getTrip(state.announced);
-    if (destinationZone == (trip != Zones.NONE ? trip : Zones.getHome(state.announced))) {
-      state.scheduleUpdate(Epochs.NEVER);
-    }
-    if (packet.hasStatus && packet.sealedSeconds == state.peerSeconds && !knowsOwnZones(packet)) {
+    if (!packet.hasStatus) {
+      // A search has a status, and comes to zones that the contact does not know.
+      if (destinationZone == (trip != Zones.NONE ? trip : Zones.getHome(state.announced))) {
+        state.confirmLatestZone();
+      }
+    } else if (packet.sealedSeconds >= state.peerSeconds && !knowsOwnZones(packet)) {
       // The contact also sends to a zone that this node has left, or misses one.
       receipts().requestReply(channel);
     }

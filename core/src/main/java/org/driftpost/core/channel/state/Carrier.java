@@ -37,6 +37,11 @@ public interface Carrier {
     return false;
   }
 
+  /** Returns false for a node that only sends, and so never gets an answer. */
+  default boolean receivesEnvelopes() {
+    return true;
+  }
+
   /** Returns the home zone, or -1 while it is unknown. */
   int getHomeZone();
 

@@ -126,6 +126,7 @@ final class ChannelCodec {
     DeviceRestriction.encode(channel.restriction, output);
     Fields.putLongList(output, channel.receiveOrder.cancelledKeys);
     Fields.putVarints(output, channel.sendOrder.sessionStream);
+    channel.zones.encodeExtension(output);
   }
 
   private static void decodeExtension(Channel channel, ByteBuffer input, int flags, int version) {
@@ -152,5 +153,10 @@ final class ChannelCodec {
     }
     channel.sendOrder.sessionStream =
         version > 3 ? Fields.getLongVarint(input) : channel.sendOrder.baseStream;
+    if (version > 3) {
+      channel.zones.decodeExtension(input);
+    } else {
+      channel.zones.migrateFormerZones();
+    }
   }
 }

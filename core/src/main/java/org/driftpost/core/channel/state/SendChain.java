@@ -27,6 +27,9 @@ public final class SendChain {
   /** Counts are kept for several epochs, because a corrected clock returns to an earlier one. */
   private static final int MAX_COUNTED_SPACES = 128;
 
+  /** What a search leaves for two zones in each live epoch, and for replies to other devices. */
+  private static final int RESERVED_SPACE_COUNT = 16;
+
   /** A stored count has the number of markers above this many bits. */
   private static final int COUNT_BITS = 24;
 
@@ -58,6 +61,11 @@ public final class SendChain {
     return counts.keySet().stream()
         .mapToInt(space -> AddressSpace.getEpoch(space) == epoch ? getCount(space) : 0)
         .sum();
+  }
+
+  /** Returns whether a search of {@code zoneCount} zones would displace no count that is in use. */
+  public boolean canAddSpaces(int zoneCount) {
+    return counts.size() + zoneCount <= MAX_COUNTED_SPACES - RESERVED_SPACE_COUNT;
   }
 
   public void setCount(int space, int count) {

@@ -1,7 +1,6 @@
 package org.driftpost.core.channel.state;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.driftpost.core.channel.wire.AddressSpace;
@@ -11,6 +10,9 @@ import org.driftpost.core.policy.AddressingPolicy;
 
 /** Chooses the zones in which this node receives, and those to which it sends. */
 public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier) {
+
+  /** A restored contact finds this node from an earlier zone by a search. */
+  private static final int MAX_BACKUP_ZONE_COUNT = 2;
 
   /** Returns this node's packed {@link Zones}. */
   public int getOwnZones() {
@@ -41,6 +43,22 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
     for (int space : channel.zones.formerSpaces) {
       if (epoch <= AddressSpace.getEpoch(space)) {
         addSpaceZone(AddressSpace.getZone(space), zones);
+      }
+    }
+    return zones;
+  }
+
+  /**
+   * Returns the latest zones that the contact no longer addresses, but that its backups may name.
+   */
+  public IntArrayList getBackupZones(Channel channel, int epoch) {
+    IntArrayList zones = new IntArrayList(0);
+    int[] spaces = channel.zones.formerSpaces;
+    for (int index = spaces.length - 1;
+        index >= 0 && zones.size() < MAX_BACKUP_ZONE_COUNT;
+        index--) {
+      if (epoch > AddressSpace.getEpoch(spaces[index])) {
+        addSpaceZone(AddressSpace.getZone(spaces[index]), zones);
       }
     }
     return zones;
@@ -77,17 +95,27 @@ public record ZoneResolver(AddressingPolicy policy, ZoneMap map, Carrier carrier
     return destinations.toArray();
   }
 
-  /** Returns up to {@code maxCount} zones around {@code origin}, the fewest steps away first. */
-  public int[] findNearby(int origin, int maxCount) {
-    IntArrayList zones = IntArrayList.from(origin);
+  /** Returns {@code origin} and then every other active zone, the fewest steps away first. */
+  public int[] listByDistance(int origin) {
+    IntArrayList zones = IntArrayList.from(resolveZone(origin));
+    BitSet listed = new BitSet();
+    listed.set(zones.get(0));
     for (int i = 0; i < zones.size() && isInNetwork(origin); i++) {
       for (int neighbor : map.getNeighbors(zones.get(i))) {
-        if (zones.size() <= maxCount && !zones.contains(neighbor)) {
+        if (!listed.get(neighbor)) {
+          listed.set(neighbor);
           zones.add(neighbor);
         }
       }
     }
-    return Arrays.copyOfRange(zones.buffer, 1, zones.size());
+    for (int zone = listed.nextClearBit(0);
+        isInNetwork(zone);
+        zone = listed.nextClearBit(zone + 1)) {
+      if (!map.isRetired(zone)) {
+        zones.add(zone);
+      }
+    }
+    return zones.toArray();
   }
 
   /** Replaces a zone that the network has retired. One that this node does not know yet stays. */

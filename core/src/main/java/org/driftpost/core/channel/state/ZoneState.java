@@ -9,13 +9,22 @@ import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.envelope.Envelope;
 
 /** What the two ends of a channel know of each other's packed {@link Zones}. */
 public final class ZoneState {
-  private static final int MAX_FORMER_COUNT = 3;
+  private static final int MAX_FORMER_COUNT = 8;
 
-  /** How long a contact that confirms no change is assumed to use a former zone. */
-  private static final int UNCONFIRMED_EPOCHS = 7;
+  /**
+   * How long an ended trip's zone is tested. A contact that still uses it also sends to the home.
+   */
+  private static final int ENDED_TRIP_EPOCHS = 7;
+
+  /** The last epoch of a former home that the contact may still use. */
+  private static final int UNLIMITED_EPOCH = 0xffff;
+
+  /** Release 0.3.0 gave up after this many updates. */
+  private static final int VERSION_3_UPDATE_COUNT = 3;
 
   public int peer = Zones.UNKNOWN;
 
@@ -28,33 +37,84 @@ public final class ZoneState {
   public long updateDueSeconds = Epochs.NEVER;
   public int updateCount;
 
+  /** Whether the contact may send to none of this node's present zones once a trip ends. */
+  public boolean isHomeUnconfirmed;
+
+  /** Before this time, an update for a home that this node has left again may still arrive. */
+  private long settledSeconds;
+
+  /** The start of the present wait for an answer, or 0, and the searches since the last answer. */
+  public long searchStartSeconds;
+
+  public int searchCount;
+
   /** For each zone that this node has left, the last address space that the contact may use. */
   int[] formerSpaces = Packet.NO_IDS;
 
-  /** Replaces {@link #announced} in {@code epoch}, and keeps the zones that it loses as former. */
-  public void announceZones(int ownZones, int epoch) {
-    if (ownZones != announced) {
-      IntArrayList spaces = IntArrayList.from(formerSpaces);
-      spaces.add(
-          AddressSpace.pack(epoch + UNCONFIRMED_EPOCHS, Zones.getTrip(announced)),
-          AddressSpace.pack(epoch + UNCONFIRMED_EPOCHS, Zones.getHome(announced)));
-      spaces.removeAll((IntPredicate) space -> Zones.covers(ownZones, AddressSpace.getZone(space)));
-      formerSpaces =
-          Arrays.copyOfRange(
-              spaces.buffer, Math.max(0, spaces.size() - MAX_FORMER_COUNT), spaces.size());
-      announced = ownZones;
+  /**
+   * Replaces {@link #announced} at {@code seconds}, and keeps the zones that it loses as former.
+   */
+  public void announceZones(int ownZones, long seconds) {
+    if (ownZones == announced) {
+      return;
+    }
+    IntArrayList spaces = IntArrayList.from(formerSpaces);
+    if (isHomeUnconfirmed
+        && spaces.contains(AddressSpace.pack(UNLIMITED_EPOCH, Zones.getHome(ownZones)))) {
+      settledSeconds = seconds + Envelope.MAX_TTL_SECONDS;
+    }
+    spaces.add(
+        AddressSpace.pack(Epochs.getEpoch(seconds) + ENDED_TRIP_EPOCHS, Zones.getTrip(announced)),
+        AddressSpace.pack(UNLIMITED_EPOCH, Zones.getHome(announced)));
+    spaces.removeAll((IntPredicate) space -> Zones.covers(ownZones, AddressSpace.getZone(space)));
+    while (spaces.size() > MAX_FORMER_COUNT) {
+      spaces.removeAt(selectDroppedIndex(spaces));
+    }
+    formerSpaces = spaces.toArray();
+    announced = ownZones;
+  }
+
+  /**
+   * The first of the unconfirmed homes is the last that the contact is known to have, so it stays.
+   */
+  private static int selectDroppedIndex(IntArrayList spaces) {
+    for (int index = 0; index < spaces.size(); index++) {
+      if (AddressSpace.getEpoch(spaces.get(index)) != UNLIMITED_EPOCH) {
+        return index;
+      }
+    }
+    return 1;
+  }
+
+  /** Records that the contact knew {@link #announced} at {@code sealedSeconds}. */
+  public void confirmZones(long sealedSeconds) {
+    if (sealedSeconds < settledSeconds) {
+      return;
+    }
+    cancelUpdate();
+    for (int index = 0; index < formerSpaces.length; index++) {
+      int space = formerSpaces[index];
+      int lastEpoch = Math.min(AddressSpace.getEpoch(space), Epochs.getEpoch(sealedSeconds));
+      formerSpaces[index] = AddressSpace.pack(lastEpoch, AddressSpace.getZone(space));
     }
   }
 
-  /** Records that the contact knew {@link #announced} in {@code epoch}. */
-  public void confirmZones(int epoch) {
-    updateDueSeconds = Epochs.NEVER;
-    for (int index = 0; index < formerSpaces.length; index++) {
-      formerSpaces[index] =
-          Math.min(
-              formerSpaces[index],
-              AddressSpace.pack(epoch, AddressSpace.getZone(formerSpaces[index])));
+  /** Ends the updates, because an envelope without a status came to the latest announced zone. */
+  public void confirmLatestZone() {
+    if (!isHomeUnconfirmed
+        || (Zones.getTrip(announced) == Zones.NONE && peerSeconds >= settledSeconds)) {
+      cancelUpdate();
     }
+  }
+
+  public void cancelUpdate() {
+    updateDueSeconds = Epochs.NEVER;
+    isHomeUnconfirmed = false;
+  }
+
+  /** Returns whether the contact may address a zone after {@code epoch} that this node has left. */
+  public boolean hasFormerZoneAfter(int epoch) {
+    return Arrays.stream(formerSpaces).anyMatch(space -> AddressSpace.getEpoch(space) > epoch);
   }
 
   public boolean isUpdatePending() {
@@ -64,7 +124,8 @@ public final class ZoneState {
   void forgetPeer() {
     peer = Zones.UNKNOWN;
     peerSeconds = 0;
-    updateDueSeconds = Epochs.NEVER;
+    cancelUpdate();
+    endSearch(true);
   }
 
   void encode(ByteBuffer output) {
@@ -84,6 +145,32 @@ public final class ZoneState {
     updateCount = input.get();
   }
 
+  /** Writes the fields that version 4 of the channel record adds. */
+  void encodeExtension(ByteBuffer output) {
+    Fields.putVarints(
+        output, isHomeUnconfirmed ? 1 : 0, settledSeconds, searchStartSeconds, searchCount);
+  }
+
+  void decodeExtension(ByteBuffer input) {
+    isHomeUnconfirmed = Fields.getVarint(input) != 0;
+    settledSeconds = Fields.getLongVarint(input);
+    searchStartSeconds = Fields.getLongVarint(input);
+    searchCount = Fields.getVarint(input);
+  }
+
+  /**
+   * An earlier record does not say whether a former zone ended by a confirmation or by a timeout.
+   */
+  void migrateFormerZones() {
+    Arrays.setAll(
+        formerSpaces,
+        index -> AddressSpace.pack(UNLIMITED_EPOCH, AddressSpace.getZone(formerSpaces[index])));
+    if (updateCount >= VERSION_3_UPDATE_COUNT && !isUpdatePending()) {
+      startUpdate(0, true);
+    }
+    isHomeUnconfirmed = isUpdatePending() && formerSpaces.length > 0;
+  }
+
   /** Sets the zones that a new device of the contact is told. */
   public void startWithZones(int ownZones) {
     announced = ownZones;
@@ -101,13 +188,36 @@ public final class ZoneState {
     return setPeerZones(zones);
   }
 
-  public void startUpdate(long dueSeconds) {
+  /**
+   * Forgets the time of an earlier packet if the contact's clock now reads {@code sealedSeconds}.
+   */
+  public void handlePeerClock(long sealedSeconds) {
+    if (peerSeconds > sealedSeconds + Packet.MAX_LEAD_SECONDS) {
+      peerSeconds = sealedSeconds - 1;
+    }
+  }
+
+  public void postponeSearch(long nowSeconds) {
+    searchStartSeconds = nowSeconds;
+  }
+
+  public void countSearch() {
+    searchCount++;
+  }
+
+  public void endSearch(boolean isAnswered) {
+    searchStartSeconds = 0;
+    searchCount = isAnswered ? 0 : searchCount;
+  }
+
+  public void startUpdate(long dueSeconds, boolean isNewHome) {
+    isHomeUnconfirmed |= isNewHome;
     updateCount = 0;
     updateDueSeconds = dueSeconds;
   }
 
   public void countUpdate(long nextDueSeconds) {
-    updateCount++;
+    updateCount = Math.min(updateCount + 1, Byte.MAX_VALUE);
     updateDueSeconds = nextDueSeconds;
   }
 

@@ -1,0 +1,113 @@
+package org.driftpost.core.channel.protocol;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.driftpost.core.channel.mailbox.Timeouts;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.OutboxEntry;
+import org.driftpost.core.channel.state.ZoneState;
+import org.driftpost.core.channel.wire.Epochs;
+import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.Durations;
+
+/**
+ * Looks for a silent contact in other zones. It may have moved while this node moved too, or after
+ * the backup, the invitation or the roster entry that names its zone. The caller saves the channel.
+ */
+public record ContactSearch(ChannelContext context, Transmitter transmitter)
+    implements ChannelService {
+  /** The zones around the contact's last home that every search covers. */
+  private static final int NEARBY_ZONE_COUNT = 12;
+
+  /** Each later search also covers this many of the other zones, in turn and the nearest first. */
+  private static final int DISTANT_ZONE_COUNT = 36;
+
+  private static final int MIN_INTERVAL_SECONDS = 6 * Durations.HOUR_SECONDS;
+  private static final int MAX_DOUBLING_COUNT = 5;
+
+  long getDueSeconds(Channel channel) {
+    ZoneState state = channel.zones;
+    if (!awaitsAnswer(channel)) {
+      return state.searchStartSeconds == 0 ? Epochs.NEVER : 0;
+    }
+    return state.searchStartSeconds == 0 || state.searchStartSeconds > clock().getNowSeconds()
+        ? 0
+        : state.searchStartSeconds + getIntervalSeconds(channel);
+  }
+
+  /**
+   * Starts, ends or continues the wait for an answer. Call it when {@link #getDueSeconds} is due.
+   */
+  void runDueTask(Channel channel) {
+    ZoneState state = channel.zones;
+    if (!awaitsAnswer(channel)) {
+      state.endSearch(channel.unansweredSinceSeconds == 0);
+    } else if (state.searchStartSeconds == 0
+        || state.searchStartSeconds > clock().getNowSeconds()) {
+      state.postponeSearch(clock().getNowSeconds());
+    } else {
+      sendSearch(channel, true);
+    }
+  }
+
+  /** If both sides have moved, each one's updates go to a zone that the other has left. */
+  void handleOwnMove(Channel channel) {
+    channel.zones.endSearch(true);
+    sendSearch(channel, false);
+  }
+
+  private void sendSearch(Channel channel, boolean includesHome) {
+    ZoneState state = channel.zones;
+    int[] byDistance = zones().listByDistance(Zones.getHome(state.peer));
+    int nearbyEnd = Math.min(byDistance.length, 1 + NEARBY_ZONE_COUNT);
+    IntStream selected = IntStream.range(includesHome ? 0 : 1, nearbyEnd);
+    int distantCount = byDistance.length - nearbyEnd;
+    if (state.searchCount > 0 && distantCount > 0) {
+      int pageCount = (distantCount + DISTANT_ZONE_COUNT - 1) / DISTANT_ZONE_COUNT;
+      int start = nearbyEnd + (state.searchCount - 1) % pageCount * DISTANT_ZONE_COUNT;
+      int end = Math.min(byDistance.length, start + DISTANT_ZONE_COUNT);
+      selected = IntStream.concat(selected, IntStream.range(start, end));
+    }
+    int[] destinations = selected.map(index -> byDistance[index]).toArray();
+    if (!channel.session.handshakes.isEmpty()) {
+      // A handshake has repeats of its own for the contact's known zones.
+      destinations =
+          Arrays.stream(destinations).filter(zone -> !Zones.covers(state.peer, zone)).toArray();
+    }
+    if (transmitter.sendSearch(channel, destinations)) {
+      state.countSearch();
+    }
+    state.postponeSearch(clock().getNowSeconds());
+  }
+
+  private boolean awaitsAnswer(Channel channel) {
+    boolean isUnanswered =
+        channel.unansweredSinceSeconds != 0
+            && (channel.zones.searchCount == 0 || !channel.pendingMessages.isEmpty());
+    return zones().tracksContacts()
+        && carrier().receivesEnvelopes()
+        && Zones.getHome(channel.zones.peer) != Zones.NONE
+        && (isUnanswered || mayHaveMissedAMove(channel));
+  }
+
+  private static boolean mayHaveMissedAMove(Channel channel) {
+    return !channel.session.handshakes.isEmpty() || channel.zones.isHomeUnconfirmed;
+  }
+
+  /** Only a pending message of the owner keeps the interval from growing to months. */
+  private long getIntervalSeconds(Channel channel) {
+    int doublingCount = Math.min(channel.zones.searchCount, MAX_DOUBLING_COUNT);
+    if (channel.pendingMessages.stream().noneMatch(this::isPendingMessage)) {
+      return (long) Timeouts.MAX_TIMER_SECONDS << doublingCount;
+    }
+    long firstSeconds =
+        Math.max(MIN_INTERVAL_SECONDS, timeouts().getReplyTimeoutSeconds(channel) / 2);
+    return mayHaveMissedAMove(channel)
+        ? Math.min(firstSeconds << doublingCount, Timeouts.MAX_TIMER_SECONDS)
+        : Timeouts.MAX_TIMER_SECONDS;
+  }
+
+  private boolean isPendingMessage(OutboxEntry entry) {
+    return entry.isListed() && entry.isPending(clock().getWallSeconds());
+  }
+}
