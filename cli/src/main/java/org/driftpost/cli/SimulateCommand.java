@@ -29,7 +29,8 @@ final class SimulateCommand extends CommandSupport implements Callable<Integer> 
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "Run only the seeds of this kind: storage, conversation or keys. Repeatable.")
+      description =
+          "Run only the seeds of this kind: storage, conversation, keys or restores. Repeatable.")
   private Set<Simulator.Kind> kinds = EnumSet.allOf(Simulator.Kind.class);
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one per core.")

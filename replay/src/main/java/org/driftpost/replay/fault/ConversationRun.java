@@ -48,6 +48,7 @@ final class ConversationRun {
   private final Topology topology;
   private final boolean hasGateways;
   private final boolean phonesMeet;
+  private final int stepCount;
   private final List<Action> actions = new ArrayList<>();
   private final List<Device> devices = new ArrayList<>();
   private final List<Device> carriers = new ArrayList<>();
@@ -57,7 +58,7 @@ final class ConversationRun {
   private final ConvergenceChecker convergence;
   private boolean trafficNeeded;
 
-  ConversationRun(SimulationContext context) {
+  ConversationRun(SimulationContext context, boolean onlyRestores) {
     this.context = context;
     hasGateways = context.drawChance(0.25);
     phonesMeet = context.drawChance(0.25);
@@ -68,6 +69,11 @@ final class ConversationRun {
         actions.add(action);
       }
     }
+    if (onlyRestores) {
+      actions.clear();
+      actions.add(Action.RESTORE);
+    }
+    stepCount = onlyRestores ? 2 * STEP_COUNT : STEP_COUNT;
     context.log("%s; direct encounters: %s", actions, phonesMeet);
     owners = new Owners(context);
     phones = owners.phones;
@@ -86,7 +92,7 @@ final class ConversationRun {
     if (context.drawChance(0.85)) {
       runRoundTrip();
     }
-    for (int step = 0; step < STEP_COUNT; step++) {
+    for (int step = 0; step < stepCount; step++) {
       runStep();
     }
     if (context.drawChance(0.3)) {

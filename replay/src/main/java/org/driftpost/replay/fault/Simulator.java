@@ -18,12 +18,19 @@ import org.jspecify.annotations.Nullable;
  * docs/fault-tests.md lists the faults and the checks.
  */
 public final class Simulator {
-  /** What a run exercises. The last decimal digit of its seed selects it. */
+  /**
+   * What a run exercises. Below {@link #FIRST_RESTORES_SEED}, the last decimal digit of its seed
+   * selects it.
+   */
   public enum Kind {
     STORAGE,
     CONVERSATION,
-    KEYS
+    KEYS,
+    /** A long conversation whose only action is a restore, so that resets meet earlier ones. */
+    RESTORES
   }
+
+  public static final long FIRST_RESTORES_SEED = 1_000_000_000_000L;
 
   /** The totals of a set of runs, and why each failed seed failed. */
   public record Result(Map<Statistic, Long> statistics, SortedMap<Long, Throwable> failures) {}
@@ -64,7 +71,8 @@ public final class Simulator {
     try {
       switch (getKind(seed)) {
         case STORAGE -> runStorage(context);
-        case CONVERSATION -> new ConversationRun(context).run();
+        case CONVERSATION -> new ConversationRun(context, false).run();
+        case RESTORES -> new ConversationRun(context, true).run();
         case KEYS -> new KeyRun(context).run();
       }
     } catch (RuntimeException | Error e) {
@@ -77,6 +85,9 @@ public final class Simulator {
   }
 
   private static Kind getKind(long seed) {
+    if (seed >= FIRST_RESTORES_SEED) {
+      return Kind.RESTORES;
+    }
     return seed % 10 < 5 ? Kind.STORAGE : seed % 10 < 9 ? Kind.CONVERSATION : Kind.KEYS;
   }
 

@@ -30,7 +30,10 @@ class SimulatorTest {
 
   private static Simulator.Result getResult(Simulator.Kind kind) throws InterruptedException {
     if (!RESULTS.containsKey(kind)) {
-      RESULTS.put(kind, Simulator.runSeeds(1, 800, Set.of(kind), 2, null));
+      long firstSeed = kind == Simulator.Kind.RESTORES ? Simulator.FIRST_RESTORES_SEED : 1;
+      int seedCount = kind == Simulator.Kind.RESTORES ? 100 : 800;
+      RESULTS.put(
+          kind, Simulator.runSeeds(firstSeed, firstSeed + seedCount - 1, Set.of(kind), 2, null));
     }
     return RESULTS.get(kind);
   }
