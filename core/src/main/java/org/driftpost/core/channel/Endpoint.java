@@ -287,6 +287,7 @@ public final class Endpoint {
    * day it erases old keys, which commits.
    */
   public void runDueTasks() {
+    resumeDeletion();
     maintenance.runDeferredTasks();
     if (maintenance.isReady()) {
       maintenance.runDailyTasks();
@@ -308,6 +309,11 @@ public final class Endpoint {
     if (maintenance.isReady()) {
       markers.sendDueMarkers();
     }
+  }
+
+  /** Erases and commits what an interrupted deletion has left on disk. Cheap if there is none. */
+  public void resumeDeletion() {
+    maintenance.resumeDeletion();
   }
 
   /** Starts the recovery from an old or damaged disk. Commits only if the disk has free space. */

@@ -296,6 +296,8 @@ public final class LoadedNode implements EncounterHost {
       ownCopies.runDueTasks();
       commit();
       saveState();
+      // A node that only runs single commands has no due tasks.
+      endpoint.resumeDeletion();
     }
   }
 

@@ -55,7 +55,7 @@ public final class Channel {
   /** The low 32 bits of the IDs of refused messages that the contact has not been told of. */
   public int[] pendingRefusals = Packet.NO_IDS;
 
-  /** The confirmed time of the first send since the contact was last heard, or 0. */
+  /** The time of the first send since the contact was last heard, or 0. */
   public long unansweredSinceSeconds;
 
   /** The moving average of the one-way delay of the contact's envelopes; 0 if unknown. */
@@ -168,14 +168,14 @@ public final class Channel {
   }
 
   /** Records a send, unless an earlier one is still unanswered. */
-  public void markUnanswered(long confirmedSeconds) {
-    if (unansweredSinceSeconds == 0) {
-      unansweredSinceSeconds = confirmedSeconds;
+  public void markUnanswered(long nowSeconds) {
+    if (unansweredSinceSeconds == 0 || unansweredSinceSeconds > nowSeconds) {
+      unansweredSinceSeconds = nowSeconds;
     }
   }
 
-  public boolean isUnansweredSince(long confirmedSeconds) {
-    return unansweredSinceSeconds != 0 && unansweredSinceSeconds <= confirmedSeconds;
+  public boolean isUnansweredSince(long seconds) {
+    return unansweredSinceSeconds != 0 && unansweredSinceSeconds <= seconds;
   }
 
   public void markAnswered() {

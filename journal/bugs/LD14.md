@@ -1,0 +1,3 @@
+# LD14: a deletion on a full disk keeps the text
+
+See [ST16](ST16.md).
