@@ -9,6 +9,7 @@ import org.driftpost.core.channel.contact.ContactManager;
 import org.driftpost.core.channel.contact.ContactViews;
 import org.driftpost.core.channel.contact.Conversations;
 import org.driftpost.core.channel.contact.GroupManager;
+import org.driftpost.core.channel.contact.GroupMessageMigration;
 import org.driftpost.core.channel.contact.GroupNotices;
 import org.driftpost.core.channel.contact.GroupSender;
 import org.driftpost.core.channel.contact.HeldPackets;
@@ -84,6 +85,7 @@ public final class Endpoint {
   private final GroupManager groups;
   private final MarkerSender markers;
   private final ReferralNotices referralNotices;
+  private final GroupMessageMigration groupMigration;
   private final Messenger messenger;
 
   /** Loads the channels, inbox and outbox; stages a new identity if {@code create} is set. */
@@ -128,6 +130,7 @@ public final class Endpoint {
             drafts,
             receipts);
 
+    groupMigration = new GroupMessageMigration(context);
     Handshaker handshaker = new Handshaker(context);
     KeyUpdater keyUpdater = new KeyUpdater(context, handshaker);
     packets = new PacketBuilder(context, keyUpdater);
@@ -290,6 +293,7 @@ public final class Endpoint {
     resumeDeletion();
     maintenance.runDeferredTasks();
     if (maintenance.isReady()) {
+      groupMigration.runDueTasks();
       maintenance.runDailyTasks();
       groups.runDueTasks();
       for (OutboxEntry entry : outbox.takeDueCancellations()) {

@@ -60,7 +60,7 @@ public record GroupManager(
       listOwner.requireKey(channel);
     } else {
       contacts.prepareHandshake();
-      rosters.completeRoster(channel);
+      rosters.completeRoster(group);
     }
     channels().save(channel);
     groups().add(channel);
@@ -253,9 +253,11 @@ public record GroupManager(
   private void scanTeam(Channel channel, DeviceIndex devices) {
     Group team = channel.getGroup();
     if (team.isOwned() && team.isActive()) {
-      if (team.signatureKey.length == 0 || !(team.isCatchingUp() || team.isRosterComplete())) {
+      if (TeamRosters.needsCompletion(team)) {
         contacts.prepareHandshake();
-        rosters.completeRoster(channel);
+        rosters.completeRoster(team);
+      } else if (team.signatureKey.length == 0) {
+        rosters.deriveKeys(team);
       }
       rosters.followContacts(team);
     }

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.contact;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.driftpost.core.channel.protocol.ChannelContext;
 import org.driftpost.core.channel.protocol.ChannelService;
@@ -26,6 +27,9 @@ public record TeamContacts(
   /** Stages the changes, and refuses if there is no space or home zone. */
   void updateContacts(Channel channel, DeviceIndex index) {
     Group team = channel.getGroup();
+    if (!tryBlockRemovedContacts(channel, index)) {
+      return;
+    }
     for (GroupMember member : team.members) {
       RosterEntry entry = member.getEntry();
       if (entry != null && !member.isSelf()) {
@@ -51,6 +55,31 @@ public record TeamContacts(
     team.getGroup()
         .members
         .forEach(member -> discardOffered(team, channels().find(member.contactId)));
+  }
+
+  /** Blocks the contacts that release 0.2.0 removed. Returns false until the roster names them. */
+  private boolean tryBlockRemovedContacts(Channel channel, DeviceIndex index) {
+    Group team = channel.getGroup();
+    TeamMigration migration = new TeamMigration(context);
+    List<GroupMember> removed = migration.listRemovedContacts(team);
+    if (removed.isEmpty() || team.isOwned()) {
+      return true;
+    }
+    if (team.expectedEntryCount == 0 || !team.isRosterComplete()) {
+      // Before the first entry, there is no new device to connect.
+      return team.countEntries() == 0;
+    }
+    for (GroupMember member : migration.selectBlocked(team, removed, index)) {
+      RosterEntry entry = Objects.requireNonNull(member.getEntry());
+      store().commitIfStagingIsFull();
+      Channel contact =
+          offer(channel, entry, GroupNotices.toValidName(entry.name(), "contact"), index);
+      if (contact != null) {
+        contacts.remove(contact, true);
+      }
+    }
+    removed.forEach(member -> member.contactId = 0);
+    return true;
   }
 
   private void updateContact(

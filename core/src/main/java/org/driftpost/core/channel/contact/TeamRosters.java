@@ -40,35 +40,67 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
     return Fields.hash64(Kdf.derive(signatureKey, "driftpost team id", creatorKey));
   }
 
-  /**
-   * Signs the creator's own entry, and one for each member that release 0.2.0 stored. After a
-   * catch-up, gives up the entries that no member has returned.
-   */
-  void completeRoster(Channel channel) {
-    Group team = channel.getGroup();
-    boolean wasSigned = team.signatureKey.length > 0;
+  /** Returns whether the creator's roster lacks entries that no catch-up will bring. */
+  static boolean needsCompletion(Group team) {
+    return !team.isCatchingUp() && (team.expectedEntryCount == 0 || !team.isRosterComplete());
+  }
+
+  /** Lets the creator verify the entries that its members return. */
+  void deriveKeys(Group team) {
     team.signatureKey = Ed25519.generatePublicKey(derivePrivateKey(team.tag));
     team.creatorKey = identity().getPublicKey();
+  }
+
+  /**
+   * Signs the creator's own entry, and if no roster exists, one for each member that release 0.2.0
+   * stored. After a catch-up, gives up the entries that no member has returned.
+   */
+  void completeRoster(Group team) {
+    deriveKeys(team);
+    boolean wasSigned = team.expectedEntryCount > 0 || team.countEntries() > 0;
+    if (!wasSigned) {
+      signStoredMembers(team);
+    }
+    team.members.forEach(
+        member -> member.setActive(member.isActive() && member.getEntry() != null));
+    team.expectedEntryCount = team.countEntries();
+    signCreator(team, takeVersion(team));
+  }
+
+  private void signCreator(Group team, long version) {
+    if (team.findMember(GroupMember::isSelf) == null) {
+      GroupMember own = team.addMember(GroupMember.SELF_ID);
+      int zone = Zones.getHome(zones().getOwnZones());
+      sign(team, own, Kind.DEVICE, team.creatorKey, zone, "", version);
+    }
+  }
+
+  private void signStoredMembers(Group team) {
+    // A backup is older than any entry that was signed after it, so its version is the lowest.
+    long version = team.id == team.tag && identity().restoreSeconds != 0 ? 1 : takeVersion(team);
+    team.raiseVersion(version);
+    deriveKeys(team);
     List<GroupMember> unsigned = new ArrayList<>(team.members);
     unsigned.removeIf(member -> member.getEntry() != null);
-    team.expectedEntryCount = team.countEntries();
-    int zone = Zones.getHome(zones().getOwnZones());
-    if (team.findMember(GroupMember::isSelf) == null) {
-      sign(team, team.addMember(GroupMember.SELF_ID), Kind.DEVICE, team.creatorKey, zone, "");
-    }
+    signCreator(team, version);
     for (GroupMember member : unsigned) {
-      member.setActive(member.isActive() && !wasSigned);
-      Channel contact = channels().find(member.contactId);
-      if (member.isActive() && contact != null && canJoin(contact)) {
-        admit(team, member, contact);
-      } else if (member.isActive()
-          && contact != null
-          && contact.replacedKeyHashes.length > 0
-          && !contact.removed) {
-        // Its new device is not connected yet.
-        sign(team, member, Kind.DEVICE_REVOKED, new byte[Fields.KEY_BYTES], 0, "");
-      } else {
+      Channel contact = member.isActive() ? channels().find(member.contactId) : null;
+      if (contact == null || contact.removed) {
         member.setActive(false);
+      } else if (canJoin(contact)) {
+        admit(team, member, contact, version);
+      } else {
+        // The member is admitted once its channel is open.
+        sign(team, member, Kind.DEVICE_REVOKED, new byte[Fields.KEY_BYTES], 0, "", version);
+      }
+    }
+    for (Channel contact : new TeamMigration(context).takePendingRemovals(team)) {
+      if (team.findIndex(contact.id) < 0 && team.members.size() < Group.MAX_TEAM_INDEXES) {
+        GroupMember member = team.addMember(contact.id);
+        byte[] key = Objects.requireNonNull(contact.session.peerStaticKey);
+        sign(team, member, Kind.REMOVED, key, 0, "", version);
+        member.addDueItem(GroupNotices.HEADER);
+        member.addDueItem(Group.getItem(member.getEntryHash()));
       }
     }
   }
@@ -87,6 +119,10 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
   }
 
   void setMembers(Group team, Set<Channel> contacts) {
+    if (team.expectedEntryCount == 0) {
+      // A removal needs an entry to follow, and cannot wait for the catch-up.
+      signStoredMembers(team);
+    }
     for (GroupMember member : team.members) {
       if (member.getEntry() != null
           && member.isCurrent()
@@ -293,12 +329,18 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
 
   private boolean isUnsigned(GroupMember member, RosterEntry entry) {
     Channel contact = member.getEntry() == null ? channels().find(member.contactId) : null;
-    return contact != null && contact.hasDevice(entry.staticKey());
+    byte[] key = contact == null ? null : contact.session.peerStaticKey;
+    return key != null
+        && (Arrays.equals(key, entry.staticKey()) || Fields.hash64(key) == entry.memberId());
   }
 
   private void admit(Group team, GroupMember member, Channel contact) {
+    admit(team, member, contact, takeVersion(team));
+  }
+
+  private void admit(Group team, GroupMember member, Channel contact, long version) {
     byte[] key = Objects.requireNonNull(contact.session.peerStaticKey);
-    sign(team, member, Kind.DEVICE, key, Zones.getHome(contact.zones.peer), contact.name);
+    sign(team, member, Kind.DEVICE, key, Zones.getHome(contact.zones.peer), contact.name, version);
     member.removeDueItems(item -> true);
     member.addDueItem(GroupNotices.INVITATION);
     for (GroupMember other : team.members) {
@@ -315,9 +357,17 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
     }
   }
 
+  private long takeVersion(Group team) {
+    return team.takeVersion(clock().getNowSeconds(), random());
+  }
+
   private void sign(Group team, GroupMember member, Kind kind, byte[] key, int zone, String name) {
+    sign(team, member, kind, key, zone, name, takeVersion(team));
+  }
+
+  private void sign(
+      Group team, GroupMember member, Kind kind, byte[] key, int zone, String name, long version) {
     RosterEntry previous = member.getEntry();
-    long version = team.takeVersion(clock().getNowSeconds(), random());
     RosterEntry entry =
         new RosterEntry(
             previous != null ? previous.memberId() : selectMemberId(team, member, key),
@@ -346,7 +396,11 @@ public record TeamRosters(ChannelContext context, ContactDevices devices)
   private long selectMemberId(Group team, GroupMember member, byte[] key) {
     Channel contact = channels().find(member.contactId);
     long[] hashes = contact == null ? Fields.NO_LONGS : contact.replacedKeyHashes;
-    long id = hashes.length == 0 ? Fields.hash64(key) : hashes[hashes.length - 1];
+    byte[] currentKey = contact == null ? null : contact.session.peerStaticKey;
+    long id =
+        hashes.length > 0
+            ? hashes[hashes.length - 1]
+            : Fields.hash64(currentKey == null ? key : currentKey);
     return team.findById(id) != null ? random().nextLong() : id;
   }
 

@@ -52,7 +52,9 @@ public record Receiver(
             Arrays.copyOfRange(buffer, bodyOffset, endOffset));
     long expirySeconds = Envelope.getExpirySeconds(buffer, offset);
     Packet packet =
-        plaintext == null ? null : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds);
+        plaintext == null
+            ? null
+            : Packet.decode(ByteBuffer.wrap(plaintext), expirySeconds, groups()::hasTeam);
     if (packet == null) {
       return false;
     }

@@ -2,9 +2,7 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.driftpost.core.channel.api.SentMessage;
 import org.driftpost.core.channel.wire.Fields;
@@ -20,6 +18,9 @@ public final class GroupProgress {
 
   /** Whether the roster was incomplete, so that further recipients may become known. */
   public boolean awaitsRoster;
+
+  /** The number of recipients in a record of release 0.2.0, and otherwise 0. Not stored. */
+  public int version2RecipientCount;
 
   private final BitSet recipients = new BitSet();
   private final BitSet delivered = new BitSet();
@@ -145,28 +146,14 @@ public final class GroupProgress {
     return progress;
   }
 
-  /**
-   * Release 0.2.0 stored only the number of recipients, and a Lamport clock. Members that joined
-   * later have higher indexes, so the recipients are the first members.
-   */
+  /** Release 0.2.0 stored only the number of recipients, the receipts and a Lamport clock. */
   static GroupProgress decodeVersion2(
       ByteBuffer input, @Nullable Group group, int recipientCount, int clock) {
     GroupProgress progress = new GroupProgress();
+    progress.version2RecipientCount = recipientCount;
     progress.delivered.or(decodeSet(input));
     progress.recipients.or(progress.delivered);
-    List<GroupMember> members = group == null ? Collections.emptyList() : group.members;
-    for (int index = 0; progress.getRecipientCount() < recipientCount; index++) {
-      if (index < members.size() && members.get(index).isActive()) {
-        progress.recipients.set(index);
-      } else if (index >= members.size()) {
-        progress.recipients.set(progress.recipients.nextClearBit(0));
-      }
-    }
-    if (group != null && group.announceOnly) {
-      progress.covered.or(progress.recipients);
-    } else {
-      progress.orderKey = (long) clock << Short.SIZE;
-    }
+    progress.orderKey = group != null && group.announceOnly ? 0 : (long) clock << Short.SIZE;
     return progress;
   }
 

@@ -39,6 +39,10 @@ public final class Groups {
     return found;
   }
 
+  public boolean hasTeam(long id) {
+    return all.stream().anyMatch(channel -> channel.isTeam() && channel.getGroup().id == id);
+  }
+
   /** Records that {@code contact} has a notice. A crash before the next scan only repeats it. */
   public void confirmNotice(Channel contact, Transmission.GroupLink link) {
     Channel channel = find(link.id(), contact);

@@ -1,6 +1,7 @@
 package org.driftpost.core.channel.wire;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 
 /**
  * Marks a message on a contact's channel as one to a group.
@@ -15,7 +16,13 @@ public record GroupOption(long groupId, int digest, int positionOffset) {
     output.putLong(groupId).putInt(digest).putInt(positionOffset);
   }
 
-  static GroupOption decode(ByteBuffer input) {
+  /** Release 0.2.0 wrote a team's 4-byte ID and a Lamport clock, and only that ID shows it. */
+  static GroupOption decode(ByteBuffer input, IntPredicate isShortTeamId) {
+    if (input.remaining() >= Integer.BYTES && isShortTeamId.test(input.getInt(input.position()))) {
+      GroupOption option = new GroupOption(input.getInt(), 0, 0);
+      Fields.getVarint(input);
+      return option;
+    }
     return new GroupOption(input.getLong(), input.getInt(), input.getInt());
   }
 }

@@ -2,6 +2,7 @@ package org.driftpost.core.channel.wire;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.crypto.Ed25519;
@@ -209,6 +210,12 @@ public final class Packet {
 
   /** Returns the packet that fills the rest of {@code input}, or null if it is malformed. */
   public static @Nullable Packet decode(ByteBuffer input, long referenceSeconds) {
+    return decode(input, referenceSeconds, id -> false);
+  }
+
+  /** Also reads a message that release 0.2.0 sealed for a team that passes the predicate. */
+  public static @Nullable Packet decode(
+      ByteBuffer input, long referenceSeconds, IntPredicate isShortTeamId) {
     try {
       int head = Fields.getUnsignedShort(input);
       Packet packet = new Packet(Kind.values()[head >>> SLACK_BITS]);
@@ -222,7 +229,7 @@ public final class Packet {
       }
       // Options end at the padding's first zero, or at a tag of a later release.
       for (boolean known = true; known && input.hasRemaining(); ) {
-        known = packet.decodeOption(Fields.getUnsignedByte(input), input);
+        known = packet.decodeOption(Fields.getUnsignedByte(input), input, isShortTeamId);
       }
       packet.sealedSeconds =
           packet.sealedSeconds == 0 ? packet.createdSeconds : packet.sealedSeconds;
@@ -268,7 +275,7 @@ public final class Packet {
     }
   }
 
-  private boolean decodeOption(int tag, ByteBuffer input) {
+  private boolean decodeOption(int tag, ByteBuffer input, IntPredicate isShortTeamId) {
     switch (tag < TAG_ACKNOWLEDGMENTS ? tag : tag & ~MAX_ID_COUNT) {
       case TAG_STATUS -> {
         hasStatus = true;
@@ -294,7 +301,7 @@ public final class Packet {
       case TAG_ORIGIN -> origin = Origin.decode(input);
       case TAG_FORMER_STREAM -> hasFormerStream = true;
       case TAG_RECIPIENT_INSTANCE -> recipientInstance = input.getInt();
-      case TAG_GROUP -> group = GroupOption.decode(input);
+      case TAG_GROUP -> group = GroupOption.decode(input, isShortTeamId);
       case TAG_SIGNATURE -> signature = Fields.getBytes(input, Ed25519.SIGNATURE_BYTES);
       case TAG_KEY_SHARE -> keyShare = KeyShare.decode(input);
       case TAG_ACKNOWLEDGMENTS -> acknowledgments = Fields.getInts(input, tag & MAX_ID_COUNT);

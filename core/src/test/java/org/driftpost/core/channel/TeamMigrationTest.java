@@ -1,0 +1,191 @@
+package org.driftpost.core.channel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.driftpost.core.channel.TestEndpoint.HOUR_SECONDS;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.api.SentMessage;
+import org.driftpost.core.channel.state.Channel;
+import org.driftpost.core.channel.state.Referral;
+import org.driftpost.core.testing.MemoryStorage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Alice's groups from the records of release 0.2.0. Ben has removed dawa, a member of "group".
+ * Alice removed fay, the first member of "gap" and "gap-list", and then wrote to both. She wrote to
+ * "swap" and "swap-list", and then replaced ben by emil. Only emil has had envelopes since.
+ */
+class TeamMigrationTest extends GroupFixture {
+  private static final int STORED_HOURS = 20;
+
+  private final TestEndpoint ben = createEndpoint();
+  private final TestEndpoint carol = createEndpoint();
+  private final TestEndpoint dawa = createEndpoint();
+  private final TestEndpoint emil = createEndpoint();
+  private final List<byte[]> oldEnvelopes = new ArrayList<>();
+
+  @BeforeEach
+  void loadRecords() throws IOException {
+    clock.advanceSeconds((STORED_HOURS + 1) * HOUR_SECONDS);
+    List<String> names = List.of("alice", "ben", "carol", "dawa", "emil");
+    for (int index = 0; index < names.size(); index++) {
+      try (InputStream input =
+          getClass().getResourceAsStream("/teams-0.2.0/" + names.get(index) + ".txt")) {
+        oldEnvelopes.addAll(
+            endpoints.get(index).loadRecords(new String(input.readAllBytes(), UTF_8)));
+      }
+    }
+  }
+
+  @Test
+  void removedContactStaysBlockedAndALaterMemberConnects() {
+    exchangeAll(1, ben);
+    setMembers("dawa", "ben", "carol", "emil");
+    exchangeAll(3);
+    acceptGroup(emil);
+    ben.send("group", "not for dawa");
+    dawa.send("ben", "after the removal");
+    exchangeAll(RECEIPT_HOURS);
+
+    assertThat(ben.getMessenger().listBlockedContacts())
+        .extracting(Contact::name)
+        .containsExactly("dawa");
+    assertThat(describeInbox(dawa)).isEmpty();
+    assertThat(describeInbox(ben)).noneMatch(line -> line.contains("after the removal"));
+    assertThat(describeConversation(emil, "group")).containsExactly("not for dawa");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"swap", "swap-list"})
+  void pendingMessageSkipsALaterMember(String group) {
+    long messageId = getMessageId(group);
+    assertThat(listStates(alice, messageId)).noneMatch(state -> state.startsWith("emil"));
+    inFlight.addAll(oldEnvelopes);
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(describeConversation(carol, group)).containsExactly("pending");
+    assertThat(describeConversation(emil, group)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gap", "gap-list"})
+  void pendingMessageAwaitsEachRecipientAfterARemovedContact(String group) {
+    long messageId = getMessageId(group);
+    inFlight.addAll(oldEnvelopes);
+    exchangeAll(RECEIPT_HOURS, carol);
+    alice.restart();
+    assertThat(listStates(alice, messageId)).containsExactly("ben DELIVERED", "carol SENT");
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.SENT);
+
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(carol, group)).containsExactly("pending");
+    assertThat(getState(alice, messageId)).isEqualTo(SentMessage.State.DELIVERED);
+  }
+
+  @Test
+  void envelopeOfTheOldReleaseArrivesWithoutItsAuthorAndOnlyOnce() {
+    carol.fetch(oldEnvelopes);
+    assertThat(describeConversation(carol, "gap")).containsExactly("pending");
+
+    exchangeAll(RECEIPT_HOURS);
+    assertThat(describeConversation(carol, "gap")).containsExactly("pending");
+  }
+
+  @Test
+  void pendingTeamMessageIsSealedAgainAtOnce() {
+    exchangeAll(1);
+    assertThat(describeConversation(carol, "gap")).containsExactly("pending");
+  }
+
+  @Test
+  void memberLearnsOfARemovalWhoseNoticeWasPending() {
+    exchangeAll(3);
+    assertThat(ben.getContact("swap").group().membership()).isEqualTo(Contact.Membership.REMOVED);
+    assertThat(getMembership(ben)).isEqualTo(Contact.Membership.ACTIVE);
+  }
+
+  @Test
+  void memberWithAReportAtTheUpgradeReturnsWhenTheReportIsDeclined() {
+    Channel reported = alice.endpoint.channels.get("dawa");
+    reported.setReferral(new Referral(alice.getContact("carol").id(), new byte[0]));
+    alice.endpoint.channels.save(reported);
+    alice.store.commit();
+    alice.restart();
+    exchangeAll(3);
+    alice.getMessenger().declineContact(reported.id);
+    exchangeAll(3);
+    carol.send("group", "new");
+    exchangeAll(3);
+
+    assertThat(describeConversation(dawa, "group")).containsExactly("new");
+  }
+
+  /** With 80 hours, the creator's catch-up ends before any member answers. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80})
+  void creatorsOldBackupReadmitsNoReplacedDevice(int absentHours) {
+    MemoryStorage backup = alice.storage.copy();
+    exchangeAll(3);
+    TestEndpoint newPhone = replaceDevice("dawa");
+    exchangeAll(2);
+    acceptGroup(newPhone);
+    exchangeAll(4);
+
+    restore(alice, backup);
+    exchangeAll(absentHours, ben, carol, dawa, newPhone);
+    exchangeAll(2 * RECEIPT_HOURS, dawa);
+    carol.send("group", "after the restore");
+    exchangeAll(4);
+    assertThat(describeConversation(newPhone, "group")).containsExactly("after the restore");
+    assertThat(describeInbox(dawa)).isEmpty();
+  }
+
+  @Test
+  void creatorsOldBackupKeepsTheTeamIfNoRosterWasSigned() {
+    restore(alice, alice.storage.copy());
+    exchangeAll(2 * RECEIPT_HOURS);
+    setMembers("ben", "carol");
+    exchangeAll(3);
+    carol.send("group", "new");
+    exchangeAll(2);
+
+    assertThat(describeConversation(alice, "group")).containsExactly("new");
+    assertThat(describeConversation(ben, "group")).containsExactly("new");
+    assertThat(getMembership(dawa)).isEqualTo(Contact.Membership.REMOVED);
+  }
+
+  @Test
+  void removalDuringTheCatchUpOfAnOldBackupTakesEffect() {
+    restore(alice, alice.storage.copy());
+    setMembers("ben", "carol");
+    exchangeAll(2 * RECEIPT_HOURS);
+
+    assertThat(listMemberNames(carol)).containsExactlyInAnyOrder("alice", "ben");
+  }
+
+  @Test
+  void membersOldBackupSendsNothingToARemovedMember() {
+    MemoryStorage backup = carol.storage.copy();
+    exchangeAll(3);
+    setMembers("ben", "carol");
+    exchangeAll(RECEIPT_HOURS);
+
+    restore(carol, backup);
+    carol.send("group", "after the restore");
+    exchangeAll(2 * RECEIPT_HOURS);
+    assertThat(describeConversation(ben, "group")).containsExactly("after the restore");
+    assertThat(describeInbox(dawa)).isEmpty();
+  }
+
+  private long getMessageId(String group) {
+    return alice.getMessenger().listOutbox(group, 1).get(0).id();
+  }
+}
