@@ -14,6 +14,7 @@ import org.driftpost.core.keys.Enroller;
 import org.driftpost.core.keys.EnrollmentCode;
 import org.driftpost.core.link.Beacon;
 import org.driftpost.core.link.LinkProperties;
+import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.Counters;
 import org.driftpost.core.model.Position;
 import org.driftpost.core.model.RefusedException;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   public static final int MAX_ENCOUNTER_COUNT = EncounterTable.CAPACITY;
 
+  private static final long RESUME_PERIOD_MILLIS = 3_600_000;
+
   /** Receives one carried envelope. A cache copy has a count of 0. */
   public interface EnvelopeVisitor {
     void visitEnvelope(long address, int destinationZone, int count);
@@ -50,12 +53,14 @@ public final class Node implements AutoCloseable {
   private final Counters counters = new Counters();
   private LoadedNode loaded;
   private Enroller enroller;
+  private long resumedMillis;
 
   /** Set when the stored network file or enrollment is newer than that of {@link #loaded}. */
   private boolean networkUpdated;
 
   private Node(Platform platform, SharedStorage storage, RecordStore records, boolean create) {
     this.platform = platform;
+    resumedMillis = platform.clock().getMonotonicMillis();
     load(storage, records, create);
   }
 
@@ -211,12 +216,38 @@ public final class Node implements AutoCloseable {
   /**
    * Removes what has expired, erases old keys, and saves the uptime and the routing state. Call it
    * every five minutes: after a kill, the time since the last call counts as time in motion.
+   * Retries the suspended channels hourly, and throws a {@link ChannelFailureException} only after
+   * the other tasks have run.
    */
   public void runDueTasks() {
-    LoadedNode node = refreshNode();
-    node.updateStay();
-    node.runDueTasks();
-    node.commit();
+    long nowMillis = platform.clock().getMonotonicMillis();
+    if (nowMillis - resumedMillis >= RESUME_PERIOD_MILLIS) {
+      resumedMillis = nowMillis;
+      refreshNode().endpoint.resumeSuspended();
+    }
+    ChannelFailureException failure = null;
+    // Each failure suspends another channel, so the loop ends.
+    for (boolean done = false; !done; ) {
+      try {
+        LoadedNode node = refreshNode();
+        node.updateStay();
+        node.runDueTasks();
+        node.commit();
+        done = true;
+      } catch (ChannelFailureException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /**
+   * Discards the uncommitted changes of a call that {@code bug} has interrupted, as a crash would.
+   */
+  public void abortChanges(RuntimeException bug) {
+    loaded.records.abort(bug);
   }
 
   /** Optional, for a host that is about to wait: compacts a full store before the next send. */
@@ -353,6 +384,8 @@ public final class Node implements AutoCloseable {
         node.clock.isTrusted(),
         node.peerClocks.doPeersDisagree(),
         node.records.getDamagedRegionCount(),
+        node.records.getUndecodableCount(),
+        node.endpoint.listSuspendedNames(),
         enroller.getStatus(),
         node.needsPosition(),
         node.role == Role.PHONE

@@ -1,5 +1,6 @@
 package org.driftpost.core;
 
+import java.util.List;
 import org.driftpost.core.keys.EnrollmentStatus;
 import org.driftpost.core.model.Role;
 import org.driftpost.core.model.Trip;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A snapshot of a node for its owner. A zone is -1 while unknown.
  *
+ * @param undecodableRecordCount the intact records that the node could not read, and does not use
+ * @param suspendedNames the contacts and groups whose tasks a bug has failed
  * @param positionNeeded whether the phone lacks a recent fix, and so only receives and carries
  * @param zoneKeyMissing whether it is not enrolled in or next to its current zone
  * @param carryChoiceNeeded whether the owner has yet to decide for or against private travel
@@ -28,6 +31,8 @@ public record NodeStatus(
     boolean clockTrusted,
     boolean peersDisagreeOnTime,
     int damagedRegionCount,
+    int undecodableRecordCount,
+    List<String> suspendedNames,
     EnrollmentStatus enrollment,
     boolean positionNeeded,
     boolean zoneKeyMissing,

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.driftpost.core.carry.SharedStorage;
+import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.StorageException;
 import org.driftpost.core.network.NetworkBuilder;
 import org.driftpost.core.network.RelaySite;
@@ -22,41 +24,79 @@ import org.junit.jupiter.api.Test;
 
 /** How a node opens records that are damaged, or intact but undecodable. */
 class StoredRecordTest {
-  private static final RecordType[] PHONE_TYPES = {
-    RecordType.NODE,
-    RecordType.NETWORK,
-    RecordType.ENVELOPE,
-    RecordType.MOVEMENT,
-    RecordType.PEER_HISTORY,
-    RecordType.IDENTITY,
-    RecordType.CHANNEL,
-    RecordType.INBOX,
-    RecordType.OUTBOX
-  };
+  private static final List<RecordType> REQUIRED_TYPES =
+      List.of(RecordType.NODE, RecordType.NETWORK, RecordType.IDENTITY);
+  private static final List<RecordType> OPTIONAL_TYPES =
+      List.of(
+          RecordType.PREFERENCES,
+          RecordType.ENVELOPE,
+          RecordType.MOVEMENT,
+          RecordType.PEER_HISTORY,
+          RecordType.CHANNEL,
+          RecordType.GROUP,
+          RecordType.INBOX,
+          RecordType.OUTBOX);
 
   private final TestNetwork network = new TestNetwork(TestNetwork.createBuilder(2).build(), 1);
   private final TestDevice alice = network.addPhone(0);
   private final TestDevice bob = network.addPhone(0);
+  private final TestDevice carol = network.addPhone(0);
 
   @Test
-  void truncatedOrNewerRecordIsAStorageExceptionThatNamesItsType() {
-    network.connect(alice, "alice", bob, "bob");
-    alice.send("bob", "sent");
-    bob.send("alice", "received");
-    network.meet(alice, bob);
-    network.meet(alice, network.addRelay(0));
-    alice.node.close();
+  void undecodableRecordIsQuarantinedUnlessTheNodeNeedsItOrALaterReleaseWroteIt() {
+    createRecords();
+    List<UnaryOperator<byte[]>> truncations =
+        List.of(body -> new byte[0], body -> Arrays.copyOf(body, body.length / 2));
 
-    for (RecordType type : PHONE_TYPES) {
-      checkRejection(type, body -> new byte[0]);
-      checkRejection(type, body -> Arrays.copyOf(body, body.length / 2));
+    for (RecordType type : REQUIRED_TYPES) {
+      truncations.forEach(truncation -> checkRejection(type, truncation));
       checkRejection(type, body -> Arrays.copyOf(body, body.length - 1));
-      checkRejection(
-          type,
-          body -> {
-            body[0] = (byte) 0xf0;
-            return body;
-          });
+      checkRejection(type, StoredRecordTest::setLaterVersion);
+    }
+    for (RecordType type : OPTIONAL_TYPES) {
+      truncations.forEach(truncation -> checkQuarantine(type, truncation));
+    }
+    for (RecordType type : List.of(RecordType.CHANNEL, RecordType.INBOX, RecordType.OUTBOX)) {
+      checkRejection(type, StoredRecordTest::setLaterVersion);
+    }
+  }
+
+  @Test
+  void noChangedByteOfARecordStopsAnotherContact() {
+    createRecords();
+    for (RecordType type :
+        List.of(RecordType.CHANNEL, RecordType.GROUP, RecordType.INBOX, RecordType.OUTBOX)) {
+      int length =
+          RecordStore.open(alice.storage.copy(), NodeListener.NONE)
+              .readAll(type, body -> body.length)
+              .get(0);
+      // A higher version in byte 0 is a later release's.
+      for (int index = 1; index < length; index++) {
+        int offset = index;
+        MemoryStorage storage =
+            changeFirstRecord(
+                type,
+                body -> {
+                  body[offset] ^= (byte) 0xa5;
+                  return body;
+                });
+        assertCarolCanBeWrittenTo(storage);
+      }
+    }
+  }
+
+  private void assertCarolCanBeWrittenTo(MemoryStorage storage) {
+    try (Node node = openNode(storage)) {
+      try {
+        node.runDueTasks();
+      } catch (ChannelFailureException e) {
+        assertThat(node.getStatus().suspendedNames()).isNotEmpty().doesNotContain("carol");
+      }
+      int envelopeCount = node.getStatus().envelopeCount();
+      node.getMessenger().send("carol", new byte[] {1}, 3600, null);
+      node.runDueTasks();
+      assertThat(node.getStatus().envelopeCount()).isGreaterThan(envelopeCount);
+      assertThat(node.getMessenger().listConversations(0).conversations()).isNotEmpty();
     }
   }
 
@@ -90,20 +130,58 @@ class StoredRecordTest {
     assertThat(alice.receiveTexts()).containsExactly("after the damage");
   }
 
-  private void checkRejection(RecordType type, UnaryOperator<byte[]> change) {
-    MemoryStorage storage = alice.storage.copy();
-    RecordStore store = RecordStore.open(storage, NodeListener.NONE);
-    store.forEach(
-        type,
-        (id, buffer, offset, length) ->
-            store.replace(id, change.apply(Arrays.copyOfRange(buffer, offset, offset + length))));
-    store.commit();
+  private void createRecords() {
+    bob.node
+        .getMessenger()
+        .acceptInvitation("alice", alice.node.getMessenger().createInvitation("bob"));
+    network.meet(alice, bob);
+    network.connect(alice, "alice", carol, "carol");
+    alice.node.getMessenger().createGroup("team", List.of("bob"), false);
+    alice.send("team", "to the team");
+    alice.send("bob", "sent");
+    bob.send("alice", "received");
+    network.meet(alice, bob);
+    alice.send("team", "pending");
+    network.meet(alice, network.addRelay(0));
+    alice.node.close();
+  }
 
-    assertThatThrownBy(
-            () ->
-                Node.open(new Platform(storage, network.clock, network.random, NodeListener.NONE)))
+  private static byte[] setLaterVersion(byte[] body) {
+    body[0] = (byte) 0xf0;
+    return body;
+  }
+
+  private void checkRejection(RecordType type, UnaryOperator<byte[]> change) {
+    MemoryStorage storage = changeFirstRecord(type, change);
+    assertThatThrownBy(() -> openNode(storage))
         .as("%s", type)
         .isInstanceOf(StorageException.class)
         .hasMessageContaining(type + " record");
+  }
+
+  private void checkQuarantine(RecordType type, UnaryOperator<byte[]> change) {
+    MemoryStorage storage = changeFirstRecord(type, change);
+    try (Node node = openNode(storage)) {
+      node.runDueTasks();
+      assertThat(node.getMessenger().getRestoreSeconds() > 0)
+          .as("%s counts as a rollback", type)
+          .isEqualTo(type != RecordType.ENVELOPE);
+    }
+    try (Node node = openNode(storage)) {
+      assertThat(node.getStatus().undecodableRecordCount()).as("%s", type).isEqualTo(1);
+      assertThat(node.getMessenger().listConversations(0).conversations()).isNotEmpty();
+    }
+  }
+
+  private Node openNode(MemoryStorage storage) {
+    return Node.open(new Platform(storage, network.clock, network.random, NodeListener.NONE));
+  }
+
+  private MemoryStorage changeFirstRecord(RecordType type, UnaryOperator<byte[]> change) {
+    MemoryStorage storage = alice.storage.copy();
+    RecordStore store = RecordStore.open(storage, NodeListener.NONE);
+    store.putSingle(type, change.apply(store.readAll(type, body -> body).get(0)));
+    store.commit();
+    return storage;
   }
 }

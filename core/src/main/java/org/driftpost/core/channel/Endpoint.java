@@ -2,6 +2,8 @@ package org.driftpost.core.channel;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.driftpost.core.channel.address.AddressTable;
 import org.driftpost.core.channel.api.Messenger;
 import org.driftpost.core.channel.contact.ContactDevices;
@@ -298,8 +300,12 @@ public final class Endpoint {
       groups.runDueTasks();
       for (OutboxEntry entry : outbox.takeDueCancellations()) {
         context.store().commitIfStagingIsFull();
-        composer.sendCancellation(entry);
-        groups.handleWithdrawal(entry);
+        channels.runIsolated(
+            entry.channel,
+            () -> {
+              composer.sendCancellation(entry);
+              groups.handleWithdrawal(entry);
+            });
       }
       referralNotices.runDueTasks();
       unsentResets.runDueTasks();
@@ -318,6 +324,22 @@ public final class Endpoint {
   /** Erases and commits what an interrupted deletion has left on disk. Cheap if there is none. */
   public void resumeDeletion() {
     maintenance.resumeDeletion();
+  }
+
+  /** Returns the names of the contacts and groups whose tasks a bug has failed. */
+  public List<String> listSuspendedNames() {
+    return channels.getSuspended().stream()
+        .map(channel -> channel.name)
+        .collect(Collectors.toList());
+  }
+
+  /** Keeps the suspensions of the endpoint that this one replaces after a reload. */
+  public void copySuspensions(Endpoint previous) {
+    channels.copySuspensions(previous.channels);
+  }
+
+  public void resumeSuspended() {
+    channels.resumeSuspended();
   }
 
   /** Starts the recovery from an old or damaged disk. Commits only if the disk has free space. */

@@ -333,6 +333,7 @@ public final class LoadedNode implements EncounterHost {
   /** Continues with what a replaced instance knew only in memory. */
   public void copyTransientState(LoadedNode previous) {
     movement.copyFix(previous.movement);
+    endpoint.copySuspensions(previous.endpoint);
     lastEncounterSeconds = previous.lastEncounterSeconds;
   }
 

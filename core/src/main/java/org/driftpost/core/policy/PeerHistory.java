@@ -82,12 +82,12 @@ final class PeerHistory {
 
   /** A record of version 1 has neither time, so the isolation period starts anew. */
   private void load(int id, byte[] buffer, int offset, int length) {
-    recordId = id;
     if (length != VERSION_1_BYTES || buffer[offset] != 1) {
       ByteBuffer body = RecordBody.open(buffer, offset, length, VERSION);
       workerSeconds = body.getLong();
       residentSeconds = body.getLong();
       savedSeconds = workerSeconds;
     }
+    recordId = id;
   }
 }

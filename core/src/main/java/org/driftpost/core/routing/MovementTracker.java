@@ -59,8 +59,8 @@ public final class MovementTracker {
     store.forEach(
         RecordType.MOVEMENT,
         (id, buffer, offset, length) -> {
-          recordId = id;
           history = MovementHistory.decode(buffer, offset, length, routes);
+          recordId = id;
         });
   }
 

@@ -5,16 +5,34 @@ import org.driftpost.core.model.MalformedDataException;
 
 /** Opens the body of a stored record, whose first byte is its version. */
 public final class RecordBody {
+  private static final String LATER_VERSION_CODE = "later_version";
+
   private RecordBody() {}
 
   /** Returns the body, positioned after its version byte. */
   public static ByteBuffer open(byte[] buffer, int offset, int length, int expectedVersion) {
     ByteBuffer input = ByteBuffer.wrap(buffer, offset, length);
     int version = input.get() & 0xff;
-    if (version != expectedVersion) {
-      throw new MalformedDataException(
-          "the record has version " + version + ", expected " + expectedVersion);
-    }
+    checkVersion(version, expectedVersion, expectedVersion);
     return input;
+  }
+
+  public static void checkVersion(int version, int firstVersion, int latestVersion) {
+    if (version < firstVersion || version > latestVersion) {
+      throw new MalformedDataException(
+          version > latestVersion ? LATER_VERSION_CODE : "malformed",
+          "the record has version "
+              + version
+              + ", expected "
+              + firstVersion
+              + " to "
+              + latestVersion);
+    }
+  }
+
+  /** Returns whether {@code failure} means that a later release wrote the record. */
+  static boolean isLaterVersion(RuntimeException failure) {
+    return failure instanceof MalformedDataException malformed
+        && malformed.getCode().equals(LATER_VERSION_CODE);
   }
 }

@@ -1,7 +1,7 @@
 package org.driftpost.core.store;
 
 import java.io.IOException;
-import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -48,6 +48,10 @@ public final class RecordStore {
   private final BitSet liveIds;
   private final RecordReader reader;
   private StagedChanges staged;
+
+  /** Whether the staged changes quarantine a record whose loss is a rollback. */
+  private boolean quarantinePending;
+
   private Runnable protectedCommitHook = () -> {};
 
   private RecordStore(SegmentLog log, NodeListener listener) {
@@ -114,7 +118,9 @@ public final class RecordStore {
 
   /**
    * Visits the live records of {@code type}: envelopes segment by segment, other types in ID order.
-   * The visitor may change the store. Its failure to decode a body is a {@link StorageException}.
+   * The visitor may change the store. If it fails to decode a body, the record becomes an {@code
+   * UNDECODABLE} one, which counts as damage. That is a {@link StorageException} instead if the
+   * node cannot start without the record, or a later release wrote it.
    */
   public void forEach(RecordType type, Visitor visitor) {
     boolean inBulk = type == RecordType.ENVELOPE;
@@ -135,7 +141,13 @@ public final class RecordStore {
           int offset = log.readRecord(visitReader, id, inBulk);
           visitor.visitRecord(id, visitReader.getBuffer(), offset, index.getLength(id));
         }
-      } catch (BufferUnderflowException | IndexOutOfBoundsException | MalformedDataException e) {
+      } catch (RefusedException | StorageException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        if (!RecordType.isMirrored(type.code) && !RecordBody.isLaterVersion(e)) {
+          quarantineRecord(id);
+          continue;
+        }
         throw new StorageException(
             String.format(
                 "The store's %s record %s of %s bytes cannot be decoded; another release of"
@@ -144,6 +156,21 @@ public final class RecordStore {
             e instanceof MalformedDataException ? e : null);
       }
     }
+  }
+
+  /** Keeps the bytes, if they fit, so that the cause can be found and the data recovered. */
+  private void quarantineRecord(int id) {
+    int typeCode = getTypeCode(id);
+    ByteBuffer body = ByteBuffer.allocate(1 + Long.BYTES + getLength(id));
+    body.put((byte) typeCode).putLong(getState(id));
+    read(id, body.array(), body.position());
+    remove(id);
+    tryPut(-1, RecordType.UNDECODABLE, body.array());
+    quarantinePending |= RecordType.isProtected(typeCode);
+  }
+
+  public int getUndecodableCount() {
+    return listIds(RecordType.UNDECODABLE).length;
   }
 
   /**
@@ -287,6 +314,7 @@ public final class RecordStore {
       protectedCommitHook.run();
     }
     log.commit(staged);
+    quarantinePending = false;
     staged = new StagedChanges(log.segments);
     listener.onCommitted();
     log.collectGarbage();
@@ -350,7 +378,14 @@ public final class RecordStore {
    * the report.
    */
   public boolean isRollbackPossible() {
-    return log.isRollbackPossible();
+    return log.isRollbackPossible() || quarantinePending;
+  }
+
+  /**
+   * Discards the staged changes, which {@code cause} has interrupted. The store must be reopened.
+   */
+  public void abort(RuntimeException cause) {
+    log.abort(cause);
   }
 
   public boolean isFailed() {

@@ -23,7 +23,10 @@ public enum RecordType {
   DRAFT(21),
   GROUP(22),
   HELD_PACKET(23),
-  DEVICE_REPORT(30);
+  DEVICE_REPORT(30),
+
+  /** The type code, the state and the body of a record that the node could not decode. */
+  UNDECODABLE(31);
 
   final int code;
 

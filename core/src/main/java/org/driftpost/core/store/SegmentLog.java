@@ -148,6 +148,13 @@ final class SegmentLog {
     return compactor.rollbackPending;
   }
 
+  /** Makes every later read or change fail, as after a disk error. */
+  void abort(RuntimeException cause) {
+    if (failure == null) {
+      failure = new StorageException("An internal error has discarded the latest changes", cause);
+    }
+  }
+
   boolean isFailed() {
     return failure != null;
   }

@@ -7,6 +7,8 @@ import org.driftpost.core.model.StorageException;
 
 /** A failed request: its HTTP status, a stable code for programs, and a sentence for the user. */
 public final class ApiError extends RuntimeException {
+  static final int INTERNAL_STATUS_CODE = 500;
+
   private static final long serialVersionUID = 1;
 
   private final int statusCode;
@@ -33,7 +35,8 @@ public final class ApiError extends RuntimeException {
       return new ApiError(
           507, "storage_failed", message.contains(reason) ? message : message + ": " + reason);
     } else if (exception instanceof RuntimeException) {
-      return new ApiError(500, "internal", "internal error; the log has the details");
+      return new ApiError(
+          INTERNAL_STATUS_CODE, "internal", "internal error; the log has the details");
     }
     return new ApiError(503, "unavailable", message);
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.driftpost.core.Node;
 import org.driftpost.core.channel.api.Messenger;
+import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
 
@@ -29,6 +30,24 @@ public final class NodeApi {
 
   /** Returns the result, which is on disk by then if the operation changes anything. */
   public JsonNode execute(Route route, ObjectNode values) throws IOException {
+    while (true) {
+      try {
+        return dispatchRequest(route, values);
+      } catch (ChannelFailureException e) {
+        // The failed channel is now suspended. A large batch may have committed its first part.
+        if (route == Route.EXECUTE_BATCH) {
+          throw e;
+        }
+      } catch (RuntimeException e) {
+        if (ApiError.convertException(e).getStatusCode() == ApiError.INTERNAL_STATUS_CODE) {
+          node.abortChanges(e);
+        }
+        throw e;
+      }
+    }
+  }
+
+  private JsonNode dispatchRequest(Route route, ObjectNode values) throws IOException {
     Parameters parameters = new Parameters(route, values);
     DeviceHandlers device = new DeviceHandlers(host, node, parameters);
     if (route == Route.WIPE_NODE) {
@@ -101,7 +120,7 @@ public final class NodeApi {
 
   private JsonNode tryExecute(Route route, ObjectNode request) {
     try {
-      return execute(route, request);
+      return dispatchRequest(route, request);
     } catch (RefusedException | MalformedDataException e) {
       return ApiError.convertException(e).toJson();
     } catch (IOException e) {

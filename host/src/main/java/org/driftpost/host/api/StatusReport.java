@@ -4,6 +4,7 @@ import static org.driftpost.host.api.JsonViews.toZone;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import org.driftpost.core.Node;
 import org.driftpost.core.NodeStatus;
 import org.driftpost.core.channel.api.Messenger;
@@ -78,6 +79,11 @@ final class StatusReport {
     Warning.OUTBOX_FULL.addIf(messenger.getOutboxUsedShare() > NEARLY_FULL_SHARE, warnings);
     Warning.DISK_FULL.addIf(host.getUsableDiskBytes() < LOW_DISK_BYTES, warnings);
     Warning.STORAGE_DAMAGED.addIf(status.damagedRegionCount() > 0, warnings);
+    int undecodableCount = status.undecodableRecordCount();
+    Warning.RECORDS_UNDECODABLE.addIf(undecodableCount > 0, warnings, undecodableCount);
+    List<String> suspendedNames = status.suspendedNames();
+    Warning.CONTACT_SUSPENDED.addIf(
+        !suspendedNames.isEmpty(), warnings, String.join(", ", suspendedNames));
     Warning.CLOCK_UNTRUSTED.addIf(!status.clockTrusted(), warnings);
     Warning.CLOCK_DIFFERS.addIf(status.peersDisagreeOnTime(), warnings);
     long ageSeconds = host.getWallMillis() / 1000 - messenger.getRestoreSeconds();

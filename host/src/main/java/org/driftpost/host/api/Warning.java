@@ -7,6 +7,10 @@ enum Warning {
   OUTBOX_FULL("The outbox is nearly full. New messages may be refused."),
   DISK_FULL("The disk is nearly full. Free some space."),
   STORAGE_DAMAGED("Part of the store was damaged, and its records are lost."),
+  RECORDS_UNDECODABLE(
+      "%s stored records cannot be decoded, and are not used. Check your contacts and messages."),
+  CONTACT_SUSPENDED(
+      "An internal error has suspended %s, which is retried every hour. Please report it with the log."),
   CLOCK_UNTRUSTED(
       "The clock is untrusted, so nothing is sent or delivered. Run 'driftpost clock set'."),
   CLOCK_DIFFERS("Nearby devices show another time. Check the clock."),

@@ -39,9 +39,12 @@ public final class DaemonLog {
 
   /** Logs a bug by its type and stack trace. Its message could hold private values. */
   public void logBug(Throwable error) {
-    StringBuilder text = new StringBuilder("internal error: " + error.getClass().getName());
-    for (StackTraceElement frame : error.getStackTrace()) {
-      text.append("\n\tat ").append(frame);
+    StringBuilder text = new StringBuilder("internal error: ");
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      text.append(cause.equals(error) ? "" : "\nCaused by: ").append(cause.getClass().getName());
+      for (StackTraceElement frame : cause.getStackTrace()) {
+        text.append("\n\tat ").append(frame);
+      }
     }
     logWarning(text.toString());
   }

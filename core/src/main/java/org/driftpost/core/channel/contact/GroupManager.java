@@ -214,8 +214,9 @@ public record GroupManager(
     DeviceIndex devices = null;
     for (Channel channel : groups().getAll()) {
       devices = devices == null && channel.isTeam() ? new DeviceIndex(channels()) : devices;
+      DeviceIndex index = devices;
       try {
-        scanGroup(channel, devices);
+        channels().runIsolated(channel, () -> scanGroup(channel, index));
       } catch (RefusedException noSpaceOrHomeZone) {
         done = false;
       }

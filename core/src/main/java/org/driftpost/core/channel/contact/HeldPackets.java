@@ -84,7 +84,9 @@ public final class HeldPackets implements ChannelService {
           || contact.removed
           || computeDeviceHash(contact) != held.deviceHash()
           || held.packet().expirySeconds <= clock().getConfirmedSeconds()
-          || (contact.isOpen() && handler.test(contact, held.packet()))) {
+          || (contact.isOpen()
+              && channels()
+                  .callIsolated(contact, false, () -> handler.test(contact, held.packet())))) {
         store().records.remove(held.recordId());
         all.remove(held);
         identity().requestErasure();

@@ -47,7 +47,7 @@ public record MessageRouter(
     Channel sender = chain.channel;
     Outcome outcome = route(sender, packet);
     Channel channel = findGroup(sender, packet);
-    if (channel != null && channel.isTeam() && packet.group != null) {
+    if (channel != null && channel.isTeam() && !channel.suspended && packet.group != null) {
       teams.handleDigest(channel.getGroup(), sender, packet.group.digest());
       groups().requestScan();
     }
@@ -61,7 +61,9 @@ public record MessageRouter(
       return Outcome.DEFERRED;
     }
     if (isListStatus(packet)) {
-      subscriber.answerLostList(sender, getGroupId(packet), packet.body);
+      if (channel == null) {
+        subscriber.answerLostList(sender, getGroupId(packet), packet.body);
+      }
       // It matters only until any earlier invitation has expired, so it need not come again.
       return messages.deliver(sender, null, packet);
     }
@@ -99,6 +101,9 @@ public record MessageRouter(
   /** Returns null, with nothing changed, if the packet is not valid yet. */
   private @Nullable Outcome route(Channel sender, Packet packet) {
     Channel channel = findGroup(sender, packet);
+    if (channel != null && channel.suspended) {
+      return null;
+    }
     if (inbox().find(sender, packet.messageId) != null
         && getGroupId(packet) != 0
         && !isListStatus(packet)) {

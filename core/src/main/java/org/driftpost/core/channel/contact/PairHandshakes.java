@@ -72,13 +72,17 @@ public record PairHandshakes(
         if (!store().reserveSpace(0)) {
           return;
         }
-        if (needsProbe(channel)) {
-          queueProbe(channel.session, key);
-        }
-        listen(channel);
-        channels().save(channel);
+        channels().runIsolated(channel, () -> updateContact(channel, key));
       }
     }
+  }
+
+  private void updateContact(Channel channel, byte[] key) {
+    if (needsProbe(channel)) {
+      queueProbe(channel.session, key);
+    }
+    listen(channel);
+    channels().save(channel);
   }
 
   /** Returns whether a reset, or the reply to a pair handshake, has timed out without a probe. */

@@ -48,7 +48,8 @@ public final class ReferralNotices implements ChannelService {
                 && entry.createdSeconds <= nowSeconds + Epochs.MAX_FUTURE_SECONDS);
     if (!due.isEmpty()) {
       DeviceIndex devices = new DeviceIndex(channels());
-      due.forEach(entry -> renewNotice(entry, devices));
+      due.forEach(
+          entry -> channels().runIsolated(entry.channel, () -> renewNotice(entry, devices)));
     }
   }
 

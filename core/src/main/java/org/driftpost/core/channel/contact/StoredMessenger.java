@@ -210,6 +210,9 @@ public record StoredMessenger(
     MessageComposer.checkMessage(text, ttlSeconds);
     requireReady();
     Channel channel = channels().get(name);
+    if (channel.suspended) {
+      throw MessageComposer.createBlocked(channel, "an internal error has suspended it");
+    }
     if (channel.group == null) {
       return commitResult(composer.send(channel, text, ttlSeconds, idempotencyKey, urgent));
     }

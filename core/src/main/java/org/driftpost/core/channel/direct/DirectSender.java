@@ -83,7 +83,9 @@ final class DirectSender {
     DirectOffer offer = packetsDue.getFirst();
     ArrayDeque<OutboxEntry> unsent = Objects.requireNonNull(unsentMessages.get(offer));
     ByteBuffer plaintext = ByteBuffer.allocate(maxBytes - DirectRecords.SEALED_OVERHEAD_BYTES);
-    delivery.putItems(offer, unsent, plaintext);
+    delivery
+        .channels()
+        .runIsolated(offer.session().channel, () -> delivery.putItems(offer, unsent, plaintext));
     if (plaintext.position() == 0) {
       return null;
     }
@@ -111,7 +113,9 @@ final class DirectSender {
     if (!unsentMessages.containsKey(offer)) {
       queuePackets(offer);
     }
-    return delivery.applyAnswer(offer, packet);
+    return delivery
+        .channels()
+        .callIsolated(offer.session().channel, false, () -> delivery.applyAnswer(offer, packet));
   }
 
   private void queuePackets(DirectOffer offer) {

@@ -11,6 +11,8 @@ import org.driftpost.core.channel.state.ReceiveChain;
 import org.driftpost.core.channel.state.Session;
 import org.driftpost.core.channel.wire.Epochs;
 import org.driftpost.core.channel.wire.ResetId;
+import org.driftpost.core.store.RecordStore;
+import org.driftpost.core.store.RecordType;
 
 /** The node-wide tasks: clock corrections, restores, retention, and the daily erasure of keys. */
 public final class Maintenance implements ChannelService {
@@ -130,7 +132,7 @@ public final class Maintenance implements ChannelService {
     }
     for (Channel channel : channels().getAll()) {
       store().commitIfStagingIsFull();
-      if (advanceChannel(channel, oldestEpoch)) {
+      if (channels().callIsolated(channel, false, () -> advanceChannel(channel, oldestEpoch))) {
         // A crash before the erasure ends must not cancel it.
         identity().requestErasure();
       }
@@ -148,6 +150,20 @@ public final class Maintenance implements ChannelService {
     inbox().removeOld(limitSeconds);
     outbox().removeOld(limitSeconds);
     forgetUnusedChannels();
+    removeOldUndecodable(limitSeconds);
+  }
+
+  /** Such a record may hold a text or a key. Its state is the time at which it was first seen. */
+  private void removeOldUndecodable(long limitSeconds) {
+    RecordStore records = store().records;
+    for (int id : records.listIds(RecordType.UNDECODABLE)) {
+      if (records.getState(id) == 0) {
+        records.setState(id, clock().getConfirmedSeconds());
+      } else if (records.getState(id) < limitSeconds) {
+        records.remove(id);
+        identity().requestErasure();
+      }
+    }
   }
 
   /** Stages the removal of the removed contacts that have no history. */

@@ -108,6 +108,12 @@ public record Receiver(
 
   /** Applies a packet that arrived on {@code chain}. The caller saves the channel. */
   public PacketHandler.Outcome applyPacket(ReceiveChain chain, Packet packet) {
+    return channels()
+        .callIsolated(
+            chain.channel, PacketHandler.Outcome.DEFERRED, () -> dispatchPacket(chain, packet));
+  }
+
+  private PacketHandler.Outcome dispatchPacket(ReceiveChain chain, Packet packet) {
     Channel channel = chain.channel;
     if (!channel.isOpen() || !store().reserveSpace(0)) {
       return PacketHandler.Outcome.DEFERRED;

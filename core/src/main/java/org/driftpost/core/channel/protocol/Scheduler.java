@@ -41,7 +41,9 @@ public record Scheduler(
     channels().startScan(ownZones, this::hasWork);
     long nextDueSeconds = clock().getNowSeconds() + SCAN_PERIOD_SECONDS;
     for (Channel channel : channels().getAll()) {
-      nextDueSeconds = Math.min(nextDueSeconds, runChannel(channel, ownZones));
+      long dueSeconds =
+          channels().callIsolated(channel, Epochs.NEVER, () -> runChannel(channel, ownZones));
+      nextDueSeconds = Math.min(nextDueSeconds, dueSeconds);
     }
     channels().setNextDueSeconds(nextDueSeconds);
   }

@@ -71,6 +71,11 @@ public final class Channel {
   /** Whether the record has an earlier version, which the next maintenance replaces. */
   boolean needsMigration;
 
+  /**
+   * Whether a bug has failed its tasks, which wait for a retry; see {@link Channels#runIsolated}.
+   */
+  public boolean suspended;
+
   /** Who has reported the current device as replaced, or 0; see {@link DeviceReports}. */
   public long reporterId;
 
@@ -112,7 +117,7 @@ public final class Channel {
 
   /** Returns whether packets may pass in either direction. */
   public boolean isOpen() {
-    return referral == null && reporterId == 0 && !session.isStopped();
+    return referral == null && reporterId == 0 && !suspended && !session.isStopped();
   }
 
   /** Returns whether the current device is reported as replaced, or another is offered for it. */

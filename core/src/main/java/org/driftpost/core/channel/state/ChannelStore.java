@@ -2,7 +2,9 @@ package org.driftpost.core.channel.state;
 
 import java.nio.ByteBuffer;
 import java.util.function.ObjIntConsumer;
+import org.driftpost.core.model.MalformedDataException;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.store.RecordStore;
 import org.driftpost.core.store.RecordType;
 
@@ -71,8 +73,11 @@ public final class ChannelStore {
     batchDepth++;
     try {
       action.run();
-    } catch (RuntimeException e) {
+    } catch (RefusedException | MalformedDataException | StorageException e) {
       failure = e;
+    } catch (RuntimeException bug) {
+      records.abort(bug);
+      throw bug;
     } finally {
       batchDepth--;
     }

@@ -11,10 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.driftpost.core.channel.api.ContactNames;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Zones;
+import org.driftpost.core.model.ChannelFailureException;
 import org.driftpost.core.model.RefusedException;
+import org.driftpost.core.model.StorageException;
 import org.driftpost.core.platform.NodeListener;
 import org.driftpost.core.platform.RandomSource;
 import org.driftpost.core.store.RecordType;
@@ -44,6 +47,7 @@ public final class Channels {
   private final LongObjectHashMap<Channel> byId = new LongObjectHashMap<>();
 
   private final List<Channel> removed = new ArrayList<>(0);
+  private final List<Channel> suspended = new ArrayList<>(0);
 
   /** The channels that may have something to deliver directly, the latest addition last. */
   public final List<Channel> active = new ArrayList<>();
@@ -311,6 +315,61 @@ public final class Channels {
       store.records.remove(channel.recordId);
       channel.recordId = -1;
     }
+  }
+
+  /**
+   * Returns the result of {@code task}, or {@code fallback} if the channel is suspended. A bug in
+   * the task may have left any state half changed, so it aborts the store as a crash would, and the
+   * reloaded node suspends the channel.
+   */
+  public <T> T callIsolated(Channel channel, T fallback, Supplier<T> task) {
+    try {
+      return channel.suspended ? fallback : task.get();
+    } catch (RefusedException | StorageException | ChannelFailureException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      channel.suspended = true;
+      suspended.add(channel);
+      store.records.abort(e);
+      throw new ChannelFailureException(e);
+    }
+  }
+
+  /** As {@link #callIsolated}, for a task without a result. */
+  public void runIsolated(Channel channel, Runnable task) {
+    callIsolated(
+        channel,
+        false,
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  /** The caller must not change the list. */
+  public List<Channel> getSuspended() {
+    return suspended;
+  }
+
+  /** Suspends the channels that were suspended before the node's reload. */
+  public void copySuspensions(Channels previous) {
+    for (Channel failed : previous.suspended) {
+      Channel channel = find(failed.id);
+      if (channel != null) {
+        channel.suspended = true;
+        suspended.add(channel);
+      }
+    }
+  }
+
+  /** Makes the tasks of the suspended channels due again. */
+  public void resumeSuspended() {
+    for (Channel channel : suspended) {
+      channel.suspended = false;
+      markRekeyed(channel);
+      nextDueSeconds = 0;
+    }
+    suspended.clear();
   }
 
   /** Records a change that the owner can see. */

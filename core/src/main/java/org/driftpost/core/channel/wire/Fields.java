@@ -3,12 +3,13 @@ package org.driftpost.core.channel.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.BufferOverflowException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.bouncycastle.util.Pack;
 import org.driftpost.core.crypto.Sha256;
-import org.driftpost.core.model.MalformedDataException;
+import org.driftpost.core.store.RecordBody;
 import org.jspecify.annotations.Nullable;
 
 /** The big-endian fields that the channel layer's packets and records share. */
@@ -47,9 +48,17 @@ public final class Fields {
   }
 
   public static byte[] getBytes(ByteBuffer input, int length) {
+    checkRemaining(input, length);
     byte[] bytes = new byte[length];
     input.get(bytes);
     return bytes;
+  }
+
+  /** Precedes an allocation, whose size a malformed length would otherwise set. */
+  private static void checkRemaining(ByteBuffer input, long length) {
+    if (length < 0 || length > input.remaining()) {
+      throw new BufferUnderflowException();
+    }
   }
 
   /** Writes at most 255 bytes after their length. */
@@ -89,6 +98,7 @@ public final class Fields {
   }
 
   public static int[] getInts(ByteBuffer input, int count) {
+    checkRemaining(input, (long) count * Integer.BYTES);
     int[] values = count == 0 ? Packet.NO_IDS : new int[count];
     Arrays.setAll(values, index -> input.getInt());
     return values;
@@ -148,10 +158,7 @@ public final class Fields {
   /** Reads the first byte of a record, whose versions 1 to {@code latestVersion} are known. */
   public static int getVersion(ByteBuffer input, int latestVersion) {
     int version = getUnsignedByte(input);
-    if (version < 1 || version > latestVersion) {
-      throw new MalformedDataException(
-          "the record has version " + version + ", expected 1 to " + latestVersion);
-    }
+    RecordBody.checkVersion(version, 1, latestVersion);
     return version;
   }
 }

@@ -12,7 +12,13 @@ import { createLiveScreen } from '../widgets/layout.js';
 const CLOCK_TOLERANCE_MILLIS = 60000;
 const STORAGE_KEY = 'dismissedWarnings';
 // The owner can do nothing more about these, so they can leave the conversation list.
-const DISMISSIBLE_CODES = ['ad_hoc_network', 'privacy_off', 'restored', 'storage_damaged'];
+const DISMISSIBLE_CODES = [
+  'ad_hoc_network',
+  'privacy_off',
+  'records_undecodable',
+  'restored',
+  'storage_damaged',
+];
 
 function confirmClock() {
   const isSameClock = Math.abs(Date.parse(getStatus().time) - Date.now()) < CLOCK_TOLERANCE_MILLIS;
