@@ -85,6 +85,9 @@ public record ContactManager(
   }
 
   void rename(Channel channel, String newName) {
+    if (channel.group != null && channel.group.isOwned() && !newName.equals(channel.name)) {
+      GroupNotices.checkName(newName);
+    }
     store().requireSpace(0);
     channels().rename(channel, newName);
     channels().save(channel);

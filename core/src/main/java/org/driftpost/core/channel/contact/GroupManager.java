@@ -51,6 +51,7 @@ public record GroupManager(
 
   long create(String name, List<String> memberNames, boolean announceOnly) {
     Channel channel = channels().create(name);
+    GroupNotices.checkName(name);
     Group group =
         announceOnly ? new Group(true, 0, random().nextLong() | 1, 0) : rosters.createTeam();
     Set<Channel> members = resolveMembers(group, memberNames);

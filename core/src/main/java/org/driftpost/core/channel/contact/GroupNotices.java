@@ -1,5 +1,7 @@
 package org.driftpost.core.channel.contact;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -16,8 +18,8 @@ import org.driftpost.core.channel.state.OutboxEntry;
 import org.driftpost.core.channel.state.Transmission;
 import org.driftpost.core.channel.wire.Fields;
 import org.driftpost.core.channel.wire.Packet;
-import org.driftpost.core.channel.wire.RosterEntry;
 import org.driftpost.core.envelope.Envelope;
+import org.driftpost.core.model.RefusedException;
 import org.driftpost.core.store.RecordStore;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ public final class GroupNotices implements ChannelService {
   static final int INVENTORY_REPLY = 21;
   static final int LIST_KEY = 22;
   static final int LIST_STATUS = 23;
+
+  /** Leaves a list's key notice the space for one ended term. */
+  private static final int MAX_NAME_BYTES = 108;
 
   /** Leaves the rest to the owner's messages. */
   private static final double OUTBOX_SHARE = 0.5;
@@ -79,7 +84,23 @@ public final class GroupNotices implements ChannelService {
   }
 
   static void putName(ByteBuffer output, String name) {
-    Fields.putString(output, ContactNames.truncate(name, RosterEntry.MAX_NAME_BYTES));
+    Fields.putString(output, ContactNames.truncate(name, MAX_NAME_BYTES));
+  }
+
+  /** Refuses a name of an own group that its members would see cut. */
+  static void checkName(String name) {
+    int length = ContactNames.normalize(name).getBytes(UTF_8).length;
+    if (length > MAX_NAME_BYTES) {
+      throw new RefusedException(
+          "name_invalid",
+          "the group's name has "
+              + length
+              + " bytes in UTF-8; the limit is "
+              + MAX_NAME_BYTES
+              + ", which is about "
+              + MAX_NAME_BYTES / 3
+              + " letters of an Indic script");
+    }
   }
 
   /** Returns a name from another node, or {@code defaultName} if that is not a valid one. */

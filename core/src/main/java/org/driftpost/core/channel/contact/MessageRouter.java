@@ -191,6 +191,9 @@ public record MessageRouter(
   /** What a member wrote before this node learned that it has left is still shown. */
   private static boolean mayWrite(Channel sender, Channel channel, Packet packet) {
     Group group = channel.getGroup();
+    if (group.rejoinPending && channel.referral != null) {
+      return false;
+    }
     if (group.announceOnly) {
       return group.ownerId == sender.id
           && group.membership != Contact.Membership.LEFT

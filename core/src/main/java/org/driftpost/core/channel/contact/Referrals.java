@@ -148,6 +148,7 @@ public record Referrals(ChannelContext context, ContactDevices devices, PairHand
       }
       channel.setIntroducer(sender.id, sender.name);
       channel.setReferral(new Referral(sender.id, new byte[0]));
+      group.rejoinPending = true;
     }
     if (channel.isTeam() && membership == Contact.Membership.ACTIVE) {
       // This node got no entries while it was outside the team, and may have erased the roster.

@@ -26,7 +26,9 @@ public final class Group {
 
   public static final int MAX_LIST_INDEXES = 6000;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int LEAVE_PENDING = 1;
+  private static final int REJOIN_PENDING = 2;
   private static final int MAX_FIXED_BYTES = 640;
 
   /** A version is a time in seconds above this many random bits. */
@@ -69,6 +71,9 @@ public final class Group {
 
   /** Whether this node has left a team before the entry arrived that it must sign for that. */
   public boolean leavePending;
+
+  /** Whether the pending invitation, if there is one, follows a leave. */
+  public boolean rejoinPending;
 
   /** At a list's owner; null until the next message needs a new key. */
   public @Nullable SendChain sendChain;
@@ -270,8 +275,8 @@ public final class Group {
     }
     Fields.putVariable(output.putLong(lastVersion).putInt((int) catchUpSeconds), creatorKey);
     Fields.putLongList(output.putLong(expectedVersion), endedTerms);
-    Fields.putVarints(
-        output, membership.ordinal(), leavePending ? 1 : 0, expectedEntryCount, members.size());
+    int flags = (leavePending ? LEAVE_PENDING : 0) | (rejoinPending ? REJOIN_PENDING : 0);
+    Fields.putVarints(output, membership.ordinal(), flags, expectedEntryCount, members.size());
     members.forEach(member -> member.encode(output));
     if (!creatorName.isEmpty()) {
       Fields.putString(output, creatorName);
@@ -330,7 +335,9 @@ public final class Group {
     group.expectedVersion = input.getLong();
     group.endedTerms = Fields.getLongList(input);
     group.membership = Contact.Membership.values()[Fields.getVarint(input)];
-    group.leavePending = Fields.getVarint(input) != 0;
+    int flags = Fields.getVarint(input);
+    group.leavePending = (flags & LEAVE_PENDING) != 0;
+    group.rejoinPending = (flags & REJOIN_PENDING) != 0;
     group.expectedEntryCount = Fields.getVarint(input);
     for (int remaining = Fields.getVarint(input); remaining > 0; remaining--) {
       group.members.add(GroupMember.decode(input));

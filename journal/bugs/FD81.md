@@ -1,0 +1,13 @@
+# FD81: members see a group's name cut after 72 bytes
+
+**Found by.** a test of field cases, by a model.
+
+**Symptom.** Two groups whose Devanagari names differed in the last letter looked the same to their members.
+
+**Cause.** A name may have 64 characters, but a notice carried 72 bytes of it.
+
+**Fix.** A notice carries 108 bytes, which is what a list's key notice has space for, and which 0.3.0 reads too. A longer name for an own group is refused.
+
+**Cost.** Names of 109 bytes or more are refused. A long name leaves a key notice space for fewer ended terms.
+
+**Test.** `GroupInvitationTest`; `field-81-group-name-truncated.py`.
