@@ -89,7 +89,7 @@ final class ConvergenceChecker {
             Statistic.EXEMPT_ROSTER_CHANGE_LOST_OR_CONCURRENT);
         entry.pendingAuthors.clear();
         entry.additionPending = false;
-        entry.removalUnsigned &= members.isEmpty();
+
         if (entry.member == roster.contains(entry.owner)
             && !members.isEmpty()
             && (!entry.witnesses.isEmpty() || isStoredAtCreator(group, entry))) {

@@ -56,7 +56,6 @@ final class ConversationRun {
   private final List<Phone> phones;
   private final ConversationChecker checker;
   private final ConvergenceChecker convergence;
-  private boolean trafficNeeded;
 
   ConversationRun(SimulationContext context, boolean onlyRestores) {
     this.context = context;
@@ -182,7 +181,6 @@ final class ConversationRun {
         for (Phone other : phones) {
           if (other.backup != null && context.drawChance(0.4)) {
             owners.restore(other, other.backup);
-            trafficNeeded = true;
             other.inbox = Set.of();
             other.inbox = checker.readInbox(other);
           } else if (context.drawChance(0.6)) {
@@ -194,8 +192,6 @@ final class ConversationRun {
         if (context.nowMillis < SimulationContext.START_MILLIS + 6 * SimulationContext.DAY_MILLIS) {
           context.log("everything in transit expires");
           advanceTime(4 * SimulationContext.DAY_MILLIS);
-          owners.voidPendingPeers();
-          trafficNeeded = true;
         }
       }
     }
@@ -235,13 +231,6 @@ final class ConversationRun {
     int deadline = DEADLINE_ROUND_TRIPS;
     for (int roundTrip = 1; ; roundTrip++) {
       context.count(Statistic.ROUND_TRIPS_TO_CONVERGE);
-      // What an expired notice or a restore has lost is repaired by ordinary traffic.
-      if (roundTrip == 1 && trafficNeeded) {
-        trafficNeeded = false;
-        for (GroupModel group : owners.groups) {
-          phones.forEach(phone -> owners.send(phone, group.name, group));
-        }
-      }
       runRoundTrip();
       List<Violation> pending = convergence.listPending(firstProbeIndex);
       // After one round trip, a change may still be on its way from a member to the others.

@@ -21,9 +21,6 @@ final class GroupModel {
     /** Whether an addition may still be on its way to a member that does not list the worker. */
     boolean additionPending;
 
-    /** Whether only a block excludes the worker, whom the creator's restored roster lacked. */
-    boolean removalUnsigned;
-
     boolean wasRemoved;
 
     Entry(String owner) {
@@ -44,11 +41,11 @@ final class GroupModel {
     this.announceOnly = announceOnly;
   }
 
-  Entry recordChange(Phone author, String owner, boolean member) {
+  void recordChange(Phone author, String owner, boolean member) {
     Entry entry = entries.computeIfAbsent(owner, Entry::new);
     entry.member = member;
     entry.additionPending |= member;
-    entry.removalUnsigned = false;
+
     entry.wasRemoved |= !member;
     entry.witnesses.clear();
     entry.pendingAuthors.add(author);
@@ -61,7 +58,6 @@ final class GroupModel {
           .filter(other -> other != entry)
           .forEach(other -> other.witnesses.removeIf(phone -> phone.owner.equals(owner)));
     }
-    return entry;
   }
 
   /** Returns whether {@code owner} is certain to be a member, or certain not to be one. */

@@ -104,14 +104,15 @@ final class Owners {
     phone.blockedOwners.add(other.owner);
     for (GroupModel group : groups) {
       if (group.creator == phone) {
-        recordChange(group, phone, other.owner, false).removalUnsigned =
-            phone.restoreMillis > 0 && !phone.getRoster(group).contains(other.owner);
+        recordChange(group, phone, other.owner, false);
       }
     }
     phone.change(messenger -> messenger.removeContact(contact.name()));
     listPosts(post -> post.author == phone)
         .forEach(post -> post.requiredReaders.remove(other.owner));
-    voidPendingPeers();
+    if (phone == phones.get(0) || other == phones.get(0)) {
+      voidPendingPeers(phone == phones.get(0) ? other : phone);
+    }
   }
 
   void unblock(Phone phone) {
@@ -124,12 +125,7 @@ final class Owners {
         phone.change(messenger -> messenger.unblockContact(contact.id()));
         phone.distrusted.remove(other);
         phone.blockedOwners.remove(owner);
-        for (GroupModel group : groups) {
-          GroupModel.Entry entry = group.entries.get(owner);
-          if (group.creator == phone && entry != null && entry.removalUnsigned) {
-            entry.witnesses.clear();
-          }
-        }
+
         if (phone.mayConnect(other) && phone.findConnected(other) != null) {
           phone.addPeer(other);
         }
@@ -137,9 +133,9 @@ final class Owners {
     }
   }
 
-  /** Stops expecting the channels that a lost invitation or introduction was to create. */
-  void voidPendingPeers() {
-    phones.forEach(phone -> voidPeers(phone, peer -> phone.findConnected(peer) == null));
+  /** Stops expecting the channels of {@code phone} that a lost introduction was to create. */
+  private void voidPendingPeers(Phone phone) {
+    voidPeers(phone, peer -> phone.findConnected(peer) == null);
   }
 
   private void voidPeers(Phone phone, Predicate<Phone> isLost) {
@@ -210,13 +206,12 @@ final class Owners {
     }
   }
 
-  private GroupModel.Entry recordChange(
-      GroupModel group, Phone author, String owner, boolean member) {
+  private void recordChange(GroupModel group, Phone author, String owner, boolean member) {
     for (Post post : listPosts(post -> post.group == group && !member)) {
       post.requiredReaders.removeIf(
           reader -> reader.equals(owner) || post.author.owner.equals(owner));
     }
-    return group.recordChange(author, owner, member);
+    group.recordChange(author, owner, member);
   }
 
   /** Sends to {@code group}, or else to {@code target}. Returns null if the node refuses. */
@@ -339,7 +334,8 @@ final class Owners {
     phone.blockedOwners.clear();
     phone.blockedOwners.addAll(backup.blockedOwners());
     voidPeers(phone, peer -> !backup.peers().contains(peer));
-    voidPendingPeers();
+    // The office's lost disk may have had the only copy of any introduction.
+    (phone == phones.get(0) ? phones : List.of(phone)).forEach(this::voidPendingPeers);
     groups.forEach(group -> group.entries.values().forEach(entry -> entry.witnesses.remove(phone)));
     for (Post post : postsByText.values()) {
       if (post.readers.contains(phone)) {
