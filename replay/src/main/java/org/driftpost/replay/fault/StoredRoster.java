@@ -1,7 +1,10 @@
 package org.driftpost.replay.fault;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.Objects;
 import org.driftpost.core.channel.api.Contact;
+import org.driftpost.core.channel.state.Carrier;
 import org.driftpost.core.channel.state.Channel;
 import org.driftpost.core.channel.state.ChannelStore;
 import org.driftpost.core.channel.state.Channels;
@@ -16,10 +19,10 @@ final class StoredRoster {
   private final Channels channels;
   private final @Nullable Group group;
 
-  @SuppressWarnings("NullAway") // Loading uses no carrier.
   StoredRoster(GroupModel model) {
     Contact contact = model.creator.findGroup(model);
-    ChannelStore store = new ChannelStore(model.creator.device.openDiskImage(), null);
+    ChannelStore store =
+        new ChannelStore(model.creator.device.openDiskImage(), createUnusedCarrier());
     channels = new Channels(store, () -> 0, NodeListener.NONE);
     group =
         new Groups(store, channels)
@@ -28,6 +31,15 @@ final class StoredRoster {
                 .map(Channel::getGroup)
                 .findFirst()
                 .orElse(null);
+  }
+
+  private static Carrier createUnusedCarrier() {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          throw new UnsupportedOperationException("loading called " + method.getName());
+        };
+    Class<?>[] types = {Carrier.class};
+    return (Carrier) Proxy.newProxyInstance(Carrier.class.getClassLoader(), types, handler);
   }
 
   boolean isCaughtUp() {
